@@ -1,0 +1,71 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"evac/internal/ids"
+)
+
+// Static is a membership without a network, for simulations. All of its directories see every
+// change at once.
+type Static struct {
+	mu      sync.Mutex
+	members map[ids.HostID]Member
+}
+
+// NewStatic returns an empty membership.
+func NewStatic() *Static { return &Static{members: make(map[ids.HostID]Member)} }
+
+// Join adds or replaces member, marks it alive and returns its directory.
+func (s *Static) Join(member Member) Directory {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	member.Alive = true
+	s.members[member.ID] = member
+	return staticDirectory{s, member.ID}
+}
+
+// SetAlive sets the Alive field of a member that has joined.
+func (s *Static) SetAlive(id ids.HostID, alive bool) {
+	staticDirectory{s, id}.UpdateLocal(func(member *Member) { member.Alive = alive })
+}
+
+type staticDirectory struct {
+	*Static
+	local ids.HostID
+}
+
+func (d staticDirectory) GetMember(id ids.HostID) (Member, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	member, ok := d.members[id]
+	return member, ok
+}
+
+func (d staticDirectory) ListMembers() []Member {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	members := make([]Member, 0, len(d.members))
+	for _, member := range d.members {
+		if member.Alive || member.ID == d.local {
+			members = append(members, member)
+		}
+	}
+	sortMembers(members)
+	return members
+}
+
+func (d staticDirectory) UpdateLocal(update func(*Member)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if member, ok := d.members[d.local]; ok {
+		update(&member)
+		d.members[d.local] = member
+	}
+}
+
+func sortMembers(members []Member) {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+}
