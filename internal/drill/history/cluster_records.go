@@ -1,0 +1,145 @@
+package history
+
+import "time"
+
+// Scenario describes the run. Sizes and rates in all records are scaled values.
+type Scenario struct {
+	Name           string        `json:"name"`
+	Seed           uint64        `json:"seed"`
+	Scale          int64         `json:"scale"`
+	Standby        bool          `json:"standby"`
+	GroupSize      int           `json:"group_size"`
+	ZoneRTT        time.Duration `json:"zone_rtt"`
+	ZoneRTTApplied bool          `json:"zone_rtt_applied"`
+	Expect         Expectations  `json:"expect"`
+}
+
+// Expectations holds the scenario's expect section. A nil field is not checked, except
+// MaxPauseP99, which defaults to 200 ms.
+type Expectations struct {
+	MinLiveFraction      *float64           `json:"min_live_fraction,omitempty"`
+	MinLiveFractionOf    map[string]float64 `json:"min_live_fraction_of,omitempty"`
+	MaxEvacuationTime    *time.Duration     `json:"max_evacuation_time,omitempty"`
+	MaxEvacuationRatio   *float64           `json:"max_evacuation_ratio,omitempty"`
+	MaxPauseP99          *time.Duration     `json:"max_pause_p99,omitempty"`
+	MaxLatencyP99        *time.Duration     `json:"max_latency_p99,omitempty"`
+	MaxRestartTime       *time.Duration     `json:"max_restart_time,omitempty"`
+	MinRefusedPlacements *int               `json:"min_refused_placements,omitempty"`
+	MaxRefusedPlacements *int               `json:"max_refused_placements,omitempty"`
+}
+
+// Names of phases.
+const (
+	PhaseWarmup = "warmup"
+	// PhaseStart is the scenario's time 0.
+	PhaseStart = "start"
+	// PhaseEnd is the end of the scenario's duration.
+	PhaseEnd = "end"
+)
+
+// Phase marks the beginning of a part of the run.
+type Phase struct {
+	Time Time   `json:"time"`
+	Name string `json:"name"`
+}
+
+// Host describes an agent or a gateway as the testbed configured it.
+type Host struct {
+	Time               Time   `json:"time"`
+	Name               string `json:"name"`
+	Zone               string `json:"zone"`
+	Gateway            bool   `json:"gateway,omitempty"`
+	MemoryBytes        int64  `json:"memory_bytes"`
+	DiskBytes          int64  `json:"disk_bytes"`
+	LinkBytesPerSecond int64  `json:"link_bytes_per_second"`
+}
+
+// Outcomes of a Create.
+const (
+	CreateAccepted = "accepted"
+	// CreateRefused is the API error RESOURCE_EXHAUSTED.
+	CreateRefused = "refused"
+	// CreateFailed is any other error, including a timeout.
+	CreateFailed = "failed"
+)
+
+// Create is one CreateVM call.
+type Create struct {
+	Start       Time   `json:"start"`
+	End         Time   `json:"end"`
+	VM          string `json:"vm"`
+	Group       string `json:"group"`
+	MemoryBytes int64  `json:"memory_bytes"`
+	DiskBytes   int64  `json:"disk_bytes"`
+	Outcome     string `json:"outcome"`
+	Message     string `json:"message,omitempty"`
+}
+
+// Actions of a Fault.
+const (
+	ActionRevoke    = "revoke"
+	ActionCrash     = "crash"
+	ActionRestart   = "restart"
+	ActionPause     = "pause"
+	ActionResume    = "resume"
+	ActionPartition = "partition"
+	ActionHeal      = "heal"
+	// ActionSetLink is recorded both when a link rate is changed and when it is restored.
+	ActionSetLink = "set_link"
+)
+
+// Fault is an action applied to one host. Time is read immediately before the action.
+type Fault struct {
+	Time   Time   `json:"time"`
+	Action string `json:"action"`
+	Host   string `json:"host"`
+	// Deadline is set for ActionRevoke.
+	Deadline Time `json:"deadline,omitempty"`
+	// LinkBytesPerSecond is set for ActionSetLink.
+	LinkBytesPerSecond int64 `json:"link_bytes_per_second,omitempty"`
+	// Detail is free text for the report, such as "disk: stale" or "one way".
+	Detail string `json:"detail,omitempty"`
+}
+
+// HostGone records that a revoked host was killed. Time is read immediately after the kill.
+type HostGone struct {
+	Time Time   `json:"time"`
+	Host string `json:"host"`
+	// Early is true if the host was killed before its deadline because it claimed to be released.
+	Early bool `json:"early,omitempty"`
+}
+
+// HostUsage is what the operating system shows of an agent's host.
+type HostUsage struct {
+	Time   Time           `json:"time"`
+	Host   string         `json:"host"`
+	Guests []GuestProcess `json:"guests,omitempty"`
+	// FileBytes is the allocated size of the host's disk replica and standby files.
+	FileBytes int64 `json:"file_bytes"`
+	// SentBytes and ReceivedBytes are the counters of the host's network interface.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+}
+
+// GuestProcess is a guest process and the size of its RAM file.
+type GuestProcess struct {
+	PID         int   `json:"pid"`
+	MemoryBytes int64 `json:"memory_bytes"`
+}
+
+// Untested describes an event of the scenario that was not applied.
+type Untested struct {
+	Description string `json:"description"`
+}
+
+// FinalState is the state of the cluster after the wait for convergence. Hosts and Usages cover
+// every host that is running.
+type FinalState struct {
+	Time    Time          `json:"time"`
+	Cluster ClusterStatus `json:"cluster"`
+	VMs     []VMStatus    `json:"vms"`
+	Hosts   []HostStatus  `json:"hosts"`
+	Usages  []HostUsage   `json:"usages"`
+	// Errors lists the queries that failed. Each is a failure to converge.
+	Errors []string `json:"errors,omitempty"`
+}

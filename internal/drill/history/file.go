@@ -1,0 +1,192 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// FileName is the name of the history in a drill's output directory.
+const FileName = "history.jsonl.zst"
+
+// MaxLineBytes limits the size of one encoded record.
+const MaxLineBytes = 64 << 20
+
+const (
+	headerType  = "header"
+	trailerType = "trailer"
+)
+
+type trailer struct {
+	RecordCount int64 `json:"record_count"`
+}
+
+type envelope[Data any] struct {
+	Type string `json:"type"`
+	Data Data   `json:"data"`
+}
+
+// EncodeLine returns the line of a record, without the newline.
+func EncodeLine(record Record) ([]byte, error) {
+	return json.Marshal(envelope[Record]{record.getType(), record})
+}
+
+// Writer writes a history file. It is safe for concurrent use. The first error stops all writing
+// and is returned by Close.
+type Writer struct {
+	mu          sync.Mutex
+	file        *os.File // nil after Close
+	encoder     *zstd.Encoder
+	recordCount int64
+	err         error
+}
+
+// NewWriter creates or truncates the file at path and writes the header.
+func NewWriter(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("create history: %w", err)
+	}
+	encoder, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create history: %w", err), file.Close())
+	}
+	machine, _ := os.Hostname() // The name is informational.
+	now := time.Now()
+	w := &Writer{file: file, encoder: encoder}
+	w.writeLineLocked(json.Marshal(envelope[Header]{headerType, Header{FormatVersion, machine, ConvertTime(now), now}}))
+	return w, nil
+}
+
+// Append writes one record.
+func (w *Writer) Append(record Record) { w.appendLine(EncodeLine(record)) }
+
+// AppendLine writes a record that EncodeLine encoded, possibly in another process.
+func (w *Writer) AppendLine(line []byte) { w.appendLine(line, nil) }
+
+func (w *Writer) appendLine(line []byte, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recordCount++
+	w.writeLineLocked(line, err)
+}
+
+func (w *Writer) writeLineLocked(line []byte, err error) {
+	if w.err != nil || w.file == nil {
+		return
+	}
+	if w.err = err; w.err == nil {
+		_, w.err = w.encoder.Write(line)
+	}
+	if w.err == nil {
+		_, w.err = w.encoder.Write([]byte{'\n'})
+	}
+}
+
+// Close writes the trailer and closes the file. It is idempotent; later records are discarded.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil {
+		w.writeLineLocked(json.Marshal(envelope[trailer]{trailerType, trailer{w.recordCount}}))
+		w.err = errors.Join(w.err, w.encoder.Close(), w.file.Close())
+		w.file = nil
+	}
+	if w.err != nil {
+		return fmt.Errorf("write history: %w", w.err)
+	}
+	return nil
+}
+
+// ReadFile reads the history file at path, or the file FileName if path is a directory.
+func ReadFile(path string) (*History, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path += string(os.PathSeparator) + FileName
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read history: %w", err)
+	}
+	defer file.Close()
+	decoder, err := zstd.NewReader(file, zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return nil, fmt.Errorf("read history %s: %w", path, err)
+	}
+	defer decoder.Close()
+	h, err := decodeLines(decoder)
+	if err != nil {
+		return nil, fmt.Errorf("read history %s: %w", path, err)
+	}
+	return h, nil
+}
+
+// decodeLines reads uncompressed lines. Input that ends between two lines without a trailer gives
+// a History that is not Complete.
+func decodeLines(reader io.Reader) (*History, error) {
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(make([]byte, 1<<16), MaxLineBytes)
+	h := &History{}
+	var lineCount int64
+	for scanner.Scan() {
+		lineCount++
+		if err := h.decodeLine(scanner.Bytes(), lineCount); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineCount, errors.Join(scanner.Err(), err))
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, fmt.Errorf("after line %d: %w", lineCount, err)
+	}
+	if lineCount == 0 {
+		return nil, errors.New("the file is empty")
+	}
+	return h, nil
+}
+
+func (h *History) decodeLine(line []byte, lineNumber int64) error {
+	var entry envelope[json.RawMessage]
+	if err := json.Unmarshal(line, &entry); err != nil {
+		return err
+	}
+	switch {
+	case h.Complete:
+		return fmt.Errorf("record of type %q follows the trailer", entry.Type)
+	case lineNumber == 1:
+		if entry.Type != headerType {
+			return fmt.Errorf("record type is %q, expected %q", entry.Type, headerType)
+		}
+		if err := json.Unmarshal(entry.Data, &h.Header); err != nil {
+			return err
+		}
+		if h.Header.Version != FormatVersion {
+			return fmt.Errorf("format version is %d, expected %d", h.Header.Version, FormatVersion)
+		}
+		return nil
+	case entry.Type == trailerType:
+		var last trailer
+		if err := json.Unmarshal(entry.Data, &last); err != nil {
+			return err
+		}
+		if last.RecordCount != lineNumber-2 {
+			return fmt.Errorf("the trailer counts %d records, but the file has %d", last.RecordCount, lineNumber-2)
+		}
+		h.Complete = true
+		return nil
+	}
+	decode, known := decoders[entry.Type]
+	if !known {
+		return fmt.Errorf("unknown record type %q", entry.Type)
+	}
+	record, err := decode(entry.Data)
+	if err != nil {
+		return fmt.Errorf("record of type %q: %w", entry.Type, err)
+	}
+	h.Add(record)
+	return nil
+}
