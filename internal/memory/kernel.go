@@ -1,0 +1,166 @@
+package memory
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/driver"
+)
+
+const (
+	scanThreadCount = 8
+	// maxNameBytes keeps the name of a memfd within the kernel's limit.
+	maxNameBytes = 200
+	// unmapChunkBytes bounds the time for which one call holds the agent's address space lock.
+	unmapChunkBytes = 16 << 20
+	// minPopulateBytes is the run length from which one madvise is cheaper than page faults.
+	minPopulateBytes = 4 * PageSize
+)
+
+var errNotAttached = errors.New("memory region is not attached to a guest")
+
+// kernelBackend stores pages in a memfd.
+type kernelBackend struct {
+	file      *os.File
+	sizeBytes int64
+	guest     atomic.Pointer[guestMapping]
+	faultLoop sync.WaitGroup
+
+	// mappingMu is held for reading while mapping is accessed, and for writing to remove it.
+	mappingMu sync.RWMutex
+	// mapping is the agent's own mapping. It is only written to, because reading a hole through
+	// it would allocate the page. Unlike pwrite, stores to it scale with the number of threads.
+	mapping []byte
+}
+
+func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
+	name = "evac-ram:" + name[:min(len(name), maxNameBytes)]
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	k := &kernelBackend{file: os.NewFile(uintptr(descriptor), name), sizeBytes: sizeBytes}
+	err = k.file.Truncate(sizeBytes)
+	if err == nil {
+		// A guest that could shrink the file would crash the agent with SIGBUS.
+		_, err = unix.FcntlInt(uintptr(descriptor), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
+	}
+	if err == nil {
+		k.mapping, err = unix.Mmap(descriptor, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(err, k.file.Close())
+	}
+	return k, nil
+}
+
+func (k *kernelBackend) attach(mapping driver.Mapping) error {
+	if k.guest.Load() != nil {
+		return errors.New("memory region is already attached")
+	}
+	guest, err := openGuestMapping(mapping, k.sizeBytes)
+	if err != nil {
+		return err
+	}
+	k.guest.Store(guest)
+	return nil
+}
+
+func (k *kernelBackend) readRun(first uint32, data []byte) error {
+	_, err := k.file.ReadAt(data, int64(first)*PageSize)
+	return err
+}
+
+func (k *kernelBackend) writeRun(first uint32, data []byte) error {
+	k.mappingMu.RLock()
+	defer k.mappingMu.RUnlock()
+	if k.mapping == nil {
+		return ErrClosed
+	}
+	destination := k.mapping[int64(first)*PageSize:][:len(data)]
+	if len(data) >= minPopulateBytes {
+		if err := unix.Madvise(destination, unix.MADV_POPULATE_WRITE); err != nil && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("madvise(MADV_POPULATE_WRITE)", err)
+		}
+	}
+	copy(destination, data)
+	return nil
+}
+
+// finishWrites frees the agent's page tables, which are 2 MiB per GiB. The calls cannot fail on
+// a range that mmap returned.
+func (k *kernelBackend) finishWrites() {
+	k.mappingMu.Lock()
+	mapping := k.mapping
+	k.mapping = nil
+	k.mappingMu.Unlock()
+	if mapping == nil {
+		return
+	}
+	for offset := 0; offset < len(mapping); offset += unmapChunkBytes {
+		_ = unix.Madvise(mapping[offset:min(offset+unmapChunkBytes, len(mapping))], unix.MADV_DONTNEED)
+	}
+	_ = unix.Munmap(mapping)
+}
+
+func (k *kernelBackend) scanWritten(written *Bitmap) error {
+	guest := k.guest.Load()
+	if guest == nil {
+		return errNotAttached
+	}
+	err := processInParallel(written.pageCount, scanThreadCount, func(first, end uint32) error {
+		return guest.scanRange(first, end, written)
+	})
+	written.updateCount()
+	if err != nil {
+		return err
+	}
+	return guest.verifyAlive()
+}
+
+func (k *kernelBackend) armFaults(handleFault func(Fault)) error {
+	guest := k.guest.Load()
+	if guest == nil {
+		return errNotAttached
+	}
+	if err := guest.register(registerModeMissing | registerModeMinor | registerModeWriteProtect); err != nil {
+		return err
+	}
+	// The kernel cannot drop these modes without losing the written bits, so faults on holes are
+	// served for as long as the guest runs.
+	k.faultLoop.Go(func() { guest.readFaults(handleFault) })
+	return nil
+}
+
+func (k *kernelBackend) mapRun(first, count uint32, clean bool) error {
+	return k.guest.Load().continueRun(first, count, clean)
+}
+
+func (k *kernelBackend) mapHole(page uint32, clean bool) error {
+	guest := k.guest.Load()
+	err := guest.copyZeroPage(page, clean)
+	if errors.Is(err, unix.EEXIST) {
+		return guest.continueRun(page, 1, clean)
+	}
+	if err != nil {
+		return fmt.Errorf("map zero page %d: %w", page, err)
+	}
+	return nil
+}
+
+func (k *kernelBackend) close(released func()) {
+	if guest := k.guest.Load(); guest != nil {
+		guest.close()
+	}
+	k.faultLoop.Wait()
+	go func() {
+		k.finishWrites()
+		_ = k.file.Close()
+		released()
+	}()
+}

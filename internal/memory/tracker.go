@@ -1,0 +1,114 @@
+package memory
+
+import (
+	"fmt"
+	"time"
+)
+
+// A background scan costs the guest one write-protection fault for each page that it writes
+// again, and costs the agent a walk of the page tables. The interval bounds both.
+const (
+	minScanInterval = time.Second
+	// scanIntervalPerRewrite keeps faults of 1.5 us below 2.5% of one guest thread.
+	scanIntervalPerRewrite = 60 * time.Microsecond
+	// scanIntervalPerPage keeps a walk of 2 ns per page below 0.1% of one core.
+	scanIntervalPerPage = 2 * time.Microsecond
+)
+
+// Tracker is one consumer of dirty bits. Trackers do not affect each other.
+type Tracker struct {
+	region *Region
+	dirty  *Bitmap // Guarded by region.mu.
+}
+
+// NewTracker returns a Tracker for a copy that is all zeros: its first Collect reports every
+// page that may be non-zero, missing pages included. In a region that receives a migration, it
+// must be called after SetMissing.
+func (r *Region) NewTracker() *Tracker {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	tracker := &Tracker{region: r, dirty: r.populated.Clone()}
+	if r.incoming.missing != nil {
+		tracker.dirty.AddAll(r.incoming.missing)
+	}
+	r.trackers[tracker] = struct{}{}
+	return tracker
+}
+
+// Collect adds to dirty the pages that scans have found since the previous Collect. After Scan
+// and Collect, a copy of a page that is read afterwards stays current until a later Collect
+// reports the page.
+func (t *Tracker) Collect(dirty *Bitmap) {
+	t.region.mu.Lock()
+	defer t.region.mu.Unlock()
+	dirty.AddAll(t.dirty)
+	t.dirty.Clear()
+}
+
+// Close stops the accumulation of dirty bits.
+func (t *Tracker) Close() {
+	t.region.mu.Lock()
+	defer t.region.mu.Unlock()
+	delete(t.region.trackers, t)
+}
+
+// Scan adds every guest write that completed before the call to the trackers and the history.
+func (r *Region) Scan() error {
+	r.scanMu.Lock()
+	defer r.scanMu.Unlock()
+	if r.scanErr != nil {
+		return r.scanErr
+	}
+	r.written.Clear()
+	if err := r.backend.scanWritten(r.written); err != nil {
+		r.scanErr = fmt.Errorf("scan for written pages: %w", err)
+		return r.scanErr
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.recordScan(r.written, r.populated)
+	r.populated.AddAll(r.written)
+	for tracker := range r.trackers {
+		tracker.dirty.AddAll(r.written)
+	}
+	return nil
+}
+
+func (r *Region) scheduleScan(interval time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.isClosed {
+		return
+	}
+	if r.scanTimer == nil {
+		r.scanTimer = time.AfterFunc(interval, r.runBackgroundScan)
+	} else {
+		r.scanTimer.Reset(interval)
+	}
+}
+
+// runBackgroundScan maintains the history and the profile. It ends for good when a scan fails.
+func (r *Region) runBackgroundScan() {
+	r.mu.Lock()
+	if r.isClosed {
+		r.mu.Unlock()
+		return
+	}
+	r.workers.Add(1)
+	defer r.workers.Done()
+	// A migration that scans by itself must not find this scan in progress during its pause.
+	isScanDue := time.Since(r.history.lastScanTime) >= minScanInterval/2
+	r.mu.Unlock()
+	if isScanDue && r.Scan() != nil {
+		return
+	}
+	r.updateProfile()
+	r.mu.Lock()
+	rewriteCount := r.history.lastRewriteCount
+	r.mu.Unlock()
+	r.scheduleScan(computeScanInterval(r.pageCount, rewriteCount))
+}
+
+func computeScanInterval(pageCount uint32, rewriteCount int) time.Duration {
+	return max(minScanInterval, time.Duration(pageCount)*scanIntervalPerPage, time.Duration(rewriteCount)*scanIntervalPerRewrite)
+}

@@ -1,0 +1,265 @@
+package memory
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/driver"
+)
+
+// Constants of linux/userfaultfd.h and linux/fs.h.
+const (
+	ioctlAPI          = 0xc018aa3f
+	ioctlRegister     = 0xc020aa00
+	ioctlWake         = 0x8010aa02
+	ioctlCopy         = 0xc028aa03
+	ioctlWriteProtect = 0xc018aa06
+	ioctlContinue     = 0xc020aa07
+	ioctlPagemapScan  = 0xc0606610
+
+	apiVersion = 0xaa
+	// MISSING_SHMEM, THREAD_ID, MINOR_SHMEM, WP_HUGETLBFS_SHMEM, WP_UNPOPULATED and WP_ASYNC.
+	requiredFeatures = 1<<5 | 1<<8 | 1<<10 | 1<<12 | 1<<13 | 1<<15
+
+	registerModeMissing      = 1
+	registerModeWriteProtect = 2
+	registerModeMinor        = 4
+	writeProtectModeProtect  = 1
+	// installModeWriteProtect is both UFFDIO_COPY_MODE_WP and UFFDIO_CONTINUE_MODE_WP.
+	installModeWriteProtect = 2
+
+	eventPageFault    = 0x12
+	faultMessageBytes = 32
+
+	// PM_SCAN_WP_MATCHING and PM_SCAN_CHECK_WPASYNC.
+	scanFlags       = 1 | 2
+	categoryWritten = 2
+	// scanVectorLength equals the kernel's internal buffer. With a longer vector, walk_end can
+	// lie before the last returned range.
+	scanVectorLength = 512
+)
+
+type addressRange struct{ start, length uint64 }
+
+type scanArguments struct {
+	size, flags, start, end, walkEnd                              uint64
+	vector                                                        *[scanVectorLength]scannedRange
+	vectorLength, maxPages                                        uint64
+	categoryInverted, categoryMask, categoryAnyOfMask, returnMask uint64
+}
+
+type scannedRange struct{ start, end, categories uint64 }
+
+// guestMapping operates on the page tables of a guest process.
+type guestMapping struct {
+	userfaultfd *os.File
+	pagemap     *os.File
+	extent      addressRange
+}
+
+// openGuestMapping write-protects the whole mapping, so that the first scan does not report
+// untouched pages.
+func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, error) {
+	// The handshake precedes the duplication: until then the descriptor polls as POLLERR, which
+	// the runtime's poller would record as a permanent error.
+	handshake := struct{ api, features, ioctls uint64 }{api: apiVersion, features: requiredFeatures}
+	if _, err := callIoctl(mapping.Userfaultfd, ioctlAPI, unsafe.Pointer(&handshake)); err != nil {
+		return nil, fmt.Errorf("UFFDIO_API with features %#x, which need Linux 6.7: %w", requiredFeatures, err)
+	}
+	userfaultfd, err := duplicateNonblocking(mapping.Userfaultfd)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate userfaultfd: %w", err)
+	}
+	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", mapping.PID))
+	if err != nil {
+		return nil, errors.Join(err, userfaultfd.Close())
+	}
+	g := &guestMapping{userfaultfd, pagemap, addressRange{uint64(mapping.Address), uint64(sizeBytes)}}
+	if err := g.enableTracking(); err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *guestMapping) enableTracking() error {
+	if err := g.register(registerModeWriteProtect); err != nil {
+		return err
+	}
+	return processInParallel(uint32(g.extent.length/PageSize), scanThreadCount, func(first, end uint32) error {
+		arguments := struct {
+			extent addressRange
+			mode   uint64
+		}{g.getRange(first, end-first), writeProtectModeProtect}
+		_, err := callIoctl(g.userfaultfd, ioctlWriteProtect, unsafe.Pointer(&arguments))
+		return os.NewSyscallError("UFFDIO_WRITEPROTECT", err)
+	})
+}
+
+func duplicateNonblocking(file *os.File) (*os.File, error) {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var duplicate int
+	var duplicateErr error
+	err = connection.Control(func(descriptor uintptr) {
+		if duplicateErr = unix.SetNonblock(int(descriptor), true); duplicateErr == nil {
+			duplicate, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+		}
+	})
+	if err = errors.Join(err, duplicateErr); err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(duplicate), "userfaultfd"), nil
+}
+
+func callIoctl(file *os.File, request uintptr, arguments unsafe.Pointer) (int, error) {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var result uintptr
+	var errno unix.Errno
+	if err := connection.Control(func(descriptor uintptr) {
+		result, _, errno = unix.Syscall(unix.SYS_IOCTL, descriptor, request, uintptr(arguments))
+	}); err != nil {
+		return 0, err
+	}
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
+}
+
+func (g *guestMapping) getRange(first, count uint32) addressRange {
+	return addressRange{g.extent.start + uint64(first)*PageSize, uint64(count) * PageSize}
+}
+
+func (g *guestMapping) getPage(address uint64) uint32 {
+	return uint32((address - g.extent.start) / PageSize)
+}
+
+func (g *guestMapping) register(mode uint64) error {
+	arguments := struct {
+		extent       addressRange
+		mode, ioctls uint64
+	}{extent: g.extent, mode: mode}
+	_, err := callIoctl(g.userfaultfd, ioctlRegister, unsafe.Pointer(&arguments))
+	return os.NewSyscallError("UFFDIO_REGISTER", err)
+}
+
+// scanRange sets the bits of the written pages in [first, end) and protects them again.
+func (g *guestMapping) scanRange(first, end uint32, written *Bitmap) error {
+	extent := g.getRange(first, end-first)
+	arguments := &scanArguments{
+		size:         uint64(unsafe.Sizeof(scanArguments{})),
+		flags:        scanFlags,
+		start:        extent.start,
+		end:          extent.start + extent.length,
+		vector:       new([scanVectorLength]scannedRange),
+		vectorLength: scanVectorLength,
+		categoryMask: categoryWritten,
+		returnMask:   categoryWritten,
+	}
+	for arguments.start < arguments.end {
+		count, err := callIoctl(g.pagemap, ioctlPagemapScan, unsafe.Pointer(arguments))
+		if err != nil {
+			return os.NewSyscallError("PAGEMAP_SCAN", err)
+		}
+		for _, scanned := range arguments.vector[:count] {
+			written.setRange(g.getPage(scanned.start), g.getPage(scanned.end))
+		}
+		arguments.start = arguments.walkEnd
+	}
+	return nil
+}
+
+// verifyAlive fails if the guest's address space is gone, in which case a scan may have succeeded
+// without reporting the last writes.
+func (g *guestMapping) verifyAlive() error {
+	var entry [8]byte
+	if _, err := g.pagemap.ReadAt(entry[:], int64(g.extent.start/PageSize)*int64(len(entry))); err != nil {
+		return fmt.Errorf("guest process has exited: read %s: %w", g.pagemap.Name(), err)
+	}
+	return nil
+}
+
+func getInstallMode(clean bool) uint64 {
+	if clean {
+		return installModeWriteProtect
+	}
+	return 0
+}
+
+// continueRun maps pages of the memfd, skipping those that are already mapped.
+func (g *guestMapping) continueRun(first, count uint32, clean bool) error {
+	for end := first + count; first < end; {
+		arguments := struct {
+			extent      addressRange
+			mode        uint64
+			mappedBytes int64
+		}{extent: g.getRange(first, end-first), mode: getInstallMode(clean)}
+		_, err := callIoctl(g.userfaultfd, ioctlContinue, unsafe.Pointer(&arguments))
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, unix.EAGAIN):
+			first += uint32(max(arguments.mappedBytes, 0) / PageSize)
+		case errors.Is(err, unix.EEXIST):
+			extent := g.getRange(first, 1)
+			if _, err := callIoctl(g.userfaultfd, ioctlWake, unsafe.Pointer(&extent)); err != nil {
+				return os.NewSyscallError("UFFDIO_WAKE", err)
+			}
+			first++
+		default:
+			return os.NewSyscallError("UFFDIO_CONTINUE", err)
+		}
+	}
+	return nil
+}
+
+// copyZeroPage allocates and maps a hole. It returns EEXIST if the page has storage.
+func (g *guestMapping) copyZeroPage(page uint32, clean bool) error {
+	for {
+		arguments := struct {
+			destination  uint64
+			source       *[PageSize]byte
+			length, mode uint64
+			copiedBytes  int64
+		}{destination: g.getRange(page, 1).start, source: &zeroPage, length: PageSize, mode: getInstallMode(clean)}
+		_, err := callIoctl(g.userfaultfd, ioctlCopy, unsafe.Pointer(&arguments))
+		if !errors.Is(err, unix.EAGAIN) {
+			return os.NewSyscallError("UFFDIO_COPY", err)
+		}
+		runtime.Gosched()
+	}
+}
+
+// readFaults returns when the userfaultfd is closed.
+func (g *guestMapping) readFaults(handleFault func(Fault)) {
+	buffer := make([]byte, 64*faultMessageBytes)
+	for {
+		length, err := g.userfaultfd.Read(buffer)
+		if err != nil {
+			return
+		}
+		for messages := buffer[:length]; len(messages) >= faultMessageBytes; messages = messages[faultMessageBytes:] {
+			address := binary.NativeEndian.Uint64(messages[16:])
+			if messages[0] == eventPageFault && address-g.extent.start < g.extent.length {
+				handleFault(Fault{Page: g.getPage(address), Thread: binary.NativeEndian.Uint32(messages[24:])})
+			}
+		}
+	}
+}
+
+func (g *guestMapping) close() {
+	_ = g.userfaultfd.Close()
+	_ = g.pagemap.Close()
+}
