@@ -1,0 +1,30 @@
+// Package transport carries calls, one-way messages, streams and datagrams between hosts.
+//
+// # Connections
+//
+// Every TCP connection uses TLS 1.3 with certificates of the cluster's CA on both sides. The
+// certificate names the HostID, and the dialer checks it, so a new host at an old address never
+// receives traffic for its predecessor. ALPN carries the protocol version. The same listener serves
+// pki.JoinProtocol.
+//
+// A host dials one multiplexed connection per peer and class on first use, so a large disk write
+// never delays Raft. At most one dial per such connection is in flight. A connection closes after
+// idleTimeout without calls or messages. Each Stream has a connection of its own.
+//
+// A connection fails when the peer's kernel stops acknowledging data (see SystemNetwork). A frozen
+// process does not fail its connections; callers need a context deadline for that.
+//
+// # Guarantees
+//
+// A call runs at most once and is never retried. Messages to one peer are handled in the order of
+// Send, but any of them may be lost. Datagrams may be lost or reordered.
+//
+// # Wire format
+//
+// All integers are big-endian. After the handshake both directions consist of frames:
+//
+//	kind (1) | name length (1) | payload length (4) | value (8) | name | payload
+//
+// The dialer's first frame is frameHello or frameOpenStream. frame.go lists the kinds and the
+// meaning of their fields. An unknown kind or an oversized payload closes the connection.
+package transport
