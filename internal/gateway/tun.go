@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/driver"
+)
+
+const (
+	tunControlPath = "/dev/net/tun"
+	// tunQueueLength, in packets, covers a scheduling delay of 600 ms at 50,000 packets/s.
+	tunQueueLength = 32768
+	tunBatchSize   = 64
+)
+
+// tunDevice is a TUN device without offloads. Every packet is written by its own system call, right
+// after its own lease check.
+type tunDevice struct {
+	fd   int
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// createTUN creates the device, brings it up and routes network to it. Closing the device removes
+// both.
+func createTUN(name string, network netip.Prefix) (*tunDevice, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, fmt.Errorf("TUN name %q: %w", name, err)
+	}
+	fd, err := unix.Open(tunControlPath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s (a gateway needs access to it and CAP_NET_ADMIN): %w", tunControlPath, err)
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("create TUN %s (it must be unused, and a gateway needs CAP_NET_ADMIN): %w", name, err)
+	}
+	device := &tunDevice{fd: fd, file: os.NewFile(uintptr(fd), name)}
+	if device.raw, err = device.file.SyscallConn(); err == nil {
+		err = configureLink(request.Name(), network)
+	}
+	if err != nil {
+		device.close()
+		return nil, fmt.Errorf("configure TUN %s: %w", name, err)
+	}
+	return device, nil
+}
+
+func configureLink(name string, network netip.Prefix) error {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return err
+	}
+	if err := netlink.LinkSetMTU(link, driver.MTU); err != nil {
+		return fmt.Errorf("set MTU %d: %w", driver.MTU, err)
+	}
+	if err := netlink.LinkSetTxQLen(link, tunQueueLength); err != nil {
+		return fmt.Errorf("set queue length %d: %w", tunQueueLength, err)
+	}
+	if err := netlink.LinkSetUp(link); err != nil {
+		return fmt.Errorf("bring up: %w", err)
+	}
+	destination := &net.IPNet{IP: network.Masked().Addr().AsSlice(), Mask: net.CIDRMask(network.Bits(), 32)}
+	if err := netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Scope: netlink.SCOPE_LINK}); err != nil {
+		return fmt.Errorf("add route to %s: %w", network, err)
+	}
+	return nil
+}
+
+// receive passes batches of packets to handleBatch until the device fails or stopReceiving is
+// called. The packets are valid during the call.
+func (d *tunDevice) receive(handleBatch func(packets [][]byte)) error {
+	// The extra byte distinguishes an oversized packet from a full one.
+	var buffers [tunBatchSize][driver.MTU + 1]byte
+	packets := make([][]byte, 0, tunBatchSize)
+	var readErr error
+	readBatch := func(fd uintptr) bool {
+		for len(packets) < tunBatchSize {
+			buffer := buffers[len(packets)][:]
+			switch length, err := unix.Read(int(fd), buffer); err { //nolint:errorlint // unix.Read returns a bare Errno.
+			case nil:
+				packets = append(packets, buffer[:length])
+			case unix.EINTR:
+			case unix.EAGAIN:
+				return len(packets) > 0
+			default:
+				readErr = err
+				return true
+			}
+		}
+		return true
+	}
+	for readErr == nil {
+		packets = packets[:0]
+		if err := d.raw.Read(readBatch); err != nil {
+			return err
+		}
+		handleBatch(packets)
+	}
+	return fmt.Errorf("read TUN %s: %w", d.file.Name(), readErr)
+}
+
+// writePacket never blocks. It bypasses os.File and the Go scheduler, so that nothing can delay it
+// after the caller's lease check. It must not be called during or after close.
+func (d *tunDevice) writePacket(packet []byte) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(d.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)))
+	return errno == 0
+}
+
+func (d *tunDevice) stopReceiving() { _ = d.file.SetReadDeadline(time.Unix(1, 0)) }
+
+func (d *tunDevice) close() { _ = d.file.Close() }

@@ -1,0 +1,108 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/routelease"
+)
+
+const (
+	// gatewayTimeout is the silence after which flows leave a gateway. Moving a flow costs nothing,
+	// so one late heartbeat suffices.
+	gatewayTimeout = routelease.HeartbeatInterval * 8 / 5
+	// gatewayRetention is how long a silent gateway is remembered.
+	gatewayRetention = 10 * routelease.LeaseDuration
+	// announcementInterval is the minimum time between periodic announcements to one gateway.
+	announcementInterval = routelease.HeartbeatInterval * 3 / 2
+)
+
+type gatewayContact struct {
+	id                              ids.HostID
+	lastHeartbeat, lastAnnouncement time.Time
+}
+
+// gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
+type gatewaySet struct {
+	mu       sync.RWMutex
+	contacts []gatewayContact
+}
+
+// recordHeartbeat reports whether the gateway is due for announcements.
+func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	current := gatewayContact{id: gateway}
+	others := s.contacts[:0]
+	for _, contact := range s.contacts {
+		if contact.id == gateway {
+			current = contact
+		} else if now.Sub(contact.lastHeartbeat) < gatewayRetention {
+			others = append(others, contact)
+		}
+	}
+	current.lastHeartbeat = now
+	isDue := now.Sub(current.lastAnnouncement) >= announcementInterval
+	if isDue {
+		current.lastAnnouncement = now
+	}
+	s.contacts = append(others, current)
+	return isDue
+}
+
+// appendHeardWithin appends the gateways whose latest heartbeat is younger than maxAge.
+func (s *gatewaySet) appendHeardWithin(gateways []ids.HostID, maxAge time.Duration) []ids.HostID {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, contact := range s.contacts {
+		if time.Since(contact.lastHeartbeat) < maxAge {
+			gateways = append(gateways, contact.id)
+		}
+	}
+	return gateways
+}
+
+// appendUsable appends the gateways for guest output. If all are silent, as after a local freeze,
+// it appends the one that was heard last.
+func (s *gatewaySet) appendUsable(gateways []ids.HostID) []ids.HostID {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	now := time.Now()
+	for i, contact := range s.contacts {
+		if i == len(s.contacts)-1 || now.Sub(contact.lastHeartbeat) < gatewayTimeout {
+			gateways = append(gateways, contact.id)
+		}
+	}
+	return gateways
+}
+
+// selectGateway picks a gateway for a valid IPv4 packet by rendezvous hashing, so the loss of one
+// gateway moves no flow of another.
+func selectGateway(gateways []ids.HostID, packet []byte) ids.HostID {
+	flow := binary.LittleEndian.Uint64(packet[12:])
+	headerLength := int(packet[0]&0x0f) * 4
+	isFragment := binary.BigEndian.Uint16(packet[6:])&0x3fff != 0
+	const protocolTCP, protocolUDP = 6, 17
+	if (packet[9] == protocolTCP || packet[9] == protocolUDP) && !isFragment && len(packet) >= headerLength+4 {
+		flow = mixBits(flow) + uint64(binary.LittleEndian.Uint32(packet[headerLength:]))
+	}
+	flow = mixBits(flow)
+	var selected ids.HostID
+	var highestScore uint64
+	for _, gateway := range gateways {
+		if score := mixBits(flow ^ uint64(gateway)); score >= highestScore {
+			selected, highestScore = gateway, score
+		}
+	}
+	return selected
+}
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
