@@ -1,0 +1,48 @@
+package blockstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// maxConcurrentCopies bounds the copies that a host receives, and those that it serves. Two keep
+// the link busy while one of them waits; more would delay the completion of the first.
+const maxConcurrentCopies = 2
+
+// copyLimiter admits a bounded number of copies, lowest rank first.
+type copyLimiter struct {
+	mu    sync.Mutex
+	slots []*copySlot
+}
+
+type copySlot struct {
+	rank   int
+	cancel context.CancelFunc
+}
+
+// tryAcquire takes a free slot, or that of the copy with the highest rank above rank. The
+// returned context ends if the slot is taken in turn.
+func (l *copyLimiter) tryAcquire(ctx context.Context, rank int) (slotContext context.Context, release func(), ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.slots) == maxConcurrentCopies {
+		// The slots are in ascending order of rank, and then of age.
+		last := l.slots[len(l.slots)-1]
+		if last.rank <= rank {
+			return nil, nil, false
+		}
+		last.cancel()
+		l.slots = l.slots[:len(l.slots)-1]
+	}
+	slot := &copySlot{rank: rank}
+	slotContext, slot.cancel = context.WithCancel(ctx)
+	l.slots = append(l.slots, slot)
+	slices.SortStableFunc(l.slots, func(a, b *copySlot) int { return a.rank - b.rank })
+	return slotContext, func() {
+		slot.cancel()
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.slots = slices.DeleteFunc(l.slots, func(other *copySlot) bool { return other == slot })
+	}, true
+}

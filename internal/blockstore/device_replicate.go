@@ -1,0 +1,227 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/blockstore/replicastore"
+	"evac/internal/ids"
+	"evac/internal/ownership/diskrecord"
+)
+
+// The timeouts of a round are counted in ticks, so that a freeze of the local process does not
+// expire them. They start when a complete replica has acknowledged the batch.
+const (
+	roundTickInterval = 50 * time.Millisecond
+	// failingTickLimit applies to a replica whose last request returned an error.
+	failingTickLimit = int(time.Second / roundTickInterval)
+	// silentTickLimit applies to a replica whose host answers heartbeats, as on a slow link.
+	silentTickLimit = int(10 * time.Second / roundTickInterval)
+	// refreshTickCount is the period of record reads while a round is blocked.
+	refreshTickCount = int(500 * time.Millisecond / roundTickInterval)
+)
+
+// replicaKey distinguishes a replica from a later one on the same host.
+type replicaKey struct {
+	host        ids.HostID
+	joinVersion uint64
+}
+
+// delivery is the state of a batch with respect to one replica.
+type delivery struct {
+	isInFlight, isAcknowledged bool
+	// version is that of the last request, and err is its result.
+	version diskrecord.Version
+	err     error
+	// retryTick is the tick from which the request is repeated under the same version.
+	retryTick int
+}
+
+type deliveryResult struct {
+	delivery *delivery
+	err      error
+}
+
+// round delivers one batch to every recorded replica. It never abandons the batch, so the
+// batches of a device form one chain.
+type round struct {
+	device     *Device
+	ctx        context.Context
+	batch      replicastore.Batch
+	deliveries map[replicaKey]*delivery
+	results    chan deliveryResult
+	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
+	tick, lagTickCount int
+	needsRefresh       bool
+}
+
+// replicateBatch returns nil when every replica of the record has batch. If needsRedundancy is
+// set, it also waits until the record has enough replicas on stable hosts.
+func (d *Device) replicateBatch(batch replicastore.Batch, needsRedundancy bool) error {
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	r := &round{
+		device: d, ctx: ctx, batch: batch, deliveries: make(map[replicaKey]*delivery),
+		results: make(chan deliveryResult, diskrecord.MaxReplicaCount),
+	}
+	ticker := time.NewTicker(roundTickInterval)
+	defer ticker.Stop()
+	for {
+		record := d.watchReplicas()
+		if r.sendRequests(record) && (!needsRedundancy || d.store.hasRedundancy(record, record.ListHosts())) {
+			break
+		}
+		if err := r.waitForEvent(record, ticker); err != nil {
+			return err
+		}
+		if err := r.updateRecord(); err != nil {
+			return err
+		}
+	}
+	if !batch.Stamp.IsZero() {
+		d.mu.Lock()
+		d.acknowledged = batch.Stamp
+		d.mu.Unlock()
+	}
+	return nil
+}
+
+func (r *round) getDelivery(replica diskrecord.Replica) *delivery {
+	key := replicaKey{replica.Host, replica.JoinVersion}
+	if r.deliveries[key] == nil {
+		r.deliveries[key] = &delivery{}
+	}
+	return r.deliveries[key]
+}
+
+// sendRequests starts the requests that are due, and reports whether all replicas have the batch.
+func (r *round) sendRequests(record diskrecord.Record) bool {
+	d, isDelivered := r.device, true
+	for _, replica := range record.Replicas {
+		state := r.getDelivery(replica)
+		isDelivered = isDelivered && state.isAcknowledged
+		if state.isAcknowledged || state.isInFlight || state.version == record.GetVersion() && r.tick < state.retryTick {
+			continue
+		}
+		state.isInFlight, state.version = true, record.GetVersion()
+		request := writeRequest{Disk: d.disk, Version: state.version, Batch: r.batch, IsComplete: replica.Complete}
+		d.calls.Go(func() {
+			_, err := writeMethod.Call(r.ctx, d.store.config.Transport, replica.Host, request)
+			select {
+			case r.results <- deliveryResult{state, err}:
+			case <-r.ctx.Done():
+			}
+		})
+	}
+	return isDelivered
+}
+
+func (r *round) waitForEvent(record diskrecord.Record, ticker *time.Ticker) error {
+	select {
+	case result := <-r.results:
+		return r.recordResult(result)
+	case <-r.device.changed:
+	case <-ticker.C:
+		r.tick++
+		if r.hasCompleteCopy(record) {
+			r.lagTickCount++
+		}
+		r.needsRefresh = r.needsRefresh || r.tick%refreshTickCount == 0 && r.isBlocked(record)
+	case <-r.ctx.Done():
+		return r.device.Err()
+	}
+	return nil
+}
+
+func (r *round) recordResult(result deliveryResult) error {
+	state := result.delivery
+	state.isInFlight, state.isAcknowledged, state.err = false, result.err == nil, result.err
+	state.retryTick = r.tick + 2
+	switch {
+	case errors.Is(result.err, ErrStaleEpoch):
+		return result.err
+	case errors.Is(result.err, replicastore.ErrStaleSetVersion):
+		record, _ := r.device.getState()
+		r.needsRefresh = r.needsRefresh || record.GetVersion() == state.version
+		state.err = nil // The replica is healthy.
+	}
+	return nil
+}
+
+func (r *round) hasCompleteCopy(record diskrecord.Record) bool {
+	for _, replica := range record.Replicas {
+		if replica.Complete && r.getDelivery(replica).isAcknowledged {
+			return true
+		}
+	}
+	return false
+}
+
+// isBlocked reports whether the round waits for anything other than healthy replicas.
+func (r *round) isBlocked(record diskrecord.Record) bool {
+	isAnyPending := false
+	for _, replica := range record.Replicas {
+		if state := r.getDelivery(replica); !state.isAcknowledged {
+			if state.err != nil || r.device.store.isSuspect(replica.Host) {
+				return true
+			}
+			isAnyPending = true
+		}
+	}
+	return !isAnyPending
+}
+
+// listFailedHosts returns the replicas that the round should no longer wait for.
+func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
+	var hosts []ids.HostID
+	for _, replica := range record.Replicas {
+		state := r.getDelivery(replica)
+		if state.isAcknowledged {
+			continue
+		}
+		if errors.Is(state.err, replicastore.ErrNotFound) || errors.Is(state.err, replicastore.ErrDiverged) ||
+			state.err != nil && r.lagTickCount >= failingTickLimit || r.lagTickCount >= silentTickLimit ||
+			r.device.store.isSuspect(replica.Host) {
+			hosts = append(hosts, replica.Host)
+		}
+	}
+	return hosts
+}
+
+// updateRecord reads the record if it may be outdated, and commits the removal of failed
+// replicas. The read must succeed first: an owner that can send but not receive removes nothing.
+func (r *round) updateRecord() error {
+	d := r.device
+	record, _ := d.getState()
+	if !r.needsRefresh && (!r.hasCompleteCopy(record) || len(r.listFailedHosts(record)) == 0) {
+		return nil
+	}
+	r.needsRefresh = false
+	if isCurrent, err := d.refreshRecord(); !isCurrent {
+		return err
+	}
+	for len(r.results) > 0 {
+		if err := r.recordResult(<-r.results); err != nil {
+			return err
+		}
+	}
+	record, acknowledged := d.getState()
+	failedHosts := r.listFailedHosts(record)
+	if !r.hasCompleteCopy(record) {
+		if record.Lost && len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
+			return fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
+		}
+		return nil
+	}
+	if len(failedHosts) == 0 {
+		return nil
+	}
+	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))
+	if err == nil {
+		d.store.config.Logger.Info("removed unresponsive disk replicas", "disk", d.disk, "hosts", failedHosts)
+	}
+	d.adoptRecord(updated)
+	return nil
+}

@@ -1,0 +1,163 @@
+package blockstore
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/membership"
+	"evac/internal/ownership/diskrecord"
+	"evac/internal/wire"
+)
+
+func TestReturningReplicaCopiesOnlyChangedBlocks(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHost(3)
+		for index := range int64(5) {
+			c.writeBlock(device, index*70, 2)
+		}
+		time.Sleep(time.Minute)
+		c.startHost(3)
+		c.waitUntilReplicasAre(1, 2, 3)
+		c.requireIdenticalReplicas(device)
+		if copied := c.hosts[3].store.GetUsage().CopiedBytes; copied > 5*blockSize {
+			t.Fatalf("resync copied %d bytes for 5 changed blocks", copied)
+		}
+	})
+}
+
+func TestRebuildSurvivesMigrationsAndNeedsNoOwner(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, linkRate: 256 << 10}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(2, 1)
+		c.fillDisk(device, 1)
+		c.setLeaving(1, true)
+		for epoch := ids.Epoch(2); epoch < 8; epoch++ {
+			time.Sleep(300 * time.Millisecond)
+			device = c.attachDisk(ids.HostID(2+epoch%2), epoch)
+			c.writeBlock(device, int64(epoch)*40, uint64(epoch))
+		}
+		device.Close()
+		c.waitUntilReplicasAre(2, 3, 4)
+		c.requireIdenticalReplicas(c.attachDisk(4, 10))
+		if copied := c.hosts[4].store.GetUsage().CopiedBytes; copied > testSizeBytes {
+			t.Fatalf("rebuild copied %d bytes of a disk of %d", copied, testSizeBytes)
+		}
+	})
+}
+
+func TestRebuildDoesNotPropagateCorruption(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(4, 1), 1)
+		c.corruptBlock(2, 4)
+		c.corruptBlock(3, 5)
+		c.setLeaving(1, true)
+		c.waitUntilReplicasAre(2, 3, 4)
+		for _, block := range c.readLocalBlocks(4) {
+			if !bytes.Equal(block.Data, makeBlock(1)) {
+				t.Fatalf("block %d of the new replica differs from the written value", block.Index)
+			}
+		}
+	})
+}
+
+func TestPartialReplicaNeverServes(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: 256 << 10}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(2, 1), 1)
+		c.setLeaving(1, true)
+		c.waitUntil("the rebuild has begun", func() bool { return c.hosts[4].store.GetUsage().CopiedBytes > 0 })
+		for host := range ids.HostID(4) {
+			c.crashHost(host + 1)
+		}
+		c.startHost(4)
+		requireError(t, c.hosts[4].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*time.Minute)), ErrDiskLost)
+
+		c.startHost(2)
+		c.startHost(3)
+		c.waitUntil("the disk is no longer lost", func() bool { return !c.readRecord().Lost })
+		device := c.attachDisk(4, 3)
+		c.requireBlock(device, testBlockCount-1, 1)
+		c.waitUntilReplicasAre(2, 3, 4)
+		c.requireIdenticalReplicas(device)
+	})
+}
+
+func TestControllerFixesZoneSpreadOnce(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6}, func(t *testing.T, c *testCluster) {
+		setCordoned := func(isCordoned bool) {
+			c.hosts[6].directory.UpdateLocal(func(member *membership.Member) { member.Cordoned = isCordoned })
+		}
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		setCordoned(true)
+		c.setLeaving(3, true)
+		c.waitUntilReplicasAre(1, 2, 4)
+		setCordoned(false)
+		c.waitUntilReplicasAre(1, 2, 6)
+		c.waitUntil("the replaced replica is deleted", func() bool { return c.hosts[4].store.GetUsage().UsedBytes == 0 })
+		before := c.readRecord()
+		time.Sleep(3 * time.Minute)
+		if after := c.readRecord(); after.GetVersion() != before.GetVersion() {
+			t.Fatalf("record changed from %+v to %+v", before, after)
+		}
+	})
+}
+
+func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(t *testing.T, c *testCluster) {
+		ctx, store := c.newContext(time.Hour), c.getObserver()
+		_, err := c.hosts[3].store.ReserveSpace(7 * testSizeBytes)
+		requireNoError(t, err)
+		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, []ids.HostID{1, 2, 3}), ErrNoCapacity)
+		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, []ids.HostID{1, 1}), ErrInvalidArgument)
+		requireError(t, store.CreateDisk(ctx, 2, 100, []ids.HostID{1}), ErrInvalidArgument)
+		device := c.attachDisk(1, 1)
+		c.writeBlock(device, 0, 1)
+		requireError(t, store.CreateDisk(ctx, testDisk, testSizeBytes, []ids.HostID{1, 2, 3}), ErrDiskExists)
+		c.requireBlock(device, 0, 1)
+		if disks := c.hosts[1].store.GetUsage().Replicas; !slices.Equal(disks, []ids.VMID{testDisk}) {
+			t.Fatalf("host 1 has replicas of %v, expected only %v", disks, testDisk)
+		}
+
+		c.crashHost(3)
+		requireNoError(t, store.DeleteDisk(ctx, testDisk))
+		requireNoError(t, store.DeleteDisk(ctx, testDisk))
+		requireError(t, device.WriteAt(ctx, makeBlock(2), 0), ErrDiskLost)
+		c.startHost(3)
+		time.Sleep(2 * creationTimeout)
+		for id, host := range c.hosts {
+			if usage := host.store.GetUsage(); usage.UsedBytes != 0 {
+				t.Errorf("host %s has usage %+v after the deletion", id, usage)
+			}
+		}
+	})
+}
+
+func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
+	var limiter copyLimiter
+	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2)
+	newer, _, _ := limiter.tryAcquire(t.Context(), 2)
+	if _, _, ok := limiter.tryAcquire(t.Context(), 2); ok {
+		t.Fatal("a third copy of equal rank was admitted")
+	}
+	if _, _, ok := limiter.tryAcquire(t.Context(), 0); !ok || older.Err() != nil || newer.Err() == nil {
+		t.Fatalf("admitted is %t, older copy has error %v, newer has %v", ok, older.Err(), newer.Err())
+	}
+	releaseOlder()
+	if _, _, ok := limiter.tryAcquire(t.Context(), 3); !ok {
+		t.Fatal("a released slot was not reused")
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	payload := wire.Encode(copyRequest{Extent: 1, Stamps: []diskrecord.Stamp{{Epoch: 1}}})
+	f.Add(append([]byte{byte(len(payload)), 0, 0, 0}, payload...))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request, err := readFrame[copyRequest](bytes.NewReader(data)); err == nil && len(request.Stamps) > len(data) {
+			t.Fatalf("%d bytes decoded to %d stamps", len(data), len(request.Stamps))
+		}
+	})
+}
