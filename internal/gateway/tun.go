@@ -17,8 +17,9 @@ import (
 
 const (
 	tunControlPath = "/dev/net/tun"
-	// tunQueueLength, in packets, covers a scheduling delay of 600 ms at 50,000 packets/s.
-	tunQueueLength = 32768
+	// tunQueueLength, in packets, covers a scheduling delay of 600 ms at 50,000 packets/s. The kernel
+	// rejects 32,768.
+	tunQueueLength = 30000
 	tunBatchSize   = 64
 )
 
