@@ -1,0 +1,162 @@
+package migration
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"evac/internal/memory"
+)
+
+// A page frame is the payload of messagePages:
+//
+//	flags (1 byte) | page count (1 byte) | one uint32 per page | contents
+//
+// Each uint32 is a page index, with zeroPageBit set if the page is zero. The contents of the other
+// pages follow in order, as one s2 block if flagCompressed is set.
+const (
+	flagCompressed = 1
+	// flagFinal marks contents that were read after the last scan of the paused guest.
+	flagFinal   = 2
+	zeroPageBit = 1 << 31
+
+	frameHeaderBytes = 2
+	maxFramePages    = memory.MaxBatchPages
+
+	// compressionProbeInterval is the number of frames between attempts while compression does
+	// not pay.
+	compressionProbeInterval = 32
+	// compressionGainWeight is the weight of one frame in the moving average of the gain.
+	compressionGainWeight = 1.0 / 8
+)
+
+var zeroPage [memory.PageSize]byte
+
+// frameEncoder builds messages in reused buffers, so that a page is copied once before TLS.
+type frameEncoder struct {
+	options    Options
+	message    []byte
+	compressed []byte
+	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
+	gainSeconds       float64
+	skippedFrameCount int
+}
+
+func getContentsOffset(pageCount int) int { return messageHeaderBytes + frameHeaderBytes + 4*pageCount }
+
+// prepareContents returns the buffer that the caller fills with pages before encodeMessage.
+func (f *frameEncoder) prepareContents(pageCount int) []byte {
+	length := getContentsOffset(pageCount) + pageCount*memory.PageSize
+	f.message = slices.Grow(f.message[:0], length)[:length]
+	return f.message[getContentsOffset(pageCount):]
+}
+
+// encodeMessage returns a message that is valid until the next prepareContents. flowRate is the
+// share of the link, in bytes per second, that the calling goroutine has to fill.
+func (f *frameEncoder) encodeMessage(pages []uint32, isFinal bool, flowRate int64) []byte {
+	offset := getContentsOffset(len(pages))
+	message, end := f.message, offset
+	for index, page := range pages {
+		start := offset + index*memory.PageSize
+		content := message[start : start+memory.PageSize]
+		if !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]) {
+			page |= zeroPageBit
+		} else {
+			if end != start {
+				copy(message[end:], content)
+			}
+			end += memory.PageSize
+		}
+		binary.LittleEndian.PutUint32(message[getContentsOffset(index):], page)
+	}
+	message = message[:end]
+	var flags byte
+	if isFinal {
+		flags |= flagFinal
+	}
+	if compressed := f.compressMessage(message, offset, flowRate); compressed != nil {
+		message, flags = compressed, flags|flagCompressed
+	}
+	message[0] = byte(messagePages)
+	binary.LittleEndian.PutUint32(message[1:], uint32(len(message)-messageHeaderBytes))
+	message[messageHeaderBytes], message[messageHeaderBytes+1] = flags, byte(len(pages))
+	return message
+}
+
+// compressMessage returns a copy of message with the bytes from offset compressed, or nil.
+func (f *frameEncoder) compressMessage(message []byte, offset int, flowRate int64) []byte {
+	contents := message[offset:]
+	if f.options.DisableCompression || len(contents) == 0 {
+		return nil
+	}
+	if f.gainSeconds < 0 && f.skippedFrameCount < compressionProbeInterval {
+		f.skippedFrameCount++
+		return nil
+	}
+	f.skippedFrameCount = 0
+	capacity := offset + s2.MaxEncodedLen(len(contents))
+	f.compressed = slices.Grow(f.compressed[:0], capacity)[:capacity]
+	start := time.Now()
+	length := len(s2.Encode(f.compressed[offset:], contents))
+	gain := float64(max(0, len(contents)-length))/float64(flowRate) - time.Since(start).Seconds()
+	// A preempted encoder must not disable compression for long, hence the lower bound.
+	gain = max(gain, -float64(len(contents))/float64(flowRate))
+	f.gainSeconds += compressionGainWeight * (gain - f.gainSeconds)
+	if length >= len(contents) {
+		return nil
+	}
+	copy(f.compressed, message[:offset])
+	return f.compressed[:offset+length]
+}
+
+// frame is a decoded page frame. Its slices are reused by the next decodePayload.
+type frame struct {
+	isFinal      bool
+	contentPages []uint32
+	zeroPages    []uint32
+	contents     []byte
+	decompressed []byte
+}
+
+func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
+	if len(payload) < frameHeaderBytes {
+		return fmt.Errorf("page frame has only %d bytes", len(payload))
+	}
+	flags, pageCount, payload := payload[0], int(payload[1]), payload[frameHeaderBytes:]
+	if flags&^(flagCompressed|flagFinal) != 0 || pageCount > maxFramePages || len(payload) < 4*pageCount {
+		return fmt.Errorf("page frame with flags %#x, %d pages and %d bytes is invalid", flags, pageCount, len(payload))
+	}
+	f.isFinal, f.contentPages, f.zeroPages = flags&flagFinal != 0, f.contentPages[:0], f.zeroPages[:0]
+	for index := range pageCount {
+		entry := binary.LittleEndian.Uint32(payload[4*index:])
+		page := entry &^ zeroPageBit
+		switch {
+		case page >= regionPageCount:
+			return fmt.Errorf("page %d is outside a region of %d pages", page, regionPageCount)
+		case entry == page:
+			f.contentPages = append(f.contentPages, page)
+		default:
+			f.zeroPages = append(f.zeroPages, page)
+		}
+	}
+	f.contents = payload[4*pageCount:]
+	length, expectedLength := len(f.contents), len(f.contentPages)*memory.PageSize
+	var err error
+	if flags&flagCompressed != 0 {
+		if length, err = s2.DecodedLen(f.contents); err == nil && length == expectedLength {
+			f.decompressed, err = s2.Decode(f.decompressed[:cap(f.decompressed)], f.contents)
+			f.contents = f.decompressed
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("decompress page frame: %w", err)
+	}
+	if length != expectedLength {
+		return fmt.Errorf("page frame has %d bytes of contents, expected %d", length, expectedLength)
+	}
+	return nil
+}

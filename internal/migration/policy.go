@@ -1,0 +1,165 @@
+package migration
+
+import (
+	"time"
+
+	"evac/internal/memory"
+)
+
+const (
+	// unpacedLinkRate is assumed, in bytes per second, if the link rate is not configured.
+	unpacedLinkRate = 1250e6
+	// bytesPerFlow is the rate that one flow sustains into memory that was never touched.
+	bytesPerFlow = 200e6
+	// frameDuration bounds how long one frame occupies a slow link.
+	frameDuration = 3 * time.Millisecond
+	minFramePages = 4
+	// windowDuration bounds the unacknowledged data, beyond the round-trip time.
+	windowDuration  = 20 * time.Millisecond
+	minWindowFrames = 4
+
+	pauseDuration = 10 * time.Millisecond
+	// minPausePages covers the pages that a guest writes for one request.
+	minPausePages = 12
+
+	// maxWasteFraction is the share of memory that may be sent twice before pre-copy is given up.
+	maxWasteFraction = 0.08
+	// hotWasteFraction replaces maxWasteFraction when the dirty rate rules out convergence.
+	hotWasteFraction = 0.01
+	// wireOverheadFraction covers frame, TLS and TCP/IP headers at an MTU of 1,500 bytes.
+	wireOverheadFraction = 0.05
+
+	// deadlineMargin is the time that a cutover and the last pages need before a deadline.
+	deadlineMargin = time.Second
+	// throttledDirtyFraction is the dirty rate, as a share of the link, that throttling aims for.
+	throttledDirtyFraction = 0.3
+	maxThrottle            = 0.99
+)
+
+// Strategy selects the response to a pre-copy that does not converge.
+type Strategy uint8
+
+const (
+	// StrategyPostcopy bounds the bytes sent, but the guest is lost if either host fails before
+	// the last page arrives.
+	StrategyPostcopy Strategy = iota
+	// StrategyThrottle slows the guest with SenderOptions.Throttle. It falls back to post-copy
+	// if the deadline is near or the highest throttle is insufficient.
+	StrategyThrottle
+)
+
+// tuning holds the sizes that follow from the link rate.
+type tuning struct {
+	bulkFlowCount   int
+	urgentFlowCount int
+	framePages      int
+	// windowFrames limits the unacknowledged frames of one bulk flow.
+	windowFrames int
+}
+
+func countPages(linkRate int64, duration time.Duration) int {
+	return int(float64(linkRate) * duration.Seconds() / memory.PageSize)
+}
+
+func computeTuning(linkRate int64, roundTripTime time.Duration, flowCount int) tuning {
+	if flowCount <= 0 {
+		flowCount = int((linkRate + bytesPerFlow - 1) / bytesPerFlow)
+	}
+	flowCount = min(max(flowCount, 1), maxFlowCount)
+	framePages := min(max(countPages(linkRate, frameDuration), minFramePages), maxFramePages)
+	return tuning{
+		bulkFlowCount:   flowCount,
+		urgentFlowCount: (flowCount + 1) / 2,
+		framePages:      framePages,
+		windowFrames:    max(minWindowFrames, 1+countPages(linkRate, windowDuration+roundTripTime)/framePages/flowCount),
+	}
+}
+
+// computePausePages returns the number of pages that are planned for the pause. Twice as many
+// are accepted in order to avoid a post-copy.
+func computePausePages(linkRate int64) int {
+	return max(minPausePages, countPages(linkRate, pauseDuration))
+}
+
+// observation is the state of a pre-copy after a scan. Counts are pages, and rates are pages per
+// second.
+type observation struct {
+	linkRate     int64
+	nonZeroCount int
+	// remainingCount includes unacknowledged pages.
+	remainingCount int
+	// wastedCount counts the copies that a later write invalidated.
+	wastedCount      int
+	dirtyRate        float64
+	invalidationRate float64
+	// roundIndex is 0 before the first round. roundCount is the initial size of that round.
+	roundIndex int
+	roundCount int
+	// isDrained is set if every page of the round has been acknowledged.
+	isDrained bool
+	// timeLeft is zero without a deadline.
+	timeLeft time.Duration
+	strategy Strategy
+	throttle float64
+}
+
+type action uint8
+
+const (
+	actionContinue action = iota
+	actionPause
+	actionPostcopy
+	actionThrottle
+)
+
+// decideAction chooses the next step of a pre-copy.
+func decideAction(o observation) action {
+	pausePages := computePausePages(o.linkRate)
+	isStalled := o.isDrained && o.roundIndex >= 2 && 4*o.remainingCount > 3*o.roundCount
+	if o.isDrained && o.remainingCount <= max(minPausePages, pausePages/8) || isStalled && o.remainingCount <= 2*pausePages {
+		return actionPause
+	}
+	if !isStalled && o.remainingCount <= 2*pausePages {
+		return actionContinue
+	}
+	linkPageRate := float64(o.linkRate) / memory.PageSize
+	waste := float64(o.wastedCount) / float64(max(1, o.nonZeroCount))
+	transferTime := time.Duration(float64(o.remainingCount) / linkPageRate * float64(time.Second))
+	isLate := o.timeLeft != 0 && o.timeLeft < transferTime*3/2+deadlineMargin
+	// With stable pages first, invalidations start when the transfer reaches the working set.
+	isInWorkingSet := o.invalidationRate > 0.1*linkPageRate && waste > hotWasteFraction
+	isOutpaced := isInWorkingSet && o.dirtyRate > 0.7*linkPageRate
+	switch {
+	case isLate && isInWorkingSet:
+		return actionPostcopy
+	case o.strategy == StrategyThrottle && o.throttle < maxThrottle && (isStalled || isOutpaced):
+		return actionThrottle
+	case isStalled || o.strategy == StrategyPostcopy && (isOutpaced || waste > maxWasteFraction) || waste > 1:
+		return actionPostcopy
+	}
+	return actionContinue
+}
+
+// computeThrottle returns the fraction that follows o.throttle. It at least halves the run time.
+func computeThrottle(o observation) float64 {
+	factor := throttledDirtyFraction * float64(o.linkRate) / memory.PageSize / max(o.dirtyRate, 1)
+	return min(maxThrottle, 1-(1-o.throttle)*min(factor, 0.5))
+}
+
+// EstimateBytes returns the wire bytes of a migration with StrategyPostcopy.
+func EstimateBytes(profile memory.Profile, linkBytesPerSecond int64) int64 {
+	if linkBytesPerSecond <= 0 {
+		linkBytesPerSecond = unpacedLinkRate
+	}
+	nonZeroBytes := float64(profile.NonZeroBytes)
+	wastedBytes := 2 * hotWasteFraction * nonZeroBytes
+	if load := profile.DirtyBytesPerSecond / float64(linkBytesPerSecond); load < 0.7 {
+		// The working set is sent last. On average half of it is then exposed to writes.
+		wastedBytes = min(maxWasteFraction*nonZeroBytes, float64(profile.WorkingSetBytes)*load/(2*(1-load)))
+	}
+	ratio := profile.CompressionRatio
+	if ratio <= 0 {
+		ratio = 1
+	}
+	return int64((nonZeroBytes + wastedBytes) * ratio * (1 + wireOverheadFraction))
+}
