@@ -17,3 +17,8 @@ func EstimateWireBytes(payloadBytes int) int {
 	ciphertextBytes := payloadBytes + (payloadBytes+recordBytes-1)/recordBytes*recordOverhead
 	return ciphertextBytes + (ciphertextBytes+segmentBytes-1)/segmentBytes*segmentOverhead
 }
+
+// estimateAckBytes assumes one acknowledgment for every two full segments.
+func estimateAckBytes(wireBytes int) int {
+	return wireBytes * segmentOverhead / (2 * (segmentBytes + segmentOverhead))
+}

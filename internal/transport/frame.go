@@ -31,7 +31,7 @@ const (
 	frameData                            // payload: stream bytes
 	frameCredit                          // value: further stream bytes that the peer may send
 	framePriority                        // value: class in the high 32 bits, signed rank in the low 32
-	frameEnd                             // the sender writes no more stream bytes
+	frameEnd                             // value: endWrite or endStream
 )
 
 type frame struct {

@@ -27,20 +27,14 @@ const (
 
 // dialPeer opens a connection and sends its first frame.
 func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind, name string, class linksched.Class) (*secureConn, error) {
-	address, ok := t.resolveAddress(to)
-	if !ok {
-		return nil, fmt.Errorf("%w: the address of host %s is unknown", ErrUnreachable, to)
-	}
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	socket, err := t.config.Network.Dial(connectCtx, address)
-	cancel()
+	socket, err := t.dialSocket(ctx, to)
 	if err != nil {
 		return nil, describeError(ErrUnreachable, to, err)
 	}
 	config := t.tlsConfig.Clone()
 	config.ServerName, config.NextProtos = pki.GetNodeName(to), []string{peerProtocol}
 	conn := newSecureConn(socket, config, tls.Client)
-	ctx, cancel = context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err = conn.tls.HandshakeContext(ctx); err == nil {
 		err = conn.writeFrames(frame{kind: kind, value: uint64(class), name: name, payload: []byte(t.config.Address.String())})
@@ -52,6 +46,24 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 	return conn, nil
 }
 
+// dialSocket returns an in-memory connection for the local host.
+func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, error) {
+	if to == t.config.Host {
+		dialerEnd, acceptorEnd := net.Pipe()
+		if !t.startGoroutine(func() { t.serveSocket(acceptorEnd, func() {}) }) {
+			return nil, ErrClosed
+		}
+		return dialerEnd, nil
+	}
+	address, ok := t.resolveAddress(to)
+	if !ok {
+		return nil, errors.New("its address is unknown")
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return t.config.Network.Dial(ctx, address)
+}
+
 // describeError wraps only sentinel. If it wrapped cause, an internal timeout or io.EOF would be
 // mistaken for the end of the caller's context or of a stream.
 func describeError(sentinel error, peer ids.HostID, cause error) error {
@@ -59,7 +71,7 @@ func describeError(sentinel error, peer ids.HostID, cause error) error {
 }
 
 func (t *Transport) acceptConnections() {
-	semaphore := make(chan struct{}, maxPendingHandshakes)
+	pendingHandshakes := make(semaphore, maxPendingHandshakes)
 	for {
 		socket, err := t.listener.Accept()
 		if err != nil {
@@ -69,23 +81,25 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		select {
-		case semaphore <- struct{}{}:
+		case pendingHandshakes <- struct{}{}:
 		default:
 			socket.Close()
 			continue
 		}
-		t.goroutines.Go(func() {
-			conn := newSecureConn(socket, t.tlsConfig, tls.Server)
-			from, hello, err := t.authenticatePeer(conn)
-			<-semaphore
-			if err == nil && from != 0 {
-				err = t.servePeer(conn, from, hello)
-			}
-			if err != nil {
-				conn.Close()
-				t.config.Logger.Debug("inbound connection ended", "address", socket.RemoteAddr(), "error", err)
-			}
-		})
+		t.goroutines.Go(func() { t.serveSocket(socket, pendingHandshakes.release) })
+	}
+}
+
+func (t *Transport) serveSocket(socket net.Conn, onHandshakeEnd func()) {
+	conn := newSecureConn(socket, t.tlsConfig, tls.Server)
+	from, hello, err := t.authenticatePeer(conn)
+	onHandshakeEnd()
+	if err == nil && from != 0 {
+		err = t.servePeer(conn, from, hello)
+	}
+	if err != nil {
+		conn.Close()
+		t.config.Logger.Debug("inbound connection ended", "address", socket.RemoteAddr(), "error", err)
 	}
 }
 

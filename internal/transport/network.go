@@ -2,12 +2,27 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
+	"time"
 )
 
-// Network opens sockets. Its connections must fail when the peer's host stops acknowledging data,
-// and its packet sockets must drop packets instead of blocking.
+const (
+	// A connection fails when written data is retransmitted and stays unacknowledged this long.
+	// Streams are more expensive to restart than calls.
+	callAckTimeout   = 2 * time.Second
+	streamAckTimeout = 4 * time.Second
+	ackCheckInterval = 250 * time.Millisecond
+	// TCP keepalive detects a dead peer on a connection that only receives.
+	callKeepAliveIdle   = 10 * time.Second
+	streamKeepAliveIdle = time.Second
+	keepAliveProbeCount = 4
+)
+
+// Network opens sockets. Its connections must fail when the peer's host stops acknowledging data.
 type Network interface {
 	Listen(netip.AddrPort) (net.Listener, error)
 	Dial(context.Context, netip.AddrPort) (net.Conn, error)
@@ -15,19 +30,119 @@ type Network interface {
 }
 
 // SystemNetwork is the kernel's network stack.
+//
+// Its connections poll TCP_INFO while they have unacknowledged data. TCP_USER_TIMEOUT is unsuitable
+// because it also expires on the zero window of a peer whose process is merely frozen.
 type SystemNetwork struct{}
 
 // Listen opens a TCP listener.
 func (SystemNetwork) Listen(address netip.AddrPort) (net.Listener, error) {
-	return net.Listen("tcp", address.String())
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	return systemListener{listener}, nil
 }
 
 // Dial opens a TCP connection.
 func (SystemNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address.String())
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	if err != nil {
+		return nil, err
+	}
+	return newSystemConn(conn), nil
 }
 
 // ListenPacket opens a UDP socket.
 func (SystemNetwork) ListenPacket(address netip.AddrPort) (net.PacketConn, error) {
-	return net.ListenPacket("udp", address.String())
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	return newSystemPacketConn(conn), nil
+}
+
+type systemListener struct{ *net.TCPListener }
+
+func (l systemListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return newSystemConn(conn), nil
+}
+
+type systemConn struct {
+	*net.TCPConn
+	ackTimeout   atomic.Int64 // a time.Duration
+	isMonitoring atomic.Bool  // a timer will call checkAcknowledgments
+	hasTimedOut  atomic.Bool
+}
+
+func newSystemConn(conn *net.TCPConn) *systemConn {
+	c := &systemConn{TCPConn: conn}
+	c.setTimeouts(callAckTimeout, callKeepAliveIdle)
+	tuneSocket(conn)
+	return c
+}
+
+func (c *systemConn) useStreamTimeouts() { c.setTimeouts(streamAckTimeout, streamKeepAliveIdle) }
+
+func (c *systemConn) setTimeouts(ackTimeout, keepAliveIdle time.Duration) {
+	c.ackTimeout.Store(int64(ackTimeout))
+	// This fails only on a closed socket, which the next read reports.
+	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second, Count: keepAliveProbeCount})
+}
+
+func (c *systemConn) Read(buffer []byte) (int, error) {
+	length, err := c.TCPConn.Read(buffer)
+	return length, c.explainError(err)
+}
+
+func (c *systemConn) Write(data []byte) (int, error) {
+	// The first call covers a write that blocks; the second, a check that ran just before the write.
+	c.startMonitoring()
+	length, err := c.TCPConn.Write(data)
+	c.startMonitoring()
+	return length, c.explainError(err)
+}
+
+func (c *systemConn) explainError(err error) error {
+	if errors.Is(err, net.ErrClosed) && c.hasTimedOut.Load() {
+		return fmt.Errorf("%s acknowledged no data for %s", c.RemoteAddr(), time.Duration(c.ackTimeout.Load()))
+	}
+	return err
+}
+
+func (c *systemConn) startMonitoring() {
+	if !c.isMonitoring.Swap(true) {
+		busyTime := time.Now()
+		time.AfterFunc(ackCheckInterval, func() { c.checkAcknowledgments(busyTime) })
+	}
+}
+
+// checkAcknowledgments repeats while data is pending, which it has been since busyTime.
+func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
+	state := getAckState(c.TCPConn)
+	switch {
+	case !state.hasPendingData:
+		c.isMonitoring.Store(false)
+		if getAckState(c.TCPConn).hasPendingData {
+			c.startMonitoring()
+		}
+	case state.retryCount >= 2 && min(state.silence, time.Since(busyTime)) >= time.Duration(c.ackTimeout.Load()):
+		c.hasTimedOut.Store(true)
+		_ = c.SetLinger(0) // discards the pending data
+		c.Close()
+	default:
+		time.AfterFunc(ackCheckInterval, func() { c.checkAcknowledgments(busyTime) })
+	}
+}
+
+type ackState struct {
+	hasPendingData bool
+	// retryCount counts consecutive unanswered retransmissions or window probes.
+	retryCount int
+	// silence is the time since the last acknowledgment.
+	silence time.Duration
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"net"
 
 	"evac/internal/ids"
 	"evac/internal/linksched"
@@ -16,9 +15,6 @@ func (t *Transport) OpenStream(ctx context.Context, to ids.HostID, name string, 
 	}
 	if t.ctx.Err() != nil {
 		return nil, ErrClosed
-	}
-	if to == t.config.Host {
-		return t.openLocalStream(name, class)
 	}
 	openCtx, cancel := context.WithTimeout(ctx, connectTimeout+handshakeTimeout)
 	defer cancel()
@@ -77,14 +73,4 @@ func (t *Transport) acceptStream(conn *secureConn, from ids.HostID, name string,
 	}
 	go handler(from, t.newStream(conn, from, class))
 	return nil
-}
-
-func (t *Transport) openLocalStream(name string, class linksched.Class) (*Stream, error) {
-	handler, err := t.getStreamHandler(name)
-	if err != nil {
-		return nil, err
-	}
-	dialerEnd, handlerEnd := net.Pipe()
-	go handler(t.config.Host, &Stream{handlerEnd})
-	return &Stream{dialerEnd}, nil
 }

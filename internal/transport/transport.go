@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"evac/internal/datagram"
 	"evac/internal/ids"
@@ -61,6 +62,7 @@ type Transport struct {
 	packetConn net.PacketConn
 	sealer     *datagram.Sealer
 	opener     *datagram.Opener
+	startTime  time.Time
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
@@ -111,6 +113,7 @@ func New(config Config) (*Transport, error) {
 	key := config.Authority.DeriveKey("transport datagram")
 	t := &Transport{
 		config:           config,
+		startTime:        time.Now(),
 		tlsConfig:        config.Authority.GetNodeTLSConfig(config.Host),
 		sealer:           datagram.NewSealer(key, config.Host),
 		opener:           datagram.NewOpener(key, config.Host),
@@ -125,6 +128,7 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.receiveDatagrams)
+	t.goroutines.Go(t.sendProbes)
 	t.goroutines.Go(t.deliverLocalMessages)
 	return t, nil
 }

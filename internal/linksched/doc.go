@@ -1,0 +1,22 @@
+// Package linksched shares the network link of a host between traffic classes.
+//
+// The link is assumed to be one FIFO queue per direction with the same rate in both. The scheduler
+// keeps both queues short by admitting bulk traffic at targetUtilization of the link rate, less the
+// traffic of the unpaced classes. All sizes are wire bytes: TLS, TCP, IP and Ethernet headers
+// included, and acknowledgments charged to the opposite direction.
+//
+// Each direction has a token bucket. A sender requests egress tokens before it writes. A receiver
+// requests ingress tokens before it grants credit to the remote sender, which bounds the queue when
+// many senders converge and applies priorities at the receiver's link.
+//
+// Requests are served by class, then by rank, then in FIFO order. Ranks are chosen by the sending
+// host, so ingress compares only the ranks of one peer. There are two exceptions, so that no
+// protocol times out: each class gets one quantum per floorInterval, and short writes such as
+// acknowledgments bypass the queue within a small budget.
+//
+// The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
+// sampled peers show a standing queue, and raises it again while there is demand and no queue. One
+// slow or dead peer has no effect, unless it is the only peer.
+//
+// An idle Scheduler has no running timer.
+package linksched

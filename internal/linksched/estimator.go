@@ -1,0 +1,89 @@
+package linksched
+
+import "time"
+
+const (
+	// congestionDelay is the standing queue delay above which the link counts as congested.
+	congestionDelay = 3 * time.Millisecond
+	// One decrease divides the rate by at most maxDecreaseFactor, down to minRateFraction of the
+	// configured rate.
+	maxDecreaseFactor = 16
+	minRateFraction   = 0.005
+	// The relative increase per interval starts at minGrowth and is multiplied by growthFactor while
+	// no queue appears. A tenfold recovery takes 11 intervals.
+	minGrowth    = 0.02
+	growthFactor = 1.5
+	maxGrowth    = 0.5
+	// increaseHoldoff follows each decrease.
+	increaseHoldoff = 500 * time.Millisecond
+	// estimateLifetime is how long a reduced rate is kept when no traffic is limited by it.
+	estimateLifetime = 10 * time.Second
+)
+
+// observation summarizes one interval.
+type observation struct {
+	// hasDelay is false if too few peers answered.
+	hasDelay bool
+	// standingDelay is the lowest queue delay to any peer; latestDelay covers only the last probes.
+	standingDelay, latestDelay time.Duration
+	// wasExhausted reports whether a request had to wait for tokens.
+	wasExhausted bool
+}
+
+// estimator derives the link rate from the fact that a link with a standing queue is fully used:
+// its rate is the throughput of its busier direction.
+type estimator struct {
+	configuredRate float64
+	rate           float64
+	growth         float64
+
+	intervalStart  time.Time
+	byteCounts     [2]int // per direction, since intervalStart
+	pacedByteCount int
+
+	// drainedTime is when the queue that caused the last decrease is gone from the probes.
+	drainedTime time.Time
+	// confirmedTime is the last time at which the link or the rate limited the traffic.
+	confirmedTime time.Time
+}
+
+func newEstimator(configuredRate float64) estimator {
+	return estimator{configuredRate: configuredRate, rate: configuredRate, growth: minGrowth}
+}
+
+func (e *estimator) startInterval(now time.Time) {
+	e.intervalStart, e.byteCounts, e.pacedByteCount = now, [2]int{}, 0
+}
+
+// updateRate evaluates the interval and returns the time for which grants must stop to drain the queue.
+func (e *estimator) updateRate(now time.Time, observed observation) (drainDuration time.Duration) {
+	if observed.wasExhausted {
+		e.confirmedTime = now
+	}
+	if !observed.hasDelay || e.intervalStart.Before(e.drainedTime) {
+		return 0
+	}
+	throughput := float64(max(e.byteCounts[Egress], e.byteCounts[Ingress])) / now.Sub(e.intervalStart).Seconds()
+	// On a very slow link, the transmission of one quantum is not a standing queue.
+	threshold := max(congestionDelay, time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
+	switch {
+	case observed.standingDelay > threshold:
+		e.rate = min(e.rate, max(throughput, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
+		e.growth, e.confirmedTime = minGrowth, now
+		e.drainedTime = now.Add(2 * observed.latestDelay)
+		return observed.latestDelay
+	case observed.wasExhausted && observed.latestDelay < threshold && now.Sub(e.drainedTime) > increaseHoldoff:
+		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
+		e.growth = min(e.growth*growthFactor, maxGrowth)
+	}
+	return 0
+}
+
+// expireRate reports whether it restored the configured rate.
+func (e *estimator) expireRate(now time.Time) bool {
+	if e.rate == e.configuredRate || now.Sub(e.confirmedTime) < estimateLifetime {
+		return false
+	}
+	e.rate = e.configuredRate
+	return true
+}
