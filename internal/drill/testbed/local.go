@@ -1,0 +1,345 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vishvananda/netlink"
+)
+
+// Config configures a Local testbed.
+type Config struct {
+	// DataDirectory receives one directory per node. Close removes it.
+	DataDirectory string
+	// LogDirectory receives NAME.log for each node.
+	LogDirectory string
+	// ZoneRTT is added to each round trip between hosts of different zones.
+	ZoneRTT time.Duration
+	// OnExit, if set, is called when the main process of a node has ended by itself. The node has
+	// then been crashed.
+	OnExit func(name string, err error)
+}
+
+// Local is the Testbed that runs all nodes on this machine.
+type Local struct {
+	config Config
+	fabric *namespace
+	delay  *zoneDelay // nil without ZoneRTT
+
+	// mu guards the fields below and the mutable fields of nodes and process trees.
+	mu                 sync.Mutex
+	nodes              map[string]*localNode
+	gateways           []*localNode
+	lastHostAddress    netip.Addr
+	lastGatewayAddress netip.Addr
+	partitionCount     int
+}
+
+var _ Testbed = (*Local)(nil)
+
+type localNode struct {
+	Node
+	// lifecycleMu serializes starts and crashes. It is acquired before Local.mu, in name order.
+	lifecycleMu sync.Mutex
+	// attachment and tree are nil while the node is not running.
+	attachment *attachment
+	tree       *processTree
+	// isForwarding is true once a running gateway has routed the VM network.
+	isForwarding   bool
+	partitionCount int
+	// rateOverrides holds the SetLink calls in force, oldest first.
+	rateOverrides []*int64
+	// pastCounters are the totals of earlier attachments.
+	pastCounters LinkCounters
+}
+
+// NewLocal creates a testbed without nodes. It must be called once, inside a sandbox.
+func NewLocal(config Config) (*Local, error) {
+	if err := configureClientNamespace(); err != nil {
+		return nil, fmt.Errorf("configure client namespace: %w", err)
+	}
+	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o700)); err != nil {
+		return nil, err
+	}
+	fabric, err := createFabric()
+	if err != nil {
+		return nil, err
+	}
+	l := &Local{
+		config: config, fabric: fabric, nodes: map[string]*localNode{},
+		lastHostAddress: nodeNetwork.Addr(), lastGatewayAddress: gatewayNetwork.Addr(),
+	}
+	if config.ZoneRTT > 0 {
+		l.delay = &zoneDelay{fabric: fabric, oneWay: config.ZoneRTT / 2, tables: map[string]int{}}
+	}
+	return l, nil
+}
+
+// formatPeerLinkName names a node's links in the fabric and client namespaces.
+func formatPeerLinkName(address netip.Addr) string {
+	octets := address.As4()
+	return fmt.Sprintf("node%d-%d", octets[2], octets[3])
+}
+
+// AddNode implements Testbed.
+func (l *Local) AddNode(spec NodeSpec) (Node, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.nodes[spec.Name] != nil {
+		return Node{}, fmt.Errorf("node %s already exists", spec.Name)
+	}
+	lastAddress := &l.lastHostAddress
+	if spec.IsGateway {
+		lastAddress = &l.lastGatewayAddress
+	}
+	address := lastAddress.Next()
+	if gatewayNetwork.Contains(address) != spec.IsGateway {
+		return Node{}, fmt.Errorf("no address is left for node %s", spec.Name)
+	}
+	*lastAddress = address
+	node := &localNode{Node: Node{
+		NodeSpec: spec, Address: address,
+		DataDirectory: filepath.Join(l.config.DataDirectory, spec.Name),
+		LogPath:       filepath.Join(l.config.LogDirectory, spec.Name+".log"),
+	}}
+	if err := errors.Join(os.Mkdir(node.DataDirectory, 0o700), os.WriteFile(node.LogPath, nil, 0o600)); err != nil {
+		return Node{}, err
+	}
+	if spec.IsGateway {
+		l.gateways = append(l.gateways, node)
+	} else if l.delay != nil {
+		if err := l.delay.addHost(node.Node); err != nil {
+			return Node{}, err
+		}
+	}
+	l.nodes[spec.Name] = node
+	return node.Node, nil
+}
+
+func (l *Local) getNode(name string) (*localNode, error) {
+	nodes, err := l.getNodes([]string{name})
+	if err != nil {
+		return nil, err
+	}
+	return nodes[0], nil
+}
+
+// getNodes returns the named nodes in name order, without duplicates.
+func (l *Local) getNodes(names []string) ([]*localNode, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var nodes []*localNode
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if l.nodes[name] == nil {
+			return nil, fmt.Errorf("the testbed has no node %q", name)
+		}
+		nodes = append(nodes, l.nodes[name])
+	}
+	return nodes, nil
+}
+
+// Start implements Testbed.
+func (l *Local) Start(ctx context.Context, name string, command []string) error {
+	node, err := l.getNode(name)
+	if err != nil {
+		return err
+	}
+	tree, err := l.startNode(node, command)
+	if err != nil {
+		return fmt.Errorf("start node %s: %w", name, err)
+	}
+	go l.watchExit(node, tree)
+	for node.IsGateway {
+		l.mu.Lock()
+		isForwarding := node.tree == tree && node.attachment.isVMNetworkRouted()
+		if isForwarding {
+			node.isForwarding = true
+			err = l.updateClientRouteLocked()
+		}
+		l.mu.Unlock()
+		if isForwarding {
+			return err
+		}
+		select {
+		case <-tree.exited:
+			return describeExit(node.Node, tree)
+		case <-ctx.Done():
+			return fmt.Errorf("wait for gateway %s to route %s: %w", name, VMNetwork, context.Cause(ctx))
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func (l *Local) startNode(node *localNode, command []string) (*processTree, error) {
+	node.lifecycleMu.Lock()
+	defer node.lifecycleMu.Unlock()
+	if node.tree != nil {
+		return nil, errors.New("it is already running")
+	}
+	attachment, err := attachNode(l.fabric, node.Node, formatPeerLinkName(node.Address))
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	node.attachment = attachment
+	if err = l.applyRateLocked(node); err == nil {
+		node.tree, err = startProcessTree(attachment.namespace, command, node.LogPath)
+	}
+	if err != nil {
+		node.attachment = nil
+		return nil, errors.Join(err, attachment.deleteLinks(l.fabric))
+	}
+	return node.tree, nil
+}
+
+func (l *Local) watchExit(node *localNode, tree *processTree) {
+	<-tree.exited
+	node.lifecycleMu.Lock()
+	isUnexpected := node.tree == tree
+	var err error
+	if isUnexpected {
+		err = errors.Join(describeExit(node.Node, tree), l.crashLockedNodes([]*localNode{node}))
+	}
+	node.lifecycleMu.Unlock()
+	if isUnexpected && l.config.OnExit != nil {
+		l.config.OnExit(node.Name, err)
+	}
+}
+
+// describeExit quotes the first panic in the node's log, or else its last line.
+func describeExit(node Node, tree *processTree) error {
+	log, _ := os.ReadFile(node.LogPath) // the message is useful without the quotation
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	index := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:")
+	})
+	if index < 0 {
+		index = len(lines) - 1
+	}
+	return fmt.Errorf("node %s ended with %w; %s says: %.300s", node.Name, tree.exitErr, node.LogPath, lines[index])
+}
+
+// Crash implements Testbed.
+func (l *Local) Crash(names ...string) error {
+	nodes, err := l.getNodes(names)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		node.lifecycleMu.Lock()
+		defer node.lifecycleMu.Unlock()
+	}
+	return l.crashLockedNodes(nodes)
+}
+
+// crashLockedNodes crashes the running ones of nodes. The caller must hold their lifecycleMu.
+func (l *Local) crashLockedNodes(nodes []*localNode) error {
+	var trees []*processTree
+	var attachments []*attachment
+	var errs []error
+	l.mu.Lock()
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *localNode) bool { return node.tree == nil })
+	// Taking a link down takes milliseconds, so all nodes stop first to fail at the same time.
+	for _, node := range nodes {
+		node.tree.stopGroup()
+	}
+	for _, node := range nodes {
+		counters, err := node.attachment.readCounters(l.fabric)
+		node.pastCounters = node.pastCounters.addCounters(counters)
+		errs = append(errs, err)
+		trees, attachments = append(trees, node.tree), append(attachments, node.attachment)
+		node.tree, node.attachment, node.isForwarding = nil, nil, false
+	}
+	errs = append(errs, l.updateClientRouteLocked())
+	l.mu.Unlock()
+	for _, attachment := range attachments {
+		errs = append(errs, l.fabric.runInside(func() error { return netlink.LinkSetDown(attachment.fabricLink) }))
+	}
+	// The management link stays until the processes are dead, so the drill's own calls fail at once.
+	errs = append(errs, killProcessTrees(trees))
+	for _, attachment := range attachments {
+		errs = append(errs, attachment.deleteLinks(l.fabric))
+	}
+	return errors.Join(errs...)
+}
+
+// GetLinkCounters implements Testbed.
+func (l *Local) GetLinkCounters(name string) (LinkCounters, error) {
+	node, err := l.getNode(name)
+	if err != nil {
+		return LinkCounters{}, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if node.attachment == nil {
+		return node.pastCounters, nil
+	}
+	counters, err := node.attachment.readCounters(l.fabric)
+	return node.pastCounters.addCounters(counters), err
+}
+
+// ListGuests implements Testbed.
+func (l *Local) ListGuests() ([]Guest, error) {
+	processes, err := listProcesses()
+	if err != nil {
+		return nil, err
+	}
+	var guests []Guest
+	for name, tree := range l.getProcessTrees() {
+		guests = append(guests, tree.listGuests(name, processes)...)
+	}
+	slices.SortFunc(guests, func(a, b Guest) int { return a.PID - b.PID })
+	return guests, nil
+}
+
+func (l *Local) getProcessTrees() map[string]*processTree {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	trees := map[string]*processTree{}
+	for name, node := range l.nodes {
+		if node.tree != nil {
+			trees[name] = node.tree
+		}
+	}
+	return trees
+}
+
+// IsZoneRTTApplied implements Testbed.
+func (l *Local) IsZoneRTTApplied() bool { return l.delay != nil }
+
+// Close implements Testbed. It leaves the links to the kernel, which deletes them in one batch.
+func (l *Local) Close() error {
+	var names []string
+	for name := range l.getProcessTrees() {
+		names = append(names, name)
+	}
+	nodes, err := l.getNodes(names)
+	var trees []*processTree
+	for _, node := range nodes {
+		node.lifecycleMu.Lock()
+		l.mu.Lock()
+		if node.tree != nil {
+			trees = append(trees, node.tree)
+			node.attachment.namespace.close()
+			node.tree, node.attachment, node.isForwarding = nil, nil, false
+		}
+		l.mu.Unlock()
+		node.lifecycleMu.Unlock()
+	}
+	err = errors.Join(err, killProcessTrees(trees))
+	if l.delay != nil {
+		l.delay.close()
+	}
+	l.fabric.close()
+	return errors.Join(err, os.RemoveAll(l.config.DataDirectory))
+}

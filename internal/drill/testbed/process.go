@@ -1,0 +1,205 @@
+package testbed
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// processStatus is what /proc/PID/stat says about a process.
+type processStatus struct {
+	pid, parentPID, sessionID int
+	state                     byte
+}
+
+func (s processStatus) isStopped() bool { return s.state == 'T' || s.state == 't' }
+
+// readProcessStatus reads the stat file in directory. It returns false if the process is gone.
+func readProcessStatus(directory string) (processStatus, bool) {
+	data, err := os.ReadFile(directory + "/stat")
+	if err != nil {
+		return processStatus{}, false
+	}
+	// The command name, in parentheses, may itself contain spaces and parentheses.
+	var status processStatus
+	var groupID int
+	_, err = fmt.Sscanf(string(data[bytes.LastIndexByte(data, ')')+1:]), " %c %d %d %d", &status.state, &status.parentPID, &groupID, &status.sessionID)
+	return status, err == nil && status.state != 'Z' && status.state != 'X'
+}
+
+// listProcesses returns the live processes of the sandbox, whose /proc shows no others.
+func listProcesses() (map[int]processStatus, error) {
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return nil, err
+	}
+	processes := map[int]processStatus{}
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		if status, alive := readProcessStatus("/proc/" + entry.Name()); alive {
+			status.pid = pid
+			processes[pid] = status
+		}
+	}
+	return processes, nil
+}
+
+// processTree is a node's main process with its descendants.
+type processTree struct {
+	rootPID int
+	// exited is closed when the main process has ended, after exitErr is set.
+	exited  chan struct{}
+	exitErr error
+	// freezeCount is the number of pauses in force, and frozenPIDs are the processes that they
+	// stopped. A process that the node had stopped itself is not among them.
+	freezeCount int
+	frozenPIDs  []int
+}
+
+func startProcessTree(nodeNamespace *namespace, command []string, logPath string) (*processTree, error) {
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	fmt.Fprintf(logFile, "%s testbed: starting %s\n", time.Now().Format(time.RFC3339Nano), strings.Join(command, " "))
+	process := exec.Command(command[0], command[1:]...)
+	process.Stdout, process.Stderr = logFile, logFile
+	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := nodeNamespace.runInside(process.Start); err != nil {
+		return nil, err
+	}
+	tree := &processTree{rootPID: process.Process.Pid, exited: make(chan struct{})}
+	go func() {
+		if tree.exitErr = process.Wait(); tree.exitErr == nil {
+			tree.exitErr = fmt.Errorf("%s", process.ProcessState)
+		}
+		close(tree.exited)
+	}()
+	return tree, nil
+}
+
+// listMembers returns the processes that are in the tree's session or descend from one that is.
+func (t *processTree) listMembers(processes map[int]processStatus) []processStatus {
+	var members []processStatus
+	for _, process := range processes {
+		// The depth limit ends a cycle that PID reuse during the listing could produce.
+		for ancestor, depth := process, 0; ancestor.pid != 0 && depth < 64; ancestor, depth = processes[ancestor.parentPID], depth+1 {
+			if ancestor.sessionID == t.rootPID {
+				members = append(members, process)
+				break
+			}
+		}
+	}
+	return members
+}
+
+// stopProcesses stops every member, the root first so that it starts no others and sees no child stop.
+func (t *processTree) stopProcesses() error {
+	t.frozenPIDs = append(t.frozenPIDs, t.rootPID)
+	_ = syscall.Kill(t.rootPID, syscall.SIGSTOP) // a process that is gone needs no signal
+	processes, err := listProcesses()
+	for _, member := range t.listMembers(processes) {
+		if member.pid != t.rootPID && !member.isStopped() {
+			_ = syscall.Kill(member.pid, syscall.SIGSTOP)
+			t.frozenPIDs = append(t.frozenPIDs, member.pid)
+		}
+	}
+	return err
+}
+
+func (t *processTree) freezeProcesses() error {
+	if t.freezeCount++; t.freezeCount > 1 {
+		return nil
+	}
+	return t.stopProcesses()
+}
+
+func (t *processTree) resumeProcesses() {
+	if t.freezeCount--; t.freezeCount > 0 {
+		return
+	}
+	for _, pid := range slices.Backward(t.frozenPIDs) {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+	t.frozenPIDs = nil
+}
+
+// waitUntilRootStopped waits for the system calls that the root had begun before its SIGSTOP.
+func (t *processTree) waitUntilRootStopped(timeout time.Duration) {
+	taskDirectory := fmt.Sprintf("/proc/%d/task/", t.rootPID)
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		threads, _ := os.ReadDir(taskDirectory) // a root that is gone has no threads
+		if !slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+			status, alive := readProcessStatus(taskDirectory + thread.Name())
+			return alive && !status.isStopped()
+		}) {
+			return
+		}
+	}
+}
+
+// stopGroup stops the root's process group without listing processes.
+func (t *processTree) stopGroup() { _ = syscall.Kill(-t.rootPID, syscall.SIGSTOP) }
+
+// killProcessTrees kills the trees and returns when their processes have ended.
+func killProcessTrees(trees []*processTree) error {
+	// A stopped root cannot react to the death of its children, nor orphan them before they are listed.
+	for _, tree := range trees {
+		tree.stopGroup()
+	}
+	const timeout = time.Minute
+	for deadline := time.Now().Add(timeout); ; time.Sleep(5 * time.Millisecond) {
+		processes, err := listProcesses()
+		if err != nil {
+			return err
+		}
+		memberCount := 0
+		for _, tree := range trees {
+			for _, member := range tree.listMembers(processes) {
+				_ = syscall.Kill(member.pid, syscall.SIGKILL)
+				memberCount++
+			}
+		}
+		if memberCount == 0 {
+			break
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%d processes are alive %s after SIGKILL", memberCount, timeout)
+		}
+	}
+	for _, tree := range trees {
+		<-tree.exited
+	}
+	return nil
+}
+
+// parseGuestArguments extracts the values of --name and --epoch from a command line.
+func parseGuestArguments(arguments []string) (vm string, epoch uint64, isGuest bool) {
+	nameIndex, epochIndex := slices.Index(arguments, "--name")+1, slices.Index(arguments, "--epoch")+1
+	if nameIndex == 0 || epochIndex == 0 || max(nameIndex, epochIndex) == len(arguments) {
+		return "", 0, false
+	}
+	epoch, err := strconv.ParseUint(arguments[epochIndex], 10, 64)
+	return arguments[nameIndex], epoch, err == nil
+}
+
+func (t *processTree) listGuests(nodeName string, processes map[int]processStatus) []Guest {
+	var guests []Guest
+	for _, member := range t.listMembers(processes) {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", member.pid)) // empty if the process is gone
+		if vm, epoch, isGuest := parseGuestArguments(strings.Split(string(commandLine), "\x00")); isGuest {
+			guests = append(guests, Guest{Node: nodeName, VM: vm, Epoch: epoch, PID: member.pid})
+		}
+	}
+	return guests
+}
