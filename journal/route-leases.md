@@ -1,0 +1,43 @@
+# Route leases: vouches as deltas on heartbeats
+
+## Problem
+
+A forced takeover must know that no gateway still passes the old owner's packets, even a gateway
+that nobody can reach. There are 6,000 addresses, 12 gateways and 400 agents, and idle Raft groups
+must stay silent.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Register gateways in consensus and collect acknowledgements | Faster takeover when all answer, but it needs the lease anyway for one that does not, plus a registry. Not built. |
+| A lease per address from its leader | 144,000 renewals/s at 500 ms, and it wakes idle groups. Not built. |
+| A heartbeat per gateway and agent; a majority of replicas vouches | 24 calls/s per agent, with an empty delta when idle. Chosen. |
+
+Every forced takeover thus waits 3.15 s. The proof is in the comment of package `routelease`.
+
+## Decisions
+
+- A vouch change and the renewal travel in one reply, so no acknowledgement protocol is needed: the
+  gateway cannot renew a vouch without also learning that it was withdrawn.
+- The gateway stores the lease start per route instead of deriving validity from current vouches.
+  Deriving it would open a gap at each membership change, when the replicas briefly disagree.
+- The Raft callback only marks the group dirty, and the heartbeat handler reads the replica. That
+  keeps the order that the proof needs and adds no lock to the append path.
+- Elapsed time is the larger of the monotonic and the wall-clock interval. CLOCK_BOOTTIME would also
+  count through a suspend, but it does not follow virtual time in tests.
+- A gateway that misses its own ticks for 1 s voids its leases. A 2 s freeze is shorter than the
+  lease, and the socket may hold packets from before a handoff that clients have already seen.
+- A reused address belongs to the route with the latest lease start, so a new VM need not wait for
+  the lease of a deleted one.
+
+`BenchmarkHeartbeatRound` (400 agents, 6,000 routes): 6.9 and 7.7 ms per 500 ms round, without
+allocation, on a shared AMD EPYC virtual machine. The table lock is held for about 18 µs at a time.
+
+## Limits
+
+The lease check and the TUN write are not atomic. A gateway that is stopped between them writes that
+one packet when it continues. Closing this needs a deadline check in the kernel, such as a tc filter.
+
+A vouch for a new epoch arrives over TCP and can overtake the old owner's last packets in a
+backlogged UDP socket. They are then rejected and TCP retransmits them.
