@@ -50,20 +50,20 @@ type copyResponse struct {
 	Error   *wire.Error
 }
 
+func closeOnTimeout(connection net.Conn) *time.Timer {
+	return time.AfterFunc(frameTimeout, func() { connection.Close() })
+}
+
 func writeFrame(connection net.Conn, value any) error {
 	payload := wire.Encode(value)
-	if err := connection.SetWriteDeadline(time.Now().Add(frameTimeout)); err != nil {
-		return err
-	}
+	defer closeOnTimeout(connection).Stop()
 	frame := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(payload)), uint32(len(payload)))
 	_, err := connection.Write(append(frame, payload...))
 	return err
 }
 
-func receiveFrame[T any](connection net.Conn) (value T, err error) {
-	if err := connection.SetReadDeadline(time.Now().Add(frameTimeout)); err != nil {
-		return value, err
-	}
+func receiveFrame[T any](connection net.Conn) (T, error) {
+	defer closeOnTimeout(connection).Stop()
 	return readFrame[T](connection)
 }
 

@@ -249,3 +249,19 @@ func TestCorruptBlockIsReadElsewhereAndRepaired(t *testing.T) {
 		c.requireIdenticalReplicas(device)
 	})
 }
+
+func TestReadNeverReturnsUnacknowledgedWrite(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(4, 1)
+		c.fillDisk(device, 1)
+		// The read takes six round trips to host 1, and the write arrives after the second.
+		c.network.SetLatency(10*time.Millisecond, 10*time.Millisecond)
+		result := make(chan error)
+		ctx := c.newContext(time.Second)
+		go func() { result <- device.ReadAt(ctx, make([]byte, testSizeBytes), 0) }()
+		time.Sleep(45 * time.Millisecond)
+		c.network.SetBlocked(4, 2, true)
+		requireError(t, device.WriteAt(ctx, makeBlock(2), testSizeBytes-blockSize), context.DeadlineExceeded)
+		requireError(t, <-result, context.DeadlineExceeded)
+	})
+}

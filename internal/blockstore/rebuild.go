@@ -106,6 +106,7 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
+	stream.SetRank(a.plan.rank)
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	if err := writeFrame(stream, copyHeader{Disk: a.worker.disk, Generation: a.sourceGeneration, Rank: a.plan.rank}); err != nil {
 		return err
