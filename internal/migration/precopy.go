@@ -144,6 +144,13 @@ func (s *Sender) advanceRounds() action {
 	isRoundSent := s.pages.countQueued() == 0
 	state.remainingCount = s.pages.countRemaining()
 	state.isDrained = isRoundSent && s.pages.inFlight.GetCount() == 0
+	if s.pages.delegated.GetCount() > 0 {
+		// Further rounds would be invalidated while the target is still loading.
+		if state.roundIndex == 0 {
+			s.startRoundLocked(false)
+		}
+		return actionContinue
+	}
 	state.strategy, state.timeLeft = s.options.Strategy, 0
 	if !s.options.Deadline.IsZero() {
 		state.timeLeft = max(1, time.Until(s.options.Deadline))
@@ -161,18 +168,23 @@ func (s *Sender) advanceRounds() action {
 	// A large round follows its predecessor at once. A small one waits for the acknowledgements,
 	// so that its size shows whether the transfer still converges.
 	isSmall := s.pages.deferred.GetCount() <= 2*computePausePages(state.linkRate)
-	if state.isDrained || isRoundSent && !isSmall && s.pages.deferred.GetCount() > 4*s.pages.inFlight.GetCount() {
-		queue, order := &s.pages.bulk, stableFirstOrder
-		if isSmall {
-			// This also opens the congestion windows of the urgent flows before the pause.
-			queue = &s.pages.urgent
-		}
-		if isSmall || s.engine.options.DisableStableFirst {
-			order = addressOrder
-		}
-		s.pages.startRound(queue, order)
-		state.roundIndex, state.roundCount = state.roundIndex+1, queue.pages.GetCount()
-		s.wakeSessionLocked()
+	if state.roundIndex == 0 || state.isDrained || isRoundSent && !isSmall && s.pages.deferred.GetCount() > 4*s.pages.inFlight.GetCount() {
+		s.startRoundLocked(isSmall)
 	}
 	return next
+}
+
+func (s *Sender) startRoundLocked(isSmall bool) {
+	state := &s.precopy.observation
+	queue, order := &s.pages.bulk, stableFirstOrder
+	if isSmall {
+		// This also opens the congestion windows of the urgent flows before the pause.
+		queue = &s.pages.urgent
+	}
+	if isSmall || s.engine.options.DisableStableFirst {
+		order = addressOrder
+	}
+	s.pages.startRound(queue, order)
+	state.roundIndex, state.roundCount = state.roundIndex+1, queue.pages.GetCount()
+	s.wakeSessionLocked()
 }

@@ -59,9 +59,7 @@ type hello struct {
 	// Generation orders the sessions of one sender.
 	Generation  uint64
 	StreamIndex uint8
-	// IsPaced moves the stream to ClassMigration after the welcome.
-	IsPaced   bool
-	PageCount uint32
+	PageCount   uint32
 }
 
 type welcome struct {

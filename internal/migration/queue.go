@@ -36,8 +36,8 @@ func (q *pageQueue) takePages(region *memory.Region, selected []uint32) []uint32
 }
 
 // pageSets is the source's knowledge of the target's pages. Before the handoff, a page that is
-// not current on the target is in a queue, in deferred or in inFlight, and the queues are
-// disjoint from each other and from those two sets. After it, only the queues are maintained.
+// not current on the target is in a queue, deferred, in flight or delegated, and the queues are
+// disjoint from each other and from those sets. After it, only the queues are maintained.
 type pageSets struct {
 	bulk   pageQueue
 	urgent pageQueue
@@ -45,24 +45,29 @@ type pageSets struct {
 	deferred *memory.Bitmap
 	// inFlight holds the pages of unacknowledged frames.
 	inFlight *memory.Bitmap
+	// delegated holds the pages that another component has yet to supply. Like inFlight, it is
+	// disjoint from the queues.
+	delegated *memory.Bitmap
 	// sent holds the pages that were taken from a queue at least once.
 	sent *memory.Bitmap
 }
 
 func newPageSets(pageCount uint32) pageSets {
 	return pageSets{
-		bulk:     pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
-		urgent:   pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
-		deferred: memory.NewBitmap(pageCount),
-		inFlight: memory.NewBitmap(pageCount),
-		sent:     memory.NewBitmap(pageCount),
+		bulk:      pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		urgent:    pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		deferred:  memory.NewBitmap(pageCount),
+		inFlight:  memory.NewBitmap(pageCount),
+		delegated: memory.NewBitmap(pageCount),
+		sent:      memory.NewBitmap(pageCount),
 	}
 }
 
 func (p *pageSets) countQueued() int { return p.bulk.pages.GetCount() + p.urgent.pages.GetCount() }
 
 func (p *pageSets) countRemaining() int {
-	return p.countQueued() + p.deferred.GetCount() + p.inFlight.GetCount() - p.inFlight.CountCommon(p.deferred)
+	return p.countQueued() + p.deferred.GetCount() + p.inFlight.GetCount() - p.inFlight.CountCommon(p.deferred) +
+		p.delegated.GetCount() - p.delegated.CountCommon(p.deferred)
 }
 
 // addDirty defers the dirty pages that are not queued, and returns how many copies that
@@ -75,10 +80,11 @@ func (p *pageSets) addDirty(dirty *memory.Bitmap) int {
 	return dirty.CountCommon(p.sent)
 }
 
-// startRound moves the deferred pages that are not in flight to queue. Both queues must be empty.
+// startRound moves the deferred pages that are neither in flight nor delegated to queue.
 func (p *pageSets) startRound(queue *pageQueue, order []memory.ScoreRange) {
 	queue.pages.AddAll(p.deferred)
 	queue.pages.RemoveAll(p.inFlight)
+	queue.pages.RemoveAll(p.delegated)
 	p.deferred.RemoveAll(queue.pages)
 	queue.restart(order)
 }
@@ -96,6 +102,7 @@ func (p *pageSets) getMissing() *memory.Bitmap {
 	missing.AddAll(p.bulk.pages)
 	missing.AddAll(p.urgent.pages)
 	missing.AddAll(p.inFlight)
+	missing.AddAll(p.delegated)
 	return missing
 }
 

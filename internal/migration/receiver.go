@@ -33,6 +33,8 @@ type Receiver struct {
 	// installMu is held for reading while a frame is installed, and for writing to replace the
 	// session or to apply the handoff. It is acquired before mu.
 	installMu sync.RWMutex
+	// delegationMu is held for reading by InstallDelegated, between installMu and mu.
+	delegationMu sync.RWMutex
 
 	// mu also guards the closing of the event channels.
 	mu       sync.Mutex
@@ -42,6 +44,9 @@ type Receiver struct {
 	handoff  Handoff
 	// required holds the missing pages without which the guest must not resume.
 	required *memory.Bitmap
+	// arrived holds the pages that were received or delegated, and delegatedInstalls those that
+	// InstallDelegated is writing.
+	arrived, delegatedInstalls *memory.Bitmap
 
 	ending, handedOff, resumable, complete chan struct{}
 }
@@ -60,6 +65,7 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 		resumable: make(chan struct{}),
 		complete:  make(chan struct{}),
 	}
+	r.arrived, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	if nonZeroBytes := region.GetProfile().NonZeroBytes; nonZeroBytes != 0 {
 		r.cancel(fmt.Errorf("target region has %d non-zero bytes, expected 0", nonZeroBytes))
@@ -181,6 +187,7 @@ func (r *Receiver) installFrame(session *receiveSession, pages *frame, wireBytes
 		return err
 	}
 	if pages.isFinal == isClosed(r.handedOff) {
+		r.excludeDelegated(pages)
 		err := r.region.InstallPages(pages.contentPages, pages.contents)
 		if err == nil && len(pages.zeroPages) > 0 {
 			err = r.region.InstallPages(pages.zeroPages, nil)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"evac/internal/ids"
-	"evac/internal/linksched"
 	"evac/internal/transport"
 	"evac/internal/wire"
 )
@@ -52,9 +51,6 @@ func (e *Engine) handleStream(from ids.HostID, stream *transport.Stream) {
 	defer stopClose()
 	if writeMessage(stream, messageWelcome, wire.Encode(reply)) != nil || stream.SetDeadline(time.Time{}) != nil {
 		return
-	}
-	if request.IsPaced {
-		stream.SetClass(linksched.ClassMigration)
 	}
 	if request.StreamIndex == controlIndex {
 		receiver.workers.Go(func() { receiver.writeControl(session, stream) })

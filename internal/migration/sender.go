@@ -26,6 +26,8 @@ type SenderOptions struct {
 	Deadline time.Time
 	// Rank orders senders: a lower rank gets the link first, and others use what it leaves.
 	Rank int
+	// DelegatedPages, if not nil, are supplied by another component; see delegation.go.
+	DelegatedPages *memory.Bitmap
 }
 
 // Progress describes one end of a migration.
@@ -107,11 +109,19 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 		pages:    newPageSets(pageCount),
 		progress: Progress{LastProgress: time.Now()},
 	}
+	if options.DelegatedPages != nil {
+		// Earlier writes must not count as invalidations. Precopy reports a failed scan.
+		_ = region.Scan()
+	}
 	s.tracker.Collect(s.pages.deferred)
 	if e.options.DisableZeroSkipping {
 		for page := range pageCount {
 			s.pages.deferred.Add(page)
 		}
+	}
+	if options.DelegatedPages != nil {
+		s.pages.delegated.AddAll(options.DelegatedPages)
+		s.pages.deferred.RemoveAll(options.DelegatedPages)
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	go s.runSessions()

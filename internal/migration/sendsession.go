@@ -176,9 +176,8 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	flow.stream, flow.reader = stream, messageReader{reader: stream}
 	stopClose := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	defer stopClose()
-	isPaced := flow.isBulk || index != controlIndex && s.engine.options.DisableUrgentClass
 	s.mu.Lock()
-	request := hello{protocolVersion, s.key, s.id, s.receiverID, generation, uint8(index), isPaced, s.region.GetPageCount()}
+	request := hello{protocolVersion, s.key, s.id, s.receiverID, generation, uint8(index), s.region.GetPageCount()}
 	s.mu.Unlock()
 	start := time.Now()
 	if err := writeMessage(stream, messageHello, wire.Encode(request)); err != nil {
@@ -188,7 +187,7 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	if err == nil {
 		err = s.acceptWelcome(reply)
 	}
-	if isPaced {
+	if flow.isBulk || index != controlIndex && s.engine.options.DisableUrgentClass {
 		stream.SetClass(linksched.ClassMigration)
 	}
 	return reply, time.Since(start), err

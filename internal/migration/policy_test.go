@@ -1,0 +1,63 @@
+package migration
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/memory"
+)
+
+func TestDecideAction(t *testing.T) {
+	// The link carries 100,000 pages per second, so 1,000 pages fit the pause.
+	for name, test := range map[string]struct {
+		observation
+		expected action
+	}{
+		"cold pages of a hot guest":  {observation{remainingCount: 80_000, dirtyRate: 2e5, roundIndex: 1}, actionContinue},
+		"working set of a hot guest": {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500}, actionPostcopy},
+		"converging":                 {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500}, actionContinue},
+		"converging too late":        {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second}, actionPostcopy},
+		"too much waste":             {observation{remainingCount: 40_000, wastedCount: 9000}, actionPostcopy},
+		"small and shrinking":        {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 2000}, actionContinue},
+		"small and stalled":          {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 520}, actionPause},
+		"large and stalled":          {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200}, actionPostcopy},
+		"negligible":                 {observation{remainingCount: 100, isDrained: true, roundIndex: 1, roundCount: 100_000}, actionPause},
+		"unacknowledged":             {observation{remainingCount: 100, roundIndex: 1}, actionContinue},
+		"throttle":                   {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500, strategy: StrategyThrottle}, actionThrottle},
+		"throttle exhausted":         {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200, strategy: StrategyThrottle, throttle: maxThrottle}, actionPostcopy},
+	} {
+		test.linkRate, test.nonZeroCount = 100_000*memory.PageSize, 100_000
+		if actual := decideAction(test.observation); actual != test.expected {
+			t.Errorf("%s: action is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestFaultQueueLimitsWritersAndServesLightThreadAtOnce(t *testing.T) {
+	const lightThread, writerCount = 99, 8
+	queue := faultQueue{shared: &sharedBucket{}}
+	for thread := range uint32(writerCount) {
+		queue.pending = append(queue.pending, memory.Fault{Thread: thread})
+	}
+	start := time.Now()
+	servedCount, nextRequestTime := 0, start.Add(time.Second)
+	for now := start; now.Sub(start) < 10*time.Second; {
+		isRequested := !now.Before(nextRequestTime)
+		if isRequested {
+			queue.pending, nextRequestTime = append(queue.pending, memory.Fault{Thread: lightThread}), now.Add(10*time.Millisecond)
+		}
+		fault, delay, ok := queue.takeFault(now, simulatedLinkRate)
+		if isRequested && (!ok || fault.Thread != lightThread) {
+			t.Fatalf("light thread was not served at %v", now.Sub(start))
+		}
+		if now = now.Add(delay); ok {
+			servedCount++
+			if fault.Thread != lightThread {
+				queue.pending = append(queue.pending, fault)
+			}
+		}
+	}
+	if share := float64(servedCount) * memory.PageSize / 10 / simulatedLinkRate; share < 0.45 || share > 0.9 {
+		t.Fatalf("faults used %.2f of the link", share)
+	}
+}
