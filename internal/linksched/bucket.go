@@ -93,7 +93,9 @@ func (b *bucket) setRate(now time.Time, rate float64, drainDuration time.Duratio
 	b.refillTokens(now)
 	b.tokens *= rate / b.rate
 	b.rate = rate
-	b.deductTokens(now, int(b.convertToBytes(drainDuration)))
+	if drainDuration > 0 {
+		b.tokens = min(b.tokens, -b.convertToBytes(drainDuration))
+	}
 }
 
 func (b *bucket) tryBypass(now time.Time, class Class, wireBytes int) bool {

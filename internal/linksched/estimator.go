@@ -5,6 +5,10 @@ import "time"
 const (
 	// congestionDelay is the standing queue delay above which the link counts as congested.
 	congestionDelay = 3 * time.Millisecond
+	// decreaseMargin offsets the bytes that a sender counts while they fill the queue.
+	decreaseMargin = 0.96
+	// maxDrainDuration limits the pause of the paced classes after a decrease.
+	maxDrainDuration = time.Second
 	// One decrease divides the rate by at most maxDecreaseFactor, down to minRateFraction of the
 	// configured rate.
 	maxDecreaseFactor = 16
@@ -15,7 +19,7 @@ const (
 	growthFactor = 1.5
 	maxGrowth    = 0.5
 	// increaseHoldoff follows each decrease.
-	increaseHoldoff = 500 * time.Millisecond
+	increaseHoldoff = 300 * time.Millisecond
 	// estimateLifetime is how long a reduced rate is kept when no traffic is limited by it.
 	estimateLifetime = 10 * time.Second
 )
@@ -68,10 +72,11 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	threshold := max(congestionDelay, time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
 	switch {
 	case observed.standingDelay > threshold:
-		e.rate = min(e.rate, max(throughput, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
+		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
-		e.drainedTime = now.Add(2 * observed.latestDelay)
-		return observed.latestDelay
+		drainDuration = min(observed.latestDelay, maxDrainDuration)
+		e.drainedTime = now.Add(2 * drainDuration)
+		return drainDuration
 	case observed.wasExhausted && observed.latestDelay < threshold && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)

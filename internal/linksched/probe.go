@@ -82,7 +82,7 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	s.paths.expirePaths(now)
 	s.estimator.startInterval(now)
 	s.probeRound = 0
-	return isMeasurable
+	return isMeasurable || now.Before(s.estimator.drainedTime)
 }
 
 func (s *Scheduler) expireEstimateLocked(now time.Time) {

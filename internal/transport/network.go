@@ -15,6 +15,7 @@ const (
 	// Streams are more expensive to restart than calls.
 	callAckTimeout   = 2 * time.Second
 	streamAckTimeout = 4 * time.Second
+	minRetryCount    = 2
 	ackCheckInterval = 250 * time.Millisecond
 	// TCP keepalive detects a dead peer on a connection that only receives.
 	callKeepAliveIdle   = 10 * time.Second
@@ -130,7 +131,7 @@ func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
 		if getAckState(c.TCPConn).hasPendingData {
 			c.startMonitoring()
 		}
-	case state.retryCount >= 2 && min(state.silence, time.Since(busyTime)) >= time.Duration(c.ackTimeout.Load()):
+	case state.retryCount >= minRetryCount && min(state.silence, time.Since(busyTime)) >= time.Duration(c.ackTimeout.Load()):
 		c.hasTimedOut.Store(true)
 		_ = c.SetLinger(0) // discards the pending data
 		c.Close()

@@ -1,0 +1,71 @@
+package datagram
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+var testKey = [32]byte{1}
+
+func requireOpenError(t *testing.T, opener *Opener, packet []byte, expected error) {
+	t.Helper()
+	if _, _, err := opener.Open(nil, packet); !errors.Is(err, expected) {
+		t.Fatalf("Open returned error %v, expected %v", err, expected)
+	}
+}
+
+func TestOpenAcceptsOnlyUnmodifiedPacketsForThisHost(t *testing.T) {
+	packet, opener := NewSealer(testKey, 1).Seal([]byte("prefix"), []byte("payload"), 2)[len("prefix"):], NewOpener(testKey, 2)
+	for index := range packet {
+		modified := bytes.Clone(packet)
+		modified[index] ^= 1
+		requireOpenError(t, opener, modified, ErrInvalid)
+	}
+	requireOpenError(t, NewOpener(testKey, 3), packet, ErrInvalid)
+	requireOpenError(t, NewOpener([32]byte{2}, 2), packet, ErrInvalid)
+	if plaintext, from, err := opener.Open(nil, packet); err != nil || from != 1 || string(plaintext) != "payload" || len(packet) != len(plaintext)+Overhead {
+		t.Errorf("Open returned %q from host %s with error %v", plaintext, from, err)
+	}
+}
+
+func TestReplayIsRejectedAfterSenderRestartAndSessionExpiration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opener, recorded := NewOpener(testKey, 2), NewSealer(testKey, 1).Seal(nil, nil, 2)
+		time.Sleep(10 * time.Minute)
+		requireOpenError(t, opener, recorded, nil)
+		requireOpenError(t, opener, NewSealer(testKey, 1).Seal(nil, nil, 2), nil)
+		requireOpenError(t, opener, recorded, ErrReplayed)
+		time.Sleep(3 * MaxClockSkew)
+		requireOpenError(t, opener, NewSealer(testKey, 1).Seal(nil, nil, 2), nil)
+		requireOpenError(t, opener, recorded, ErrClockSkew)
+		if len(opener.sessions) != 1 {
+			t.Errorf("opener holds %d sessions, expected 1", len(opener.sessions))
+		}
+	})
+}
+
+func TestReplayWindowMatchesSet(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var window replayWindow
+		var highest uint64
+		seen := map[uint64]bool{}
+		for _, offset := range rapid.SliceOfN(rapid.Int64Range(-2*windowSize, 2*windowSize), 50, 500).Draw(t, "offsets") {
+			counter := uint64(max(int64(highest)+offset, 0))
+			highest = max(highest, counter)
+			if expected := !seen[counter] && highest-counter < windowSize; window.acceptCounter(counter) != expected {
+				t.Fatalf("counter %d with highest %d: expected acceptance %t", counter, highest, expected)
+			}
+			seen[counter] = true
+		}
+	})
+}
+
+func FuzzOpenRejectsPacketsWithoutKey(f *testing.F) {
+	f.Add(NewSealer([32]byte{2}, 1).Seal(nil, []byte("payload"), 2))
+	f.Fuzz(func(t *testing.T, packet []byte) { requireOpenError(t, NewOpener(testKey, 2), packet, ErrInvalid) })
+}
