@@ -1,0 +1,42 @@
+# The targets install what they need: Go tools into .tools, and Debian packages with apt-get.
+GOLANGCI_LINT_VERSION := v2.13.2
+GOLANGCI_LINT := .tools/golangci-lint
+# Network namespaces, TUN devices and traffic control need root.
+SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI env "PATH=$$PATH")
+
+.PHONY: build demo test lint unit-test cluster-test test-packages generate clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+demo: build
+	$(SUDO) bin/evac drill run scenarios/demo.yaml --output-dir drill-output/demo
+
+test: lint unit-test cluster-test
+
+lint: $(GOLANGCI_LINT)
+	@unformatted=$$(gofmt -l api cmd internal test); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
+	go vet -tags cluster ./...
+	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags cluster ./...
+
+unit-test: test-packages
+	$(SUDO) go test -race -timeout 15m ./...
+
+# The tests in test/ start real clusters in network namespaces.
+cluster-test: test-packages
+	$(SUDO) go test -tags cluster -count 1 -timeout 15m ./test/...
+
+test-packages:
+	@$(SUDO) scripts/install-test-packages
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+# Needs protoc and its well-known types (Debian: protobuf-compiler, libprotobuf-dev).
+generate:
+	GOBIN=$(CURDIR)/.tools go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
+	PATH="$(CURDIR)/.tools:$$PATH" protoc -I api --go_out=api --go_opt=paths=source_relative \
+		--connect-go_out=api --connect-go_opt=paths=source_relative,simple evac/v1/evac.proto
+
+clean:
+	rm -rf bin dist drill-output

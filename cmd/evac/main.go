@@ -1,0 +1,10 @@
+// Command evac runs the agents and gateways of a cluster, and operates and tests clusters.
+package main
+
+import (
+	"os"
+
+	"evac/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(os.Args[1:], os.Stdout, os.Stderr)) }

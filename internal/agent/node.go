@@ -1,0 +1,206 @@
+// Package agent wires the components of one host together. It holds no protocol logic.
+//
+// Node is the part that reaches the outside world only through its configuration, so that a
+// simulation can run it. Run gives it real sockets, files and guests.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/apiserver"
+	"evac/internal/blockstore"
+	"evac/internal/catalog"
+	"evac/internal/driver"
+	"evac/internal/evacuation"
+	"evac/internal/failpoint"
+	"evac/internal/hostcontrol"
+	"evac/internal/ids"
+	"evac/internal/liveness"
+	"evac/internal/membership"
+	"evac/internal/memory"
+	"evac/internal/migration"
+	"evac/internal/multiraft"
+	"evac/internal/overlay"
+	"evac/internal/ownership/addressrecord"
+	"evac/internal/ownership/diskrecord"
+	"evac/internal/ownership/quorumcheck"
+	"evac/internal/ownership/vmrecord"
+	"evac/internal/pki"
+	"evac/internal/placement"
+	"evac/internal/provision"
+	"evac/internal/reconciler"
+	"evac/internal/supervisor"
+	"evac/internal/transport"
+	"evac/internal/workqueue"
+)
+
+// The subdirectories of a data directory.
+const (
+	raftDirectory = "raft"
+	diskDirectory = "disks"
+)
+
+// Network is a host's end of the overlay.
+type Network interface {
+	OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port
+	Close() error
+}
+
+// NodeConfig holds what a Node needs from its environment.
+type NodeConfig struct {
+	FS            vfs.FS
+	DataDirectory string
+	Authority     *pki.Authority
+	Transport     *transport.Transport
+	// Members must have an entry for the transport's host, with the host's capacities.
+	Members      membership.Directory
+	Drivers      map[string]driver.Driver
+	NewRegion    func(name string, sizeBytes int64) (*memory.Region, error)
+	StartNetwork func(*multiraft.Node) (Network, error)
+	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
+	ReserveFraction float64
+	ExpectedNotice  time.Duration
+	// JournalSegmentBytes overrides the default of blockstore.Config if it is not zero.
+	JournalSegmentBytes int64
+	MigrationOptions    migration.Options
+	Failpoints          *failpoint.Set
+	Logger              *slog.Logger
+}
+
+// Node is a running agent without its listeners.
+type Node struct {
+	Groups     *multiraft.Node
+	Disks      *blockstore.Store
+	Supervisor *supervisor.Supervisor
+	Reconciler *reconciler.Reconciler
+	Controller *hostcontrol.Controller
+	API        *apiserver.Server
+
+	cleanup cleanupStack
+}
+
+// cleanupStack closes components in the reverse order of their start.
+type cleanupStack []func() error
+
+func (s *cleanupStack) push(closeComponent func()) {
+	s.pushFallible(func() error {
+		closeComponent()
+		return nil
+	})
+}
+
+func (s *cleanupStack) pushFallible(closeComponent func() error) { *s = append(*s, closeComponent) }
+
+func (s *cleanupStack) run() (err error) {
+	for _, closeComponent := range slices.Backward(*s) {
+		err = errors.Join(err, closeComponent())
+	}
+	*s = nil
+	return err
+}
+
+// LoadHostID returns the identity that is stored in a data directory, or creates one.
+func LoadHostID(fs vfs.FS, dataDirectory string) (ids.HostID, error) {
+	return multiraft.LoadHostID(fs, fs.PathJoin(dataDirectory, raftDirectory))
+}
+
+// BootstrapCatalog makes a data directory the first host of a new cluster.
+func BootstrapCatalog(fs vfs.FS, dataDirectory string) error {
+	return multiraft.Bootstrap(fs, fs.PathJoin(dataDirectory, raftDirectory), catalog.ListGroups())
+}
+
+// StartNode starts every component. The caller keeps ownership of the transport.
+func StartNode(config NodeConfig) (*Node, error) {
+	node := &Node{}
+	if err := node.startComponents(config); err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
+	return node, nil
+}
+
+// Close stops the node as a crash would: its guests are killed and nothing is handed over.
+func (n *Node) Close() error { return n.cleanup.run() }
+
+func (n *Node) startComponents(config NodeConfig) (err error) {
+	t, logger, settings := config.Transport, config.Logger, config.Authority.GetSettings()
+	member, _ := config.Members.GetMember(t.GetHost())
+	local := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
+
+	monitor := liveness.New(t, local.Incarnation)
+	n.cleanup.push(monitor.Close)
+	quorumcheck.Serve(t, monitor)
+	n.Groups, err = multiraft.Open(multiraft.Config{
+		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, raftDirectory), Transport: t, Liveness: monitor, Logger: logger,
+		Machines: map[ids.GroupKind]multiraft.Machine{
+			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),
+			ids.KindAddress: addressrecord.Type.GetMachine(), ids.KindCatalog: catalog.Machine{},
+		},
+		Locate: func(ctx context.Context, group ids.GroupID) []ids.HostID {
+			return catalog.LocateGroup(ctx, config.Transport, config.Members, group)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.cleanup.pushFallible(n.Groups.Close)
+	catalogClient := &catalog.Client{Groups: n.Groups, Network: settings.VMNetwork}
+	catalogClient.ServeLocations(t)
+
+	placer := &placement.Placer{Transport: t, Members: config.Members}
+	n.Disks, err = blockstore.Open(blockstore.Config{
+		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, diskDirectory), CapacityBytes: member.DiskBytes,
+		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
+		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes,
+	})
+	if err != nil {
+		return err
+	}
+	n.cleanup.pushFallible(n.Disks.Close)
+	network, err := config.StartNetwork(n.Groups)
+	if err != nil {
+		return err
+	}
+	n.cleanup.pushFallible(network.Close)
+
+	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
+	instancesChanged := make(chan struct{}, 1)
+	n.Supervisor = supervisor.Start(supervisor.Config{
+		Local: local, Transport: t, Groups: n.Groups, Liveness: monitor, Ledger: ledger, Disks: n.Disks,
+		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
+		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
+		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
+	})
+	evacuator := evacuation.Start(evacuation.Config{
+		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Link: t.GetScheduler(),
+		WakeSignal: instancesChanged, Logger: logger,
+	})
+	// The evacuator waits for its migrations, which a parked one ends only with its instance.
+	n.cleanup.push(evacuator.Close)
+	n.cleanup.push(n.Supervisor.Close)
+	n.Controller = hostcontrol.Start(hostcontrol.Config{
+		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
+		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
+		Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,
+	})
+	n.cleanup.push(n.Controller.Close)
+	placement.Serve(t, local, ledger, n.Controller.GetLoad)
+
+	provisioner := &provision.Provisioner{Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, GroupSize: settings.GroupSize}
+	n.Reconciler = reconciler.Start(reconciler.Config{
+		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
+		Provisioner: provisioner, GroupSize: settings.GroupSize, Logger: logger,
+	})
+	n.cleanup.push(n.Reconciler.Close)
+	n.API = apiserver.New(apiserver.Config{
+		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
+		Provisioner: provisioner, Drivers: config.Drivers, Failpoints: config.Failpoints,
+	})
+	return nil
+}

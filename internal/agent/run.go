@@ -1,0 +1,174 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/driver"
+	"evac/internal/driver/process"
+	"evac/internal/failpoint"
+	"evac/internal/hostcontrol"
+	"evac/internal/ids"
+	"evac/internal/linksched"
+	"evac/internal/membership"
+	"evac/internal/memory"
+	"evac/internal/migration"
+	"evac/internal/multiraft"
+	"evac/internal/overlay"
+	"evac/internal/pki"
+	"evac/internal/supervisor"
+	"evac/internal/transport"
+	"evac/internal/workqueue"
+)
+
+// APIPortOffset is the distance of the API's port from the node's port.
+const APIPortOffset = 3
+
+// Config holds the settings of an agent process.
+type Config struct {
+	// Member describes the host. Its ID comes from the data directory.
+	Member           membership.Member
+	DataDirectory    string
+	Seeds            []string
+	TokenFile        string
+	GuestPath        string
+	ReserveFraction  float64
+	ExpectedNotice   time.Duration
+	DisableStandby   bool
+	EnableFailpoints bool
+	MigrationOptions migration.Options
+	// Drain is closed to move everything off the host and then return.
+	Drain  <-chan struct{}
+	Logger *slog.Logger
+}
+
+// Run runs an agent until ctx ends, which kills its guests, or until it has been drained.
+func Run(ctx context.Context, config Config) error {
+	authority, err := JoinCluster(ctx, config.DataDirectory, config.TokenFile, config.Seeds, config.Logger)
+	if err != nil {
+		return err
+	}
+	for {
+		err := runIdentity(ctx, config, authority)
+		if !errors.Is(err, multiraft.ErrRolledBack) {
+			return err
+		}
+		// The disks go first: if this is interrupted, the Raft store still proves the rollback.
+		config.Logger.Error("the data directory is older than what this host has acknowledged; erasing it and rejoining as a new host", "error", err)
+		for _, directory := range []string{diskDirectory, raftDirectory} {
+			if err := removeAtomically(filepath.Join(config.DataDirectory, directory)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// removeAtomically never leaves a part of the directory under its name.
+func removeAtomically(directory string) error {
+	discarded := directory + ".discarded"
+	if err := errors.Join(os.RemoveAll(discarded), os.Rename(directory, discarded)); err != nil {
+		return err
+	}
+	return os.RemoveAll(discarded)
+}
+
+// runIdentity runs the agent under the host ID that the data directory has now.
+func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (err error) {
+	var cleanup cleanupStack
+	defer func() { err = errors.Join(err, cleanup.run()) }()
+	member, logger := config.Member, config.Logger
+	if member.ID, err = LoadHostID(vfs.Default, config.DataDirectory); err != nil {
+		return err
+	}
+	link := linksched.New(member.LinkBytesPerSecond)
+	cleanup.push(link.Close)
+	gossip, err := membership.Start(membership.Config{
+		Local: member, Seeds: config.Seeds, Authority: authority, DataDirectory: config.DataDirectory, Scheduler: link, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	cleanup.push(gossip.Close)
+	t, err := transport.New(transport.Config{Host: member.ID, Address: member.Address, Authority: authority, Scheduler: link, Resolve: gossip.Resolve, Logger: logger})
+	if err != nil {
+		return err
+	}
+	cleanup.pushFallible(t.Close)
+
+	nodeConfig := NodeConfig{
+		FS: vfs.Default, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
+		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath)}, NewRegion: memory.NewRegion,
+		StartNetwork: func(groups *multiraft.Node) (Network, error) {
+			endpoint, err := overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
+			return overlayNetwork{endpoint}, err
+		},
+		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
+	}
+	if config.EnableFailpoints {
+		nodeConfig.Failpoints = &failpoint.Set{}
+	}
+	node, err := StartNode(nodeConfig)
+	if err != nil {
+		return err
+	}
+	cleanup.pushFallible(node.Close)
+	cleanup.push(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
+
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String())
+	if err != nil {
+		return err
+	}
+	server := newHTTPServer(node, authority, logger)
+	cleanup.pushFallible(server.Close)
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.ServeTLS(listener, "", "") }()
+	logger.Info("agent started", "id", member.ID, "cluster", authority.GetClusterID(), "api", listener.Addr().String())
+
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-config.Drain:
+		if drainHost(ctx, node.Controller) == nil {
+			gossip.Leave()
+		}
+		return nil
+	case <-node.Groups.Failed():
+		return node.Groups.Err()
+	case err := <-serveErrors:
+		return err
+	}
+}
+
+func newHTTPServer(node *Node, authority *pki.Authority, logger *slog.Logger) *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle(node.API.NewHandler())
+	return &http.Server{
+		Handler: mux, TLSConfig: authority.GetAPIServerTLSConfig(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func drainHost(ctx context.Context, controller *hostcontrol.Controller) error {
+	controller.ApplyChange(hostcontrol.Change{Drain: true})
+	for !controller.GetStatus(hostcontrol.StatusRequest{}).Released {
+		if err := workqueue.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type overlayNetwork struct{ *overlay.Endpoint }
+
+func (n overlayNetwork) OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port {
+	return n.Endpoint.OpenPort(vm, address, epoch)
+}

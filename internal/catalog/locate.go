@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/linksched"
+	"evac/internal/membership"
+	"evac/internal/multiraft"
+	"evac/internal/transport"
+)
+
+const locateTimeout = 500 * time.Millisecond
+
+type locateRequest struct {
+	Shard Shard
+	VM    ids.VMID
+}
+
+var locateMethod = transport.Method[locateRequest, []ids.HostID]{Name: "catalog.locate", Class: linksched.ClassControl}
+
+// LocateGroup returns hosts that probably have a replica of group, for a host whose own hints have
+// failed. Shards are found by gossip. The groups of a VM are found by asking one replica of every
+// shard, since an ID does not tell its name's shard; that needs no quorum.
+func LocateGroup(ctx context.Context, t *transport.Transport, members membership.Directory, group ids.GroupID) []ids.HostID {
+	if group.Kind == ids.KindCatalog {
+		return listShardHosts(members, Shard(group.Key))
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	var results [ShardCount][]ids.HostID
+	var calls sync.WaitGroup
+	for shard := range Shard(ShardCount) {
+		if hosts := listShardHosts(members, shard); len(hosts) > 0 {
+			calls.Go(func() {
+				results[shard], _ = locateMethod.Call(ctx, t, hosts[rand.N(len(hosts))], locateRequest{Shard: shard, VM: ids.VMID(group.Key)})
+				if len(results[shard]) > 0 {
+					cancel()
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return slices.Concat(results[:]...)
+}
+
+func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {
+	var hosts []ids.HostID
+	for _, member := range members.ListMembers() {
+		if member.CatalogShards&(1<<shard) != 0 {
+			hosts = append(hosts, member.ID)
+		}
+	}
+	return hosts
+}
+
+// ServeLocations answers LocateGroup from the local shard replicas.
+func (c *Client) ServeLocations(t *transport.Transport) {
+	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (hosts []ids.HostID, _ error) {
+		c.Groups.ViewLocal(request.Shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
+			entry, _ := shardState{state}.getEntry(string(state.Get(namePrefix + request.VM.String())))
+			hosts = entry.Voters
+		})
+		return hosts, nil
+	})
+}

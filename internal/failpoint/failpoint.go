@@ -1,0 +1,99 @@
+// Package failpoint lets a drill hold an agent at named points, so that a fault can be injected
+// in a phase that lasts milliseconds. A nil *Set, which production agents have, holds nothing.
+package failpoint
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Name identifies a point.
+type Name string
+
+// The migration points hold one migration per arming. StaleInstance holds every instance that
+// learns that it has lost ownership.
+const (
+	Precopy       Name = "precopy"
+	Cutover       Name = "cutover"
+	Postcopy      Name = "postcopy"
+	StaleInstance Name = "stale-instance"
+)
+
+const defaultMaxHold = 10 * time.Second
+
+// Rule restricts what an armed point holds. Empty fields match everything.
+type Rule struct {
+	VM          string
+	TargetHosts []string
+	MaxHold     time.Duration
+}
+
+type armedPoint struct {
+	rule     Rule
+	used     bool
+	released chan struct{}
+}
+
+// Set is the state of one agent's failpoints. The zero value has none armed.
+type Set struct {
+	mu     sync.Mutex
+	points map[Name]*armedPoint
+}
+
+// Configure releases what the point holds, and arms it again if rule is not nil.
+func (s *Set) Configure(name Name, rule *Rule) error {
+	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance}; !slices.Contains(names, name) {
+		return fmt.Errorf("failpoint %.40q is not one of %v", name, names)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if point, ok := s.points[name]; ok {
+		close(point.released)
+		delete(s.points, name)
+	}
+	if rule != nil {
+		if s.points == nil {
+			s.points = map[Name]*armedPoint{}
+		}
+		s.points[name] = &armedPoint{rule: *rule, released: make(chan struct{})}
+	}
+	return nil
+}
+
+// Hold blocks while the point is armed for vm and targetHost. It calls setHeld before and after
+// blocking, and not at all if it does not block.
+func (s *Set) Hold(ctx context.Context, name Name, vm, targetHost string, setHeld func(bool)) {
+	point := s.claimPoint(name, vm, targetHost)
+	if point == nil {
+		return
+	}
+	maxHold := point.rule.MaxHold
+	if maxHold <= 0 {
+		maxHold = defaultMaxHold
+	}
+	setHeld(true)
+	defer setHeld(false)
+	select {
+	case <-point.released:
+	case <-time.After(maxHold):
+	case <-ctx.Done():
+	}
+}
+
+func (s *Set) claimPoint(name Name, vm, targetHost string) *armedPoint {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	point, ok := s.points[name]
+	if !ok || point.used || (point.rule.VM != "" && point.rule.VM != vm) ||
+		(len(point.rule.TargetHosts) > 0 && !slices.Contains(point.rule.TargetHosts, targetHost)) {
+		return nil
+	}
+	point.used = name != StaleInstance
+	return point
+}

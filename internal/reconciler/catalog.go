@@ -1,0 +1,113 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/catalog"
+	"evac/internal/ids"
+	"evac/internal/membership"
+	"evac/internal/multiraft"
+	"evac/internal/ownership/vmrecord"
+	"evac/internal/provision"
+	"evac/internal/wire"
+	"evac/internal/workqueue"
+)
+
+// publishInterval is the shortest time between two summaries of one VM.
+const publishInterval = 250 * time.Millisecond
+
+func (r *Reconciler) buildSummary(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) catalog.Summary {
+	summary := catalog.Summary{Record: record, Leader: info.Leader, Voters: info.Voters, ConfigIndex: info.ConfigIndex}
+	disk, err := r.getDisk(ctx, record.ID)
+	summary.SetDisk(disk)
+	summary.GroupsConverged = err == nil && !slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool {
+		local, _ := r.Groups.GetLocalInfo(record.ID.GetGroup(kind))
+		return !hasVoters(local, info.Voters)
+	})
+	return summary
+}
+
+func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
+	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
+	if !info.IsLeader {
+		return nil
+	}
+	summary := r.buildSummary(ctx, record, info)
+	encoded, isPublished := string(wire.Encode(summary)), false
+	r.withState(vm, func(state *vmState) { isPublished = state.published == encoded })
+	if isPublished {
+		return nil
+	}
+	// The entry is missing if the VM is being deleted or its creation was abandoned.
+	if err := r.Catalog.Publish(ctx, summary); err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	}
+	r.withState(vm, func(state *vmState) { state.published = encoded })
+	return workqueue.Sleep(ctx, publishInterval)
+}
+
+// reconcileShard announces the local replica of a catalog shard, and chooses the shard's voters if
+// this host leads it.
+func (r *Reconciler) reconcileShard(ctx context.Context, shard catalog.Shard) error {
+	info, exists := r.Groups.GetLocalInfo(shard.GetGroup())
+	if local, _ := r.Placer.Members.GetMember(r.Transport.GetHost()); exists != (local.CatalogShards&(1<<shard) != 0) {
+		r.Placer.Members.UpdateLocal(func(member *membership.Member) {
+			if member.CatalogShards &^= 1 << shard; exists {
+				member.CatalogShards |= 1 << shard
+			}
+		})
+	}
+	var watched []ids.HostID
+	if info.IsLeader {
+		watched = slices.Concat(info.Voters, info.OutgoingVoters, info.Learners)
+	}
+	r.mu.Lock()
+	r.shardWatches[shard] = r.replaceWatches(r.shardWatches[shard], watched)
+	r.mu.Unlock()
+	if !info.IsLeader {
+		return nil
+	}
+	request := r.classifyVoters(info)
+	request.Count = catalog.VoterCount
+	voters, shortage := r.chooseVoters(ctx, request, info)
+	if err := errors.Join(r.setVoters(ctx, info.Group, voters), shortage); err != nil {
+		return err
+	}
+	// Every commit in the shard triggers this step, and choosing voters reads the whole fleet.
+	return workqueue.Sleep(ctx, fleetChangeDelay)
+}
+
+// removeAbandonedEntries deletes what is left of creations whose agent failed. It returns an
+// error while entries are pending, so that the queue calls it again.
+func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.Shard) error {
+	var entries []catalog.Entry
+	if info, _ := r.Groups.GetLocalInfo(shard.GetGroup()); info.IsLeader {
+		entries = r.Catalog.ListPendingEntries(shard)
+	}
+	pendingSince := map[ids.VMID]time.Time{}
+	r.mu.Lock()
+	for _, entry := range entries {
+		since, ok := r.pendingSince[shard][entry.Record.ID]
+		if !ok {
+			since = time.Now()
+		}
+		pendingSince[entry.Record.ID] = since
+	}
+	r.pendingSince[shard] = pendingSince
+	r.mu.Unlock()
+	for _, entry := range entries {
+		if time.Since(pendingSince[entry.Record.ID]) > 2*provision.CreateTimeout {
+			if err := r.Provisioner.AbandonCreation(ctx, entry); err != nil {
+				return err
+			}
+		}
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("%d creations are pending", len(entries))
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/multiraft"
+	"evac/internal/ownership/addressrecord"
+	"evac/internal/ownership/diskrecord"
+	"evac/internal/ownership/quorumcheck"
+	"evac/internal/ownership/vmrecord"
+	"evac/internal/placement"
+	"evac/internal/supervisor"
+	"evac/internal/workqueue"
+)
+
+const (
+	syncTimeout = time.Second
+	// confirmationInterval is how often the voters are asked again about an owner that this host
+	// has lost. Their timeouts expire up to one heartbeat interval apart.
+	confirmationInterval = 100 * time.Millisecond
+	confirmationAttempts = 8
+	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
+	restartBackoff    = 250 * time.Millisecond
+	maxRestartBackoff = 30 * time.Second
+)
+
+func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error {
+	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
+	if !info.IsLeader {
+		return nil
+	}
+	if record.HasOwner() {
+		return r.superviseOwner(ctx, record, info)
+	}
+	if record.Intent == vmrecord.IntentDeleted {
+		if err := r.Catalog.PublishRecord(ctx, record); err != nil && !multiraft.IsRejected(err) {
+			return err
+		}
+		return r.Provisioner.DestroyVM(ctx, record.Spec.Name, vm)
+	}
+	// The former owner loses its address now rather than when a new owner is found.
+	released := make(chan error, 1)
+	go func() { released <- r.releaseAddress(ctx, record) }()
+	var err error
+	if record.Intent == vmrecord.IntentRunning {
+		err = r.placeVM(ctx, record)
+	}
+	return errors.Join(err, <-released)
+}
+
+func (r *Reconciler) releaseAddress(ctx context.Context, record vmrecord.Record) error {
+	if address, _, _ := addressrecord.Type.GetLocal(r.Groups, record.ID); address.Epoch >= record.Epoch {
+		return nil
+	}
+	_, err := addressrecord.Type.Propose(ctx, r.Groups, record.ID, addressrecord.SetOwner(0, record.Epoch))
+	return ignoreRejection(err)
+}
+
+// ignoreRejection drops the error of a command whose record has changed. The change itself
+// triggers the next step.
+func ignoreRejection(err error) error {
+	if multiraft.IsRejected(err) {
+		return nil
+	}
+	return err
+}
+
+func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vmrecord.Command) error {
+	_, err := vmrecord.Type.Propose(ctx, r.Groups, vm, command)
+	return ignoreRejection(err)
+}
+
+func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
+	status := r.Liveness.GetStatus(record.Owner.Host)
+	if status.Failed {
+		cause := vmrecord.CauseHostFailure
+		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
+			cause = vmrecord.CauseMissedDeadline
+		}
+		return r.evictFailedOwner(ctx, record, info, cause)
+	}
+	isSynced := false
+	r.withState(record.ID, func(state *vmState) {
+		isSynced = state.syncedRecord.Revision == record.Revision && slices.Equal(state.syncedVoters, info.Voters)
+	})
+	// Only the owner's own answer proves a restart: the monitor's incarnation may be the older one.
+	if isSynced && (status.Incarnation == 0 || status.Incarnation == record.Owner.Incarnation) {
+		return nil
+	}
+	syncCtx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	err := supervisor.SyncHost(syncCtx, r.Transport, record.Owner.Host, record, info.Voters)
+	if errors.Is(err, supervisor.ErrOtherIncarnation) {
+		return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseAgentRestart))
+	}
+	if err == nil {
+		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
+	}
+	return err
+}
+
+func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {
+	for range confirmationAttempts {
+		if quorumcheck.ConfirmFailure(ctx, r.Transport, info, record.Owner.Host) {
+			r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)
+			return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, cause))
+		}
+		if err := workqueue.Sleep(ctx, confirmationInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
+}
+
+// placeVM returns an error while the VM has to wait, so that the queue tries again.
+func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error {
+	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
+		const reason = "every current copy of the disk is gone; bring back a host that held one"
+		return r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, vmrecord.EventDiskLost, reason))
+	}
+	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
+		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)
+	}
+	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != ""))
+	if errors.Is(err, placement.ErrNoCapacity) {
+		return errors.Join(err, r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, vmrecord.EventCapacityNeeded, err.Error())))
+	}
+	if err != nil {
+		return err
+	}
+	if _, err = vmrecord.Type.Propose(ctx, r.Groups, record.ID, vmrecord.Assign(record.Epoch, owner)); multiraft.IsRejected(err) {
+		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
+	}
+	return ignoreRejection(err)
+}
+
+// computeRestartDelay returns the rest of the backoff. The first failure has none, and neither has
+// an eviction from the future, which a clock difference between hosts can produce.
+func computeRestartDelay(record vmrecord.Record, now time.Time) time.Duration {
+	if record.FailureCount < 2 {
+		return 0
+	}
+	backoff := min(restartBackoff<<min(record.FailureCount-2, 16), maxRestartBackoff)
+	for _, event := range slices.Backward(record.Events) {
+		if elapsed := now.Sub(event.Time); event.Type == vmrecord.EventEvicted && elapsed > -maxRestartBackoff {
+			return max(backoff-elapsed, 0)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,412 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"evac/internal/failpoint"
+	"evac/internal/ids"
+	"evac/internal/liveness"
+	"evac/internal/migration"
+	"evac/internal/ownership/vmrecord"
+	"evac/internal/workqueue"
+)
+
+const (
+	// preparationTimeout bounds BeginMigration and the start of the target's guest.
+	preparationTimeout = 10 * time.Second
+	// stallTimeout is how long a parked source waits for progress before it proposes the abort.
+	stallTimeout = 2 * time.Second
+	// notifyTimeout bounds messages that only speed up what the receiver would find out itself.
+	notifyTimeout = 300 * time.Millisecond
+	// pollInterval is how often either end of a post-copy checks that the other is still there.
+	pollInterval = 500 * time.Millisecond
+)
+
+// MigrationRequest asks for the migration of a movable instance.
+type MigrationRequest struct {
+	Key migration.Key
+	// Target should hold a reservation for the VM.
+	Target vmrecord.Owner
+	// Deadline is when the source must be done, or zero.
+	Deadline time.Time
+	// Rank orders concurrent migrations on the link, lowest first.
+	Rank int
+}
+
+// MigrationResult describes a completed migration.
+type MigrationResult struct {
+	Duration  time.Duration
+	Pause     time.Duration
+	SentBytes int64
+	Postcopy  bool
+}
+
+type outgoingMigration struct {
+	MigrationRequest
+	// ctx ends the migration until the guest has been handed over.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// result and err are valid once done is closed.
+	done   chan struct{}
+	result MigrationResult
+	err    error
+
+	// The instance's mutex guards the rest.
+	epoch  ids.Epoch
+	phase  Phase
+	held   bool
+	sender *migration.Sender
+}
+
+// Migrate moves an instance and returns when this host is no longer needed for it. An error of
+// class ErrAborted means that the guest still runs here. If ctx ends before the cutover, the
+// migration is aborted.
+func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (MigrationResult, error) {
+	i, err := s.getInstance(request.Key)
+	if err != nil {
+		return MigrationResult{}, err
+	}
+	outgoing := &outgoingMigration{MigrationRequest: request, phase: PhasePreparing, done: make(chan struct{})}
+	outgoing.ctx, outgoing.cancel = context.WithCancelCause(i.ctx)
+	defer outgoing.cancel(nil)
+	defer context.AfterFunc(ctx, func() { outgoing.cancel(context.Cause(ctx)) })()
+
+	i.mu.Lock()
+	movable := i.isMovableLocked()
+	if movable {
+		i.outgoing, outgoing.epoch = outgoing, i.record.LastEpoch+1
+	}
+	i.mu.Unlock()
+	if !movable {
+		return MigrationResult{}, fmt.Errorf("VM %s: %w", i.name, ErrBusy)
+	}
+	i.requests <- outgoing
+	select {
+	case <-outgoing.done:
+		return outgoing.result, outgoing.err
+	case <-i.ctx.Done():
+		if cause := context.Cause(i.ctx); !errors.Is(cause, errDeparted) {
+			return MigrationResult{}, fmt.Errorf("VM %s: %w", i.name, cause)
+		}
+		return outgoing.result, nil
+	}
+}
+
+// CancelMigration aborts the instance's migration unless it has reached the cutover.
+func (s *Supervisor) CancelMigration(key migration.Key, reason error) error {
+	i, err := s.getInstance(key)
+	if err != nil {
+		return err
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.outgoing == nil || i.outgoing.phase >= PhaseCutover {
+		return fmt.Errorf("VM %s has no migration that is before its cutover: %w", i.name, vmrecord.ErrConflict)
+	}
+	i.outgoing.cancel(reason)
+	return nil
+}
+
+// SetDeadline tells running migrations of a new deadline.
+func (s *Supervisor) SetDeadline(deadline time.Time) {
+	for _, i := range s.listInstances() {
+		i.mu.Lock()
+		if i.outgoing != nil && i.outgoing.sender != nil {
+			i.outgoing.sender.SetDeadline(deadline)
+		}
+		i.mu.Unlock()
+	}
+}
+
+func (i *instance) isSendingTo(epoch ids.Epoch) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.outgoing != nil && i.outgoing.epoch == epoch
+}
+
+// sendGuest runs one migration. It returns nil if the guest still runs here.
+func (i *instance) sendGuest(outgoing *outgoingMigration) error {
+	start := time.Now()
+	defer close(outgoing.done)
+	defer i.cancelOnTargetFailure(outgoing)()
+	key := migration.Key{VM: i.key.VM, Epoch: outgoing.epoch}
+
+	var pauseStart time.Time
+	var deviceState []byte
+	err := i.prepareTarget(outgoing)
+	if err == nil {
+		sender := i.Migrations.NewSender(key, outgoing.Target.Host, i.region, migration.SenderOptions{
+			Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank,
+		})
+		defer sender.Close()
+		i.mu.Lock()
+		outgoing.phase, outgoing.sender = PhasePrecopy, sender
+		i.mu.Unlock()
+		// The request for the outcome is sent ahead, so that the pause pays only for its reply.
+		committed := i.awaitCommit(outgoing, key)
+		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
+		if err = sender.Precopy(outgoing.ctx); err == nil {
+			pauseStart = time.Now()
+			if deviceState, err = i.parkGuest(outgoing); err != nil {
+				i.abandonTarget(outgoing, key, err)
+				outgoing.err = err
+				return &stopReason{cause: vmrecord.CauseGuestExit, message: fmt.Sprintf("pause: %v", err)}
+			}
+			err = i.handOver(outgoing, deviceState, committed)
+		}
+	}
+	if err != nil {
+		if outgoing.ctx.Err() != nil {
+			err = context.Cause(outgoing.ctx)
+		}
+		if aborted, endErr := i.abortMigration(outgoing, key, deviceState, err); aborted {
+			outgoing.err = fmt.Errorf("VM %s to host %s: %w: %w", i.name, outgoing.Target.Name, ErrAborted, err)
+			return endErr
+		}
+	}
+	outgoing.result.Pause = time.Since(pauseStart)
+	if outgoing.err = i.finishDeparture(outgoing, key); outgoing.err != nil {
+		return outgoing.err
+	}
+	progress := outgoing.sender.GetProgress()
+	outgoing.result.Duration, outgoing.result.SentBytes, outgoing.result.Postcopy = time.Since(start), progress.SentBytes, progress.Postcopy
+	i.logger.Info("migrated", "target", outgoing.Target.Name, "duration", outgoing.result.Duration,
+		"pause", outgoing.result.Pause, "sent_bytes", progress.SentBytes, "postcopy", progress.Postcopy)
+	return errDeparted
+}
+
+// cancelOnTargetFailure returns a function that ends the watch.
+func (i *instance) cancelOnTargetFailure(outgoing *outgoingMigration) func() {
+	target := outgoing.Target
+	release := i.Liveness.Watch(target.Host)
+	unsubscribe := i.Liveness.Subscribe(func(host ids.HostID) {
+		if host == target.Host && i.Liveness.GetStatus(host).Suspect {
+			outgoing.cancel(fmt.Errorf("host %s has been silent for %v", target.Name, liveness.SuspectTimeout))
+		}
+	})
+	return func() {
+		unsubscribe()
+		release()
+	}
+}
+
+func (i *instance) holdAt(ctx context.Context, name failpoint.Name, outgoing *outgoingMigration) {
+	i.Failpoints.Hold(ctx, name, i.name, outgoing.Target.Name, func(held bool) {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		outgoing.held = held
+		if name == failpoint.Postcopy {
+			outgoing.sender.HoldPostcopy(held)
+		}
+	})
+}
+
+func (i *instance) prepareTarget(outgoing *outgoingMigration) error {
+	ctx, cancel := context.WithTimeout(outgoing.ctx, preparationTimeout)
+	defer cancel()
+	record, err := i.proposeUntilDecided(ctx, i.key.VM, vmrecord.BeginMigration(i.key.Epoch, outgoing.epoch, outgoing.Target))
+	if err != nil {
+		return fmt.Errorf("begin the migration: %w", err)
+	}
+	i.updateRecord(record)
+	record.Events = nil
+	request := prepareRequest{Record: record, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM))}
+	if _, err := prepareMethod.Call(ctx, i.Transport, outgoing.Target.Host, request); err != nil {
+		return fmt.Errorf("prepare the target: %w", err)
+	}
+	return nil
+}
+
+// awaitCommit returns a channel that is closed when the target reports the commit. If the target
+// reports a failure, the migration is canceled.
+func (i *instance) awaitCommit(outgoing *outgoingMigration, key migration.Key) <-chan struct{} {
+	committed := make(chan struct{})
+	i.watchers.Go(func() {
+		for {
+			_, err := awaitCommitMethod.Call(outgoing.ctx, i.Transport, outgoing.Target.Host, key)
+			switch {
+			case err == nil:
+				close(committed)
+				return
+			case errors.Is(err, ErrNoInstance):
+				outgoing.cancel(err)
+			}
+			if workqueue.Sleep(outgoing.ctx, retryDelay) != nil {
+				return
+			}
+		}
+	})
+	return committed
+}
+
+func (i *instance) parkGuest(outgoing *outgoingMigration) ([]byte, error) {
+	i.mu.Lock()
+	i.state, outgoing.phase = stateParked, PhaseCutover
+	i.mu.Unlock()
+	i.port.Hold()
+	ctx, cancel := context.WithTimeout(i.ctx, preparationTimeout)
+	defer cancel()
+	return i.guest.Pause(ctx)
+}
+
+// handOver returns nil if the target reports the commit. Otherwise the outcome is unknown.
+func (i *instance) handOver(outgoing *outgoingMigration, deviceState []byte, committed <-chan struct{}) error {
+	i.holdAt(outgoing.ctx, failpoint.Cutover, outgoing)
+	pauseStart := time.Now()
+	i.watchers.Go(func() {
+		for workqueue.Sleep(outgoing.ctx, stallTimeout/4) == nil {
+			if min(time.Since(pauseStart), time.Since(outgoing.sender.GetProgress().LastProgress)) > stallTimeout {
+				outgoing.cancel(fmt.Errorf("the cutover made no progress for %v", stallTimeout))
+			}
+		}
+	})
+	if err := outgoing.sender.Finalize(outgoing.ctx, deviceState); err != nil {
+		return err
+	}
+	select {
+	case <-committed:
+		return nil
+	case <-outgoing.ctx.Done():
+		return context.Cause(outgoing.ctx)
+	}
+}
+
+// abortMigration reports whether the migration is over without a commit, and if so, why the
+// instance cannot continue. A parked guest stays parked until the VM group has decided.
+func (i *instance) abortMigration(outgoing *outgoingMigration, key migration.Key, deviceState []byte, reason error) (aborted bool, err error) {
+	outgoing.cancel(reason)
+	parked := i.getState() == stateParked
+	ctx := i.ctx
+	if !parked {
+		// The target cannot commit without the last pages, so the abort is only bookkeeping,
+		// which the next sync repeats if it fails here.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, notifyTimeout)
+		defer cancel()
+	}
+	record, err := i.proposeUntilDecided(ctx, i.key.VM, vmrecord.AbortMigration(i.key.Epoch, key.Epoch, reason.Error()))
+	if parked && errors.Is(err, vmrecord.ErrConflict) && record.Booted && record.BootID == i.getRecord().BootID {
+		return false, nil
+	}
+	i.logger.Info("migration aborted", "target", outgoing.Target.Name, "reason", reason)
+	if parked && err == nil {
+		outgoing.sender.Close()
+		if err = i.guest.Resume(i.ctx, deviceState); err != nil {
+			err = &stopReason{cause: vmrecord.CauseGuestExit, message: fmt.Sprintf("resume: %v", err)}
+		} else {
+			i.startDelivery()
+		}
+	}
+	if record.ID == i.key.VM {
+		i.updateRecord(record)
+	}
+	i.mu.Lock()
+	i.outgoing, i.record.LastEpoch = nil, max(i.record.LastEpoch, key.Epoch)
+	i.mu.Unlock()
+	i.abandonTarget(outgoing, key, reason)
+	if !parked {
+		return true, nil
+	}
+	return true, err
+}
+
+// abandonTarget tells the target, in the background, that no more pages will come.
+func (i *instance) abandonTarget(outgoing *outgoingMigration, key migration.Key, reason error) {
+	request := abandonRequest{Key: key, Cause: vmrecord.CausePostcopyFailure, Message: reason.Error()}
+	if stop, ok := errors.AsType[*stopReason](reason); ok && stop.cause != "" {
+		request.Cause = stop.cause
+	}
+	i.group.Go(func() {
+		ctx, cancel := context.WithTimeout(i.Supervisor.ctx, preparationTimeout)
+		defer cancel()
+		_, _ = abandonMethod.Call(ctx, i.Transport, outgoing.Target.Host, request)
+	})
+}
+
+// finishDeparture serves the remaining pages and forwards packets after the commit.
+func (i *instance) finishDeparture(outgoing *outgoingMigration, key migration.Key) error {
+	outgoing.cancel(errDeparted)
+	postcopy := outgoing.sender.GetProgress().Postcopy
+	i.mu.Lock()
+	i.state, outgoing.phase = stateDeparted, PhaseForwarding
+	if postcopy {
+		outgoing.phase = PhasePostcopy
+	}
+	i.mu.Unlock()
+
+	ctx, cancel := context.WithCancelCause(i.ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel(nil)
+	forwarded := make(chan error, 1)
+	tasks.Go(func() { forwarded <- i.port.Forward(ctx, outgoing.Target.Host, key.Epoch) })
+	tasks.Go(func() { cancel(i.waitUntilVMLost(ctx)) })
+	i.disk.close()
+	if postcopy {
+		i.holdAt(ctx, failpoint.Postcopy, outgoing)
+		if err := i.servePages(ctx, outgoing, key); err != nil {
+			i.abandonTarget(outgoing, key, err)
+			return fmt.Errorf("post-copy of VM %s: %w", i.name, err)
+		}
+		i.mu.Lock()
+		outgoing.phase = PhaseForwarding
+		i.mu.Unlock()
+	}
+	if err := <-forwarded; err != nil {
+		return fmt.Errorf("forward the packets of VM %s: %w", i.name, err)
+	}
+	return nil
+}
+
+// servePages returns nil when the target has every page. The record is a second source of that
+// fact, in case the target's last acknowledgement is lost.
+func (i *instance) servePages(ctx context.Context, outgoing *outgoingMigration, key migration.Key) error {
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, pollInterval)
+		err := outgoing.sender.WaitUntilComplete(attemptCtx)
+		timedOut := attemptCtx.Err() != nil
+		cancel()
+		record := i.getRecord()
+		switch {
+		case err == nil, record.Epoch >= key.Epoch && record.Booted && record.PageSource != i.Local && ctx.Err() == nil:
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !timedOut:
+			return err
+		}
+	}
+}
+
+// waitUntilVMLost returns when the boot that this instance handed over has ended, or ctx has.
+func (i *instance) waitUntilVMLost(ctx context.Context) error {
+	bootID := i.getRecord().BootID
+	for {
+		if err := workqueue.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+		record, err := retryUntilDecided(ctx, func(ctx context.Context) (vmrecord.Record, error) {
+			return vmrecord.Type.Read(ctx, i.Groups, i.key.VM)
+		})
+		if err != nil {
+			return err
+		}
+		if !record.Booted || record.BootID != bootID {
+			return errors.New("the target has lost the VM")
+		}
+		i.updateRecord(record)
+	}
+}
+
+func (s *Supervisor) handleProbeSource(_ context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {
+	for _, listed := range s.listInstances() {
+		if listed.key.VM == key.VM && listed.isSendingTo(key.Epoch) {
+			return struct{}{}, nil
+		}
+	}
+	return struct{}{}, fmt.Errorf("host %s has no migration %d: %w", s.Local.Name, key.Epoch, ErrNoInstance)
+}
