@@ -32,20 +32,23 @@ func startBenchmarkStores(b *testing.B) []*Store {
 	network, members, directory := simnet.New(1), membership.NewStatic(), b.TempDir()
 	network.SetLatency(0, 0)
 	b.Cleanup(network.Close)
-	hosts := []ids.HostID{1, 2, 3}
+	var hosts []ids.HostID
 	var stores []*Store
-	for _, host := range hosts {
+	for _, name := range []string{"a", "b", "c"} {
+		host, err := multiraft.LoadHostID(vfs.Default, filepath.Join(directory, name, "groups"))
+		requireNoError(b, err)
+		hosts = append(hosts, host)
 		endpoint, err := network.NewTransport(host)
 		requireNoError(b, err)
 		monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
 		b.Cleanup(monitor.Close)
 		groups, err := multiraft.Open(multiraft.Config{
-			FS: vfs.Default, Directory: filepath.Join(directory, host.String(), "groups"), Transport: endpoint, Liveness: monitor,
+			FS: vfs.Default, Directory: filepath.Join(directory, name, "groups"), Transport: endpoint, Liveness: monitor,
 			Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()}, Logger: newTestLogger(host),
 		})
 		requireNoError(b, err)
 		store, err := Open(Config{
-			FS: vfs.Default, Directory: filepath.Join(directory, host.String(), "disks"), CapacityBytes: benchmarkSizeBytes,
+			FS: vfs.Default, Directory: filepath.Join(directory, name, "disks"), CapacityBytes: benchmarkSizeBytes,
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
 			RankHosts: func(context.Context, ids.VMID, int64, []ids.HostID) []ids.HostID { return hosts },
 		})

@@ -38,12 +38,16 @@ const (
 	testSizeBytes           = testBlockCount * blockSize
 )
 
+// hostNumber names a host in tests, because real IDs are random. It is an alias so that a record
+// can be translated by convertRecord.
+type hostNumber = ids.HostID
+
 // controlHosts store no replicas and never fail, so that a test can observe the record.
-var controlHosts = []ids.HostID{101, 102, 103}
+var controlHosts = []hostNumber{101, 102, 103}
 
 type clusterOptions struct {
 	seed uint64
-	// hostCount storage hosts have the IDs from 1, and host n is in zone n mod 3.
+	// hostCount storage hosts have the numbers from 1, and host n is in zone n mod 3.
 	hostCount int
 	// pinsGroups keeps the disk groups on controlHosts. Otherwise they follow their replicas.
 	pinsGroups bool
@@ -56,7 +60,7 @@ type testCluster struct {
 	options clusterOptions
 	network *simnet.Network
 	members *membership.Static
-	hosts   map[ids.HostID]*testHost
+	hosts   map[hostNumber]*testHost
 	random  *rand.Rand
 }
 
@@ -79,25 +83,25 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *tes
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, options: options, network: simnet.New(options.seed), members: membership.NewStatic(),
-			hosts: make(map[ids.HostID]*testHost), random: rand.New(rand.NewPCG(options.seed, 1)),
+			hosts: make(map[hostNumber]*testHost), random: rand.New(rand.NewPCG(options.seed, 1)),
 		}
 		defer c.network.Close()
 		defer func() {
-			for id := range c.hosts {
-				c.crashHost(id)
+			for number := range c.hosts {
+				c.crashHost(number)
 			}
 		}()
 		hosts := slices.Clone(controlHosts)
 		if !options.pinsGroups {
 			hosts = hosts[:1]
 		}
-		for id := range ids.HostID(options.hostCount) {
-			hosts = append(hosts, id+1)
+		for index := range hostNumber(options.hostCount) {
+			hosts = append(hosts, index+1)
 		}
-		for _, id := range hosts {
-			c.startHost(id)
+		for _, number := range hosts {
+			c.startHost(number)
 		}
-		c.createDisk(testDisk, []ids.HostID{1, 2, 3}[:min(3, options.hostCount)]...)
+		c.createDisk(testDisk, []hostNumber{1, 2, 3}[:min(3, options.hostCount)]...)
 		test(t, c)
 	})
 }
@@ -123,19 +127,46 @@ func newTestLogger(host ids.HostID) *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("local", uint64(host))
 }
 
-func (c *testCluster) startHost(id ids.HostID) {
-	t, host := c.t, c.hosts[id]
-	if host == nil {
-		host = &testHost{id: id, groupFS: vfs.NewCrashableMem(), diskFS: vfs.NewCrashableMem()}
-		c.hosts[id] = host
+func (c *testCluster) getIDs(numbers ...hostNumber) (hosts []ids.HostID) {
+	for _, number := range numbers {
+		hosts = append(hosts, c.hosts[number].id)
 	}
+	return hosts
+}
+
+// convertRecord replaces the IDs of the replicas' hosts with their numbers.
+func (c *testCluster) convertRecord(record diskrecord.Record) diskrecord.Record {
+	record.Replicas = slices.Clone(record.Replicas)
+	for number, host := range c.hosts {
+		if index := slices.Index(record.ListHosts(), host.id); index >= 0 {
+			record.Replicas[index].Host = number
+		}
+	}
+	return record
+}
+
+func (c *testCluster) setBlocked(from, to hostNumber, isBlocked bool) {
+	c.network.SetBlocked(c.hosts[from].id, c.hosts[to].id, isBlocked)
+}
+
+func (c *testCluster) startHost(number hostNumber) {
+	t, host := c.t, c.hosts[number]
+	if host == nil {
+		host = &testHost{groupFS: vfs.NewCrashableMem(), diskFS: vfs.NewCrashableMem()}
+		c.hosts[number] = host
+	}
+	id, err := multiraft.LoadHostID(host.groupFS, "/groups")
+	requireNoError(t, err)
+	host.id = id
 	scheduler := linksched.New(c.options.linkRate)
 	endpoint, err := c.network.NewPacedTransport(id, scheduler)
 	requireNoError(t, err)
-	directory := c.members.Join(membership.Member{ID: id, Zone: fmt.Sprint(uint64(id % 3)), Cordoned: id >= controlHosts[0]})
+	directory := c.members.Join(membership.Member{
+		ID: id, Name: number.String(), Zone: fmt.Sprint(uint64(number % 3)), Cordoned: number >= controlHosts[0],
+	})
 	monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
 	groups, err := multiraft.Open(multiraft.Config{
-		FS: host.groupFS, Directory: "/groups", Transport: endpoint, Liveness: monitor, Logger: newTestLogger(id),
+		FS: host.groupFS, Directory: "/groups", Transport: endpoint, Liveness: monitor, Logger: newTestLogger(number).With("local_id", id),
 		Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()},
 		Locate: func(context.Context, ids.GroupID) (hosts []ids.HostID) {
 			for _, member := range directory.ListMembers() {
@@ -147,7 +178,7 @@ func (c *testCluster) startHost(id ids.HostID) {
 	requireNoError(t, err)
 	store, err := Open(Config{
 		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
-		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(id),
+		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory,
 		RankHosts: func(_ context.Context, _ ids.VMID, _ int64, keep []ids.HostID) []ids.HostID {
 			return rankHosts(directory, keep)
@@ -180,17 +211,23 @@ func (h *testHost) injectFault(operation errorfs.Op) error {
 	return nil
 }
 
-// rankHosts prefers zones that keep does not cover, and then lower IDs.
+// rankHosts prefers zones that keep does not cover, and then lower host numbers.
 func rankHosts(directory membership.Directory, keep []ids.HostID) (hosts []ids.HostID) {
 	for _, member := range directory.ListMembers() {
 		if !member.Leaving && !member.Cordoned && !slices.Contains(keep, member.ID) {
 			hosts = append(hosts, member.ID)
 		}
 	}
-	countNeighbors := func(host ids.HostID) int {
-		return len(filterHosts(keep, func(kept ids.HostID) bool { return kept%3 == host%3 }))
+	getMember := func(host ids.HostID) membership.Member {
+		member, _ := directory.GetMember(host)
+		return member
 	}
-	slices.SortStableFunc(hosts, func(a, b ids.HostID) int { return cmp.Compare(countNeighbors(a), countNeighbors(b)) })
+	countNeighbors := func(host ids.HostID) int {
+		return len(filterHosts(keep, func(kept ids.HostID) bool { return getMember(kept).Zone == getMember(host).Zone }))
+	}
+	slices.SortStableFunc(hosts, func(a, b ids.HostID) int {
+		return cmp.Or(countNeighbors(a)-countNeighbors(b), cmp.Compare(getMember(a).Name, getMember(b).Name))
+	})
 	return hosts
 }
 
@@ -213,12 +250,12 @@ func reconcileGroups(ctx context.Context, groups *multiraft.Node, directory memb
 }
 
 // crashHost stops a running host and drops a random part of its unsynced replica data.
-func (c *testCluster) crashHost(id ids.HostID) {
-	host := c.hosts[id]
+func (c *testCluster) crashHost(number hostNumber) {
+	host := c.hosts[number]
 	if host.stop == nil {
 		return
 	}
-	c.network.Crash(id)
+	c.network.Crash(host.id)
 	host.groupFS = host.groupFS.CrashClone(vfs.CrashCloneCfg{})
 	host.diskFS = host.diskFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
 	host.isStalled.Store(false)
@@ -227,9 +264,9 @@ func (c *testCluster) crashHost(id ids.HostID) {
 	host.stop = nil
 }
 
-func (c *testCluster) setLeaving(id ids.HostID, isLeaving bool) {
-	c.hosts[id].directory.UpdateLocal(func(member *membership.Member) { member.Leaving = isLeaving })
-	c.hosts[id].monitor.SetLeaving(isLeaving, time.Time{})
+func (c *testCluster) setLeaving(number hostNumber, isLeaving bool) {
+	c.hosts[number].directory.UpdateLocal(func(member *membership.Member) { member.Leaving = isLeaving })
+	c.hosts[number].monitor.SetLeaving(isLeaving, time.Time{})
 }
 
 func (c *testCluster) newContext(timeout time.Duration) context.Context {
@@ -240,16 +277,16 @@ func (c *testCluster) newContext(timeout time.Duration) context.Context {
 
 func (c *testCluster) getObserver() *Store { return c.hosts[controlHosts[0]].store }
 
-func (c *testCluster) createDisk(disk ids.VMID, hosts ...ids.HostID) {
+func (c *testCluster) createDisk(disk ids.VMID, hosts ...hostNumber) {
 	c.t.Helper()
 	ctx := c.newContext(time.Minute)
-	requireNoError(c.t, c.getObserver().CreateDisk(ctx, disk, testSizeBytes, hosts))
+	requireNoError(c.t, c.getObserver().CreateDisk(ctx, disk, testSizeBytes, c.getIDs(hosts...)))
 	if c.options.pinsGroups {
-		requireNoError(c.t, c.getObserver().config.Groups.SetMembers(ctx, disk.GetGroup(ids.KindDisk), controlHosts))
+		requireNoError(c.t, c.getObserver().config.Groups.SetMembers(ctx, disk.GetGroup(ids.KindDisk), c.getIDs(controlHosts...)))
 	}
 }
 
-func (c *testCluster) attachDisk(host ids.HostID, epoch ids.Epoch) *Device {
+func (c *testCluster) attachDisk(host hostNumber, epoch ids.Epoch) *Device {
 	c.t.Helper()
 	device := c.hosts[host].store.Attach(testDisk, testSizeBytes, epoch)
 	requireNoError(c.t, device.WaitUntilReady(c.newContext(time.Minute)))
@@ -260,7 +297,7 @@ func (c *testCluster) readRecord() diskrecord.Record {
 	c.t.Helper()
 	record, err := diskrecord.Type.Read(c.newContext(time.Minute), c.getObserver().config.Groups, testDisk)
 	requireNoError(c.t, err)
-	return record
+	return c.convertRecord(record)
 }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
@@ -273,7 +310,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 // waitUntilReplicasAre waits until the record names exactly hosts, all of them complete.
-func (c *testCluster) waitUntilReplicasAre(hosts ...ids.HostID) {
+func (c *testCluster) waitUntilReplicasAre(hosts ...hostNumber) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprint("the replicas are on ", hosts), func() bool {
 		record := c.readRecord()
@@ -308,7 +345,7 @@ func (c *testCluster) requireBlock(device *Device, index int64, expected uint64)
 	}
 }
 
-func (c *testCluster) readLocalBlocks(host ids.HostID) []replicastore.Block {
+func (c *testCluster) readLocalBlocks(host hostNumber) []replicastore.Block {
 	c.t.Helper()
 	replica, err := c.hosts[host].store.engine.GetReplica(testDisk)
 	requireNoError(c.t, err)
@@ -333,7 +370,7 @@ func (c *testCluster) requireIdenticalReplicas(device *Device) {
 }
 
 // corruptBlock overwrites a part of a block of the first extent in the only replica file of host.
-func (c *testCluster) corruptBlock(host ids.HostID, index int64) {
+func (c *testCluster) corruptBlock(host hostNumber, index int64) {
 	c.t.Helper()
 	fileSystem := c.hosts[host].diskFS
 	names, err := fileSystem.List("/disks")

@@ -12,7 +12,8 @@ const maxConcurrentCopies = 2
 
 // copyLimiter admits a bounded number of copies, lowest rank first.
 type copyLimiter struct {
-	mu    sync.Mutex
+	mu sync.Mutex
+	// slots is in ascending order of rank, and then of start time.
 	slots []*copySlot
 }
 
@@ -22,12 +23,15 @@ type copySlot struct {
 }
 
 // tryAcquire takes a free slot, or that of the copy with the highest rank above rank. The
-// returned context ends if the slot is taken in turn.
-func (l *copyLimiter) tryAcquire(ctx context.Context, rank int) (slotContext context.Context, release func(), ok bool) {
+// returned context ends if the slot is taken in turn. If isExclusive is set, it fails unless all
+// running copies have a higher rank.
+func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool) (slotContext context.Context, release func(), ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if isExclusive && len(l.slots) > 0 && l.slots[0].rank <= rank {
+		return nil, nil, false
+	}
 	if len(l.slots) == maxConcurrentCopies {
-		// The slots are in ascending order of rank, and then of age.
 		last := l.slots[len(l.slots)-1]
 		if last.rank <= rank {
 			return nil, nil, false

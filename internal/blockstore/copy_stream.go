@@ -34,6 +34,8 @@ type copyHeader struct {
 	// Generation is that of the source when it was surveyed.
 	Generation uint64
 	Rank       int
+	// IsExclusive refuses to share the source with a copy of the same or a lower rank.
+	IsExclusive bool
 }
 
 type copyRequest struct {
@@ -109,7 +111,7 @@ func (s *Store) serveCopy(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
-	ctx, release, ok := s.outgoingCopies.tryAcquire(s.ctx, header.Rank)
+	ctx, release, ok := s.outgoingCopies.tryAcquire(s.ctx, header.Rank, header.IsExclusive)
 	if !ok {
 		return errSourceBusy
 	}

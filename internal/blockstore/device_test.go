@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"evac/internal/ids"
 )
 
 func TestDeviceReadsItsWritesAndRejectsInvalidRanges(t *testing.T) {
@@ -51,7 +49,7 @@ func TestStaleOwnerCanNeitherWriteNorRead(t *testing.T) {
 
 func TestCrashOfReplicaStallsWritesBriefly(t *testing.T) {
 	// Host 1 also leads the group.
-	for _, crashed := range []ids.HostID{1, 2} {
+	for _, crashed := range []hostNumber{1, 2} {
 		runCluster(t, clusterOptions{hostCount: 6}, func(t *testing.T, c *testCluster) {
 			device := c.attachDisk(6, 1)
 			c.fillDisk(device, 1)
@@ -59,7 +57,7 @@ func TestCrashOfReplicaStallsWritesBriefly(t *testing.T) {
 			if stall := c.writeBlock(device, 0, 2); stall >= 3*time.Second {
 				t.Errorf("write took %v of simulated time, expected less than 3s", stall)
 			}
-			c.waitUntilReplicasAre(append(subtractHosts([]ids.HostID{1, 2, 3}, crashed), crashed+3)...)
+			c.waitUntilReplicasAre(append(subtractHosts([]hostNumber{1, 2, 3}, crashed), crashed+3)...)
 			c.requireIdenticalReplicas(device)
 		})
 	}
@@ -69,7 +67,7 @@ func TestNoticeToAllHoldersMovesDiskWithoutStall(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 7, linkRate: 1 << 20}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(7, 1)
 		c.fillDisk(device, 1)
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.setLeaving(host+1, true)
 		}
 		time.Sleep(time.Millisecond)
@@ -77,14 +75,14 @@ func TestNoticeToAllHoldersMovesDiskWithoutStall(t *testing.T) {
 			if stall := c.writeBlock(device, index, 2); stall >= 200*time.Millisecond {
 				t.Fatalf("write %d took %v of simulated time, expected less than 200ms", index, stall)
 			}
-			if record, _ := device.getState(); len(subtractHosts(record.ListHosts(), 1, 2, 3)) < 2 {
+			if record, _ := device.getState(); len(subtractHosts(c.convertRecord(record).ListHosts(), 1, 2, 3)) < 2 {
 				t.Fatalf("write %d was acknowledged by hosts %v", index, record.ListHosts())
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
 		c.waitUntilReplicasAre(4, 5, 6)
 		c.requireIdenticalReplicas(device)
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.waitUntil("the leaving host is empty", func() bool { return c.hosts[host+1].store.GetUsage().UsedBytes == 0 })
 		}
 	})
@@ -115,7 +113,7 @@ func TestOwnerThatCannotReceiveRemovesNoReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		for host := range c.hosts {
-			c.network.SetBlocked(host, 1, host != 1)
+			c.setBlocked(host, 1, host != 1)
 		}
 		requireError(t, device.WriteAt(c.newContext(20*time.Second), makeBlock(1), 0), context.DeadlineExceeded)
 		if hosts := c.readRecord().ListCompleteHosts(); !slices.Contains(hosts, 2) || !slices.Contains(hosts, 3) {
@@ -133,13 +131,13 @@ func TestPowerLossOfAllHostsKeepsAcknowledgedWrites(t *testing.T) {
 		device := c.attachDisk(1, 1)
 		c.fillDisk(device, 1)
 		c.writeBlock(device, 9, 2)
-		for host := range ids.HostID(3) {
-			c.network.Crash(host + 1)
+		for host := range hostNumber(3) {
+			c.network.Crash(c.hosts[host+1].id)
 		}
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.crashHost(host + 1)
 		}
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.startHost(host + 1)
 		}
 		device = c.attachDisk(2, 2)
@@ -152,8 +150,8 @@ func TestPowerLossOfAllHostsKeepsAcknowledgedWrites(t *testing.T) {
 func interruptWrite(c *testCluster, value uint64) {
 	device := c.attachDisk(4, 1)
 	c.fillDisk(device, 1)
-	c.network.SetBlocked(4, 2, true)
-	c.network.SetBlocked(4, 3, true)
+	c.setBlocked(4, 2, true)
+	c.setBlocked(4, 3, true)
 	requireError(c.t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(value), 0), context.DeadlineExceeded)
 	c.crashHost(4)
 	if !bytes.Equal(c.readLocalBlocks(1)[0].Data, makeBlock(value)) {
@@ -187,7 +185,7 @@ func TestLostFenceRequestLosesNoAcknowledgedWrite(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		first := c.attachDisk(4, 1)
 		c.writeBlock(first, 0, 1)
-		c.network.SetBlocked(5, 1, true)
+		c.setBlocked(5, 1, true)
 		second := c.hosts[5].store.Attach(testDisk, testSizeBytes, 2)
 		time.Sleep(100 * time.Millisecond)
 		requireError(t, first.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
@@ -204,7 +202,7 @@ func TestRolledBackReplicaIsNotTrustedAlone(t *testing.T) {
 		c.fillDisk(device, 1)
 		snapshot := c.hosts[1].diskFS.CrashClone(vfs.CrashCloneCfg{})
 		c.fillDisk(device, 2)
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.crashHost(host + 1)
 		}
 		c.hosts[1].diskFS = snapshot
@@ -221,7 +219,7 @@ func TestRolledBackReplicaIsNotTrustedAlone(t *testing.T) {
 func TestForceRecoverDiskTrustsRestartedReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		c.writeBlock(c.attachDisk(1, 1), 0, 1)
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.crashHost(host + 1)
 		}
 		requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost)
@@ -241,7 +239,7 @@ func TestCorruptBlockIsReadElsewhereAndRepaired(t *testing.T) {
 		c.waitUntil("the block is repaired", func() bool { return c.hosts[1].store.GetUsage().CorruptBlocksRepaired == 1 })
 		c.requireIdenticalReplicas(device)
 
-		for host := range ids.HostID(3) {
+		for host := range hostNumber(3) {
 			c.corruptBlock(host+1, 6)
 		}
 		requireError(t, device.ReadAt(t.Context(), makeBlock(0), 6*blockSize), ErrCorrupt)
@@ -260,7 +258,7 @@ func TestReadNeverReturnsUnacknowledgedWrite(t *testing.T) {
 		ctx := c.newContext(time.Second)
 		go func() { result <- device.ReadAt(ctx, make([]byte, testSizeBytes), 0) }()
 		time.Sleep(45 * time.Millisecond)
-		c.network.SetBlocked(4, 2, true)
+		c.setBlocked(4, 2, true)
 		requireError(t, device.WriteAt(ctx, makeBlock(2), testSizeBytes-blockSize), context.DeadlineExceeded)
 		requireError(t, <-result, context.DeadlineExceeded)
 	})

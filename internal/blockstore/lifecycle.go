@@ -43,11 +43,13 @@ func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, 
 }
 
 // DeleteDisk deletes the replicas and then the group of disk. It is idempotent. A host that it
-// cannot reach deletes its replica by itself.
+// cannot reach deletes its replica when it learns that the group is destroyed. If no group can be
+// found, DeleteDisk deletes the local replica.
 func (s *Store) DeleteDisk(ctx context.Context, disk ids.VMID) error {
 	record, err := diskrecord.Type.Propose(ctx, s.config.Groups, disk, diskrecord.MarkDeleted())
-	if errors.Is(err, multiraft.ErrGroupNotFound) {
-		return nil
+	if errors.Is(err, multiraft.ErrGroupNotFound) || errors.Is(err, multiraft.ErrGroupUnknown) {
+		_, err = s.handleDelete(ctx, s.host, deleteRequest{Disk: disk})
+		return err
 	}
 	if err != nil {
 		return fmt.Errorf("mark disk %s as deleted: %w", disk, err)

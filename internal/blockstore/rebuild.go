@@ -69,19 +69,22 @@ func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) erro
 	rand.Shuffle(len(result.trusted), func(i, j int) { result.trusted[i], result.trusted[j] = result.trusted[j], result.trusted[i] })
 	leaving := filterHosts(result.trusted, s.isLeaving)
 	err := fmt.Errorf("no trusted replica on hosts %v", record.ListCompleteHosts())
-	for _, source := range append(subtractHosts(result.trusted, leaving...), leaving...) {
-		a.source, a.sourceGeneration = source, result.statuses[source].Generation
-		if err = a.copyFromSource(ctx); err == nil {
-			return a.promoteReplica(ctx)
-		}
-		if !errors.Is(err, errSourceBusy) {
-			break
+	for _, sources := range [][]ids.HostID{subtractHosts(result.trusted, leaving...), leaving} {
+		// Idle sources are tried first, which spreads simultaneous copies over the uplinks.
+		for position, source := range slices.Concat(sources, sources) {
+			a.source, a.sourceGeneration = source, result.statuses[source].Generation
+			if err = a.copyFromSource(ctx, position < len(sources)); err == nil {
+				return a.promoteReplica(ctx)
+			}
+			if !errors.Is(err, errSourceBusy) {
+				return err
+			}
 		}
 	}
 	return err
 }
 
-func (a *rebuildAttempt) copyFromSource(ctx context.Context) error {
+func (a *rebuildAttempt) copyFromSource(ctx context.Context, isExclusive bool) error {
 	s := a.worker.store
 	ctx, cancel := s.cancelOnSuspicion(ctx, a.source)
 	defer cancel()
@@ -108,7 +111,8 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context) error {
 	defer stream.Close()
 	stream.SetRank(a.plan.rank)
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	if err := writeFrame(stream, copyHeader{Disk: a.worker.disk, Generation: a.sourceGeneration, Rank: a.plan.rank}); err != nil {
+	header := copyHeader{Disk: a.worker.disk, Generation: a.sourceGeneration, Rank: a.plan.rank, IsExclusive: isExclusive}
+	if err := writeFrame(stream, header); err != nil {
 		return err
 	}
 	if _, err := receiveResponse(stream); err != nil {

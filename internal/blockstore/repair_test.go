@@ -37,7 +37,7 @@ func TestRebuildSurvivesMigrationsAndNeedsNoOwner(t *testing.T) {
 		c.setLeaving(1, true)
 		for epoch := ids.Epoch(2); epoch < 8; epoch++ {
 			time.Sleep(300 * time.Millisecond)
-			device = c.attachDisk(ids.HostID(2+epoch%2), epoch)
+			device = c.attachDisk(hostNumber(2+epoch%2), epoch)
 			c.writeBlock(device, int64(epoch)*40, uint64(epoch))
 		}
 		device.Close()
@@ -69,7 +69,7 @@ func TestPartialReplicaNeverServes(t *testing.T) {
 		c.fillDisk(c.attachDisk(2, 1), 1)
 		c.setLeaving(1, true)
 		c.waitUntil("the rebuild has begun", func() bool { return c.hosts[4].store.GetUsage().CopiedBytes > 0 })
-		for host := range ids.HostID(4) {
+		for host := range hostNumber(4) {
 			c.crashHost(host + 1)
 		}
 		c.startHost(4)
@@ -110,12 +110,12 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 		ctx, store := c.newContext(time.Hour), c.getObserver()
 		_, err := c.hosts[3].store.ReserveSpace(7 * testSizeBytes)
 		requireNoError(t, err)
-		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, []ids.HostID{1, 2, 3}), ErrNoCapacity)
-		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, []ids.HostID{1, 1}), ErrInvalidArgument)
-		requireError(t, store.CreateDisk(ctx, 2, 100, []ids.HostID{1}), ErrInvalidArgument)
+		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, c.getIDs(1, 2, 3)), ErrNoCapacity)
+		requireError(t, store.CreateDisk(ctx, 2, testSizeBytes, c.getIDs(1, 1)), ErrInvalidArgument)
+		requireError(t, store.CreateDisk(ctx, 2, 100, c.getIDs(1)), ErrInvalidArgument)
 		device := c.attachDisk(1, 1)
 		c.writeBlock(device, 0, 1)
-		requireError(t, store.CreateDisk(ctx, testDisk, testSizeBytes, []ids.HostID{1, 2, 3}), ErrDiskExists)
+		requireError(t, store.CreateDisk(ctx, testDisk, testSizeBytes, c.getIDs(1, 2, 3)), ErrDiskExists)
 		c.requireBlock(device, 0, 1)
 		if disks := c.hosts[1].store.GetUsage().Replicas; !slices.Equal(disks, []ids.VMID{testDisk}) {
 			t.Fatalf("host 1 has replicas of %v, expected only %v", disks, testDisk)
@@ -127,9 +127,9 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 		requireError(t, device.WriteAt(ctx, makeBlock(2), 0), ErrDiskLost)
 		c.startHost(3)
 		time.Sleep(2 * creationTimeout)
-		for id, host := range c.hosts {
+		for number, host := range c.hosts {
 			if usage := host.store.GetUsage(); usage.UsedBytes != 0 {
-				t.Errorf("host %s has usage %+v after the deletion", id, usage)
+				t.Errorf("host %s has usage %+v after the deletion", number, usage)
 			}
 		}
 	})
@@ -137,16 +137,19 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 
 func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
 	var limiter copyLimiter
-	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2)
-	newer, _, _ := limiter.tryAcquire(t.Context(), 2)
-	if _, _, ok := limiter.tryAcquire(t.Context(), 2); ok {
+	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2, false)
+	newer, _, _ := limiter.tryAcquire(t.Context(), 2, false)
+	if _, _, ok := limiter.tryAcquire(t.Context(), 2, false); ok {
 		t.Fatal("a third copy of equal rank was admitted")
 	}
-	if _, _, ok := limiter.tryAcquire(t.Context(), 0); !ok || older.Err() != nil || newer.Err() == nil {
+	if _, _, ok := limiter.tryAcquire(t.Context(), 0, true); !ok || older.Err() != nil || newer.Err() == nil {
 		t.Fatalf("admitted is %t, older copy has error %v, newer has %v", ok, older.Err(), newer.Err())
 	}
 	releaseOlder()
-	if _, _, ok := limiter.tryAcquire(t.Context(), 3); !ok {
+	if _, _, ok := limiter.tryAcquire(t.Context(), 0, true); ok {
+		t.Fatal("an exclusive copy was admitted beside one of equal rank")
+	}
+	if _, _, ok := limiter.tryAcquire(t.Context(), 3, false); !ok {
 		t.Fatal("a released slot was not reused")
 	}
 }
@@ -159,5 +162,37 @@ func FuzzReadFrame(f *testing.F) {
 		if request, err := readFrame[copyRequest](bytes.NewReader(data)); err == nil && len(request.Stamps) > len(data) {
 			t.Fatalf("%d bytes decoded to %d stamps", len(data), len(request.Stamps))
 		}
+	})
+}
+
+func TestMostEndangeredDiskIsCopiedFirst(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6, linkRate: 1 << 20}, func(t *testing.T, c *testCluster) {
+		// Host 6 is the only one that can receive replicas of the other disks, which lose one copy.
+		others := []ids.VMID{1, 2, 3, 4, 5}
+		for _, disk := range others {
+			c.createDisk(disk, 3, 4, 5)
+			c.fillDisk(c.hosts[4].store.Attach(disk, testSizeBytes, 1), 1)
+		}
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		for host := range hostNumber(3) {
+			c.setLeaving(host+1, true)
+		}
+		c.waitUntil("the disk that loses all copies has two new ones", func() bool {
+			return len(subtractHosts(c.readRecord().ListCompleteHosts(), 1, 2, 3)) >= 2
+		})
+		countRepairedDisks := func() (count int) {
+			for _, disk := range others {
+				record, err := c.getObserver().readRecord(t.Context(), disk)
+				if err == nil && slices.Contains(record.ListCompleteHosts(), c.hosts[6].id) {
+					count++
+				}
+			}
+			return count
+		}
+		if countRepairedDisks() == len(others) {
+			t.Error("the background repairs completed before the urgent one")
+		}
+		c.waitUntil("the other disks are repaired", func() bool { return countRepairedDisks() == len(others) })
+		c.waitUntilReplicasAre(4, 5, 6)
 	})
 }

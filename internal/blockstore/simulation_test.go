@@ -109,7 +109,7 @@ func simulateFaults(t *testing.T, c *testCluster) {
 	defer clients.Wait()
 	defer cancel()
 	epoch := ids.Epoch(0)
-	startOwner := func(host ids.HostID) {
+	startOwner := func(host hostNumber) {
 		epoch++
 		device := c.hosts[host].store.Attach(testDisk, testSizeBytes, epoch)
 		for range 3 {
@@ -122,7 +122,7 @@ func simulateFaults(t *testing.T, c *testCluster) {
 			})
 		}
 	}
-	drawHost := func() ids.HostID { return ids.HostID(1 + c.random.IntN(simulatedHostCount)) }
+	drawHost := func() hostNumber { return hostNumber(1 + c.random.IntN(simulatedHostCount)) }
 	c.network.SetLatency(100*time.Microsecond, time.Duration(1+c.random.IntN(30))*time.Millisecond)
 	startOwner(1)
 
@@ -137,28 +137,28 @@ func simulateFaults(t *testing.T, c *testCluster) {
 			c.crashHost(rolledBack)
 			c.hosts[rolledBack].diskFS = snapshot
 		}
-		id := drawHost()
-		host := c.hosts[id]
+		number := drawHost()
+		host := c.hosts[number]
 		if host.stop == nil {
-			c.startHost(id)
+			c.startHost(number)
 			continue
 		}
 		switch c.random.IntN(12) {
 		case 0, 1:
-			c.crashHost(id)
+			c.crashHost(number)
 		case 2:
-			c.network.Isolate(id)
+			c.network.Isolate(host.id)
 		case 3:
-			c.network.SetBlocked(id, ids.HostID(1+(int(id)+c.random.IntN(simulatedHostCount-1))%simulatedHostCount), true)
+			c.setBlocked(number, hostNumber(1+(int(number)+c.random.IntN(simulatedHostCount-1))%simulatedHostCount), true)
 		case 4:
-			c.setLeaving(id, true)
+			c.setLeaving(number, true)
 		case 5:
 			host.isStalled.Store(c.random.IntN(2) == 0)
 			host.isFull.Store(!host.isStalled.Load())
 		case 6, 7:
 			removeFaults(c, false)
 		default:
-			startOwner(id)
+			startOwner(number)
 		}
 	}
 
@@ -188,21 +188,21 @@ func simulateFaults(t *testing.T, c *testCluster) {
 
 // isOtherReplicaComplete reports whether the disk has two complete replicas on hosts other than
 // host, so that one remains after a concurrent removal.
-func isOtherReplicaComplete(c *testCluster, host ids.HostID) bool {
+func isOtherReplicaComplete(c *testCluster, host hostNumber) bool {
 	record, err := c.getObserver().readRecord(c.t.Context(), testDisk)
-	return err == nil && len(subtractHosts(record.ListCompleteHosts(), host)) >= 2
+	return err == nil && len(subtractHosts(record.ListCompleteHosts(), c.hosts[host].id)) >= 2
 }
 
 func removeFaults(c *testCluster, restartsHosts bool) {
 	c.network.Heal()
-	for index := range ids.HostID(simulatedHostCount) {
+	for index := range hostNumber(simulatedHostCount) {
 		host := c.hosts[index+1]
 		host.isStalled.Store(false)
 		host.isFull.Store(false)
 		if host.stop != nil {
-			c.setLeaving(host.id, false)
+			c.setLeaving(index+1, false)
 		} else if restartsHosts {
-			c.startHost(host.id)
+			c.startHost(index + 1)
 		}
 	}
 }

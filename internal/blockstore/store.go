@@ -40,8 +40,9 @@ var (
 )
 
 const (
-	// groupTimeout bounds one read of, or proposal to, a disk group.
-	groupTimeout = 2 * time.Second
+	// groupTimeout bounds one read of, or proposal to, a disk group. It exceeds the time that
+	// multiraft needs to report ErrGroupUnknown.
+	groupTimeout = 3 * time.Second
 	// callTimeout bounds a control request to a replica. It exceeds the replica's stall timeout.
 	callTimeout = 3 * time.Second
 )

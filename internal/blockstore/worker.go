@@ -148,7 +148,7 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 		return w.collectUnrecordedReplica(ctx, replica, status, record)
 	case !member.Complete:
 		w.rebuildReplica(ctx, replica, record)
-		return retryDelay
+		return 2 * retryDelay
 	case !w.repairCorruptBlocks(ctx, replica, record):
 		return 5 * retryDelay
 	}
@@ -156,11 +156,10 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 }
 
 func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, err error) time.Duration {
-	if errors.Is(err, multiraft.ErrGroupNotFound) {
-		isRecorded := w.getRecord().SetVersion != 0
-		if isRecorded || w.getRemainingTime(creationTimeout) <= 0 {
-			return w.deleteReplica(ctx, replica, status)
-		}
+	// ErrGroupUnknown does not prove that the disk is deleted, so it never costs written data.
+	isNeverCreated := errors.Is(err, multiraft.ErrGroupUnknown) && status.Progress.IsZero() && w.getRemainingTime(creationTimeout) <= 0
+	if isNeverCreated || errors.Is(err, multiraft.ErrGroupNotFound) {
+		return w.deleteReplica(ctx, replica, status)
 	}
 	w.failedReadCount = min(w.failedReadCount+1, 6)
 	return workerRetryInterval << (w.failedReadCount - 1)
@@ -198,7 +197,7 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	s := w.store
 	w.watches.setHosts(s.config.Liveness, record.ListHosts())
 	plan := s.planRebuild(record)
-	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank)
+	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank, false)
 	if !ok {
 		return
 	}

@@ -8,8 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxRetainedBufferSize bounds the write buffer that an idle journal keeps.
-const maxRetainedBufferSize = 1 << 20
+const (
+	// maxRetainedBufferSize bounds the write buffer that an idle journal keeps.
+	maxRetainedBufferSize = 1 << 20
+	// paddingDivisor is the ratio of a segment to the zeros that follow a write which extends it.
+	paddingDivisor = 128
+)
 
 // journalEntry is a record that waits for its sync.
 type journalEntry struct {
@@ -35,6 +39,8 @@ type journal struct {
 	segment uint64
 	offset  int64
 	buffer  []byte
+	// lengths holds the end offset of what this journal has written to each file.
+	lengths [2]int64
 	// completions counts the running complete functions of the current segment.
 	completions *sync.WaitGroup
 	checkpoint  sync.WaitGroup
@@ -115,6 +121,13 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 	for _, entry := range entries {
 		buffer = appendFrame(buffer, entry.payload, j.salt+j.segment)
 	}
+	end := j.offset + int64(len(buffer))
+	if length := &j.lengths[j.segment%2]; end > *length {
+		// A sync that extends the file also commits file system metadata, which is several times
+		// slower. The padding spares the following syncs that cost.
+		buffer = append(buffer, make([]byte, j.segmentBytes/paddingDivisor)...)
+		*length = j.offset + int64(len(buffer))
+	}
 	if cap(buffer) <= maxRetainedBufferSize {
 		j.buffer = buffer
 	}
@@ -122,7 +135,7 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 	if _, err := file.WriteAt(buffer, j.offset); err != nil {
 		return fmt.Errorf("write journal segment %d at offset %d: %w", j.segment, j.offset, err)
 	}
-	j.offset += int64(len(buffer))
+	j.offset = end
 	if err := file.SyncData(); err != nil {
 		return fmt.Errorf("sync journal segment %d: %w", j.segment, err)
 	}
