@@ -89,7 +89,7 @@ func (d *tunDevice) receive(handleBatch func(packets [][]byte)) error {
 	readBatch := func(fd uintptr) bool {
 		for len(packets) < tunBatchSize {
 			buffer := buffers[len(packets)][:]
-			switch length, err := unix.Read(int(fd), buffer); err { //nolint:errorlint // unix.Read returns a bare Errno.
+			switch length, err := unix.Read(int(fd), buffer); err {
 			case nil:
 				packets = append(packets, buffer[:length])
 			case unix.EINTR:

@@ -1,0 +1,34 @@
+package addressrecord
+
+import (
+	"errors"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"evac/internal/ids"
+)
+
+func TestSetOwnerIsMonotonicIdempotentAndExclusive(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var record Record
+		owners := make(map[ids.Epoch]ids.HostID)
+		for range 20 {
+			command := SetOwner(ids.HostID(rapid.IntRange(0, 3).Draw(t, "owner")), ids.Epoch(rapid.IntRange(0, 8).Draw(t, "epoch")))
+			previous := record
+			if err := applyCommand(&record, command); err != nil {
+				if !errors.Is(err, ErrStaleEpoch) || record != previous || command.Epoch > previous.Epoch {
+					t.Fatalf("%+v on %+v gave %+v, error %v", command, previous, record, err)
+				}
+				continue
+			}
+			if err := applyCommand(&record, command); err != nil || record.Epoch < previous.Epoch || record.Owner != command.Owner {
+				t.Fatalf("%+v twice on %+v gave %+v, error %v", command, previous, record, err)
+			}
+			if owner, ok := owners[record.Epoch]; ok && record.Owner != 0 && record.Owner != owner {
+				t.Fatalf("epoch %d has owners %s and %s", record.Epoch, owner, record.Owner)
+			}
+			owners[record.Epoch] = record.Owner
+		}
+	})
+}
