@@ -1,0 +1,188 @@
+package multiraft
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// rejoinDelayTicks lets an existing leader or candidate act before a replica campaigns.
+	rejoinDelayTicks = 2
+	// rankDelayTicks separates the first campaigns of the voters.
+	rankDelayTicks = 2
+	// maxEarlyCampaignCount campaigns are attempted before Raft's election timeout takes over.
+	maxEarlyCampaignCount = 5
+	// probeIntervalTicks is the period at which a replica without a leader requests reports.
+	probeIntervalTicks = 10
+	// idleTicks must pass without a request before a leader quiesces.
+	idleTicks = 2
+)
+
+func (r *replica) handleTick() {
+	r.awakeTicks++
+	if r.processReady(); r.removed {
+		return
+	}
+	if r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
+		r.probeMembers()
+	}
+	if !r.isActive() || r.isLeader() && r.quiesceLeader() {
+		return
+	}
+	r.raw.Tick()
+	if r.isLeader() {
+		r.leadership.probeSent = false
+	} else if !r.isVoter() && r.awakeTicks > 2*electionTicks {
+		// A learner has no election timeout.
+		_ = r.raw.ForgetLeader()
+	}
+	if r.campaignTicks > 0 {
+		if r.campaignTicks--; r.campaignTicks == 0 {
+			r.startCampaign()
+		}
+	}
+}
+
+// observeLeader updates leaderID and leadership from the RawNode.
+func (r *replica) observeLeader() {
+	status := r.raw.BasicStatus()
+	if r.isLeader() && (status.RaftState != raft.StateLeader || status.GetTerm() != r.leadership.term) {
+		r.leadership = nil
+	}
+	if !r.isLeader() && status.RaftState == raft.StateLeader {
+		r.leadership = newLeadership(status.GetTerm())
+		r.node.stats.electionCount.Add(1)
+	}
+	if status.Lead == r.leaderID {
+		return
+	}
+	r.leaderID = status.Lead
+	r.wakeReplica()
+	if r.leaderID != 0 {
+		r.campaignTicks = 0
+		r.wakeSiblings()
+	}
+}
+
+// reevaluatePeers wakes r after a change in the liveness of a member.
+func (r *replica) reevaluatePeers() {
+	r.wakeReplica()
+	r.processReady()
+	switch {
+	case r.removed, r.isLeader():
+	case r.leaderID == 0:
+		r.probeMembers()
+		if r.isActive() && r.campaignTicks == 0 {
+			r.scheduleCampaign(rejoinDelayTicks)
+		}
+	case r.node.getHostStatus(r.getLeaderHost()).Suspect:
+		r.abandonLeader()
+	default:
+		r.probeLeader()
+	}
+}
+
+// probeLeader wakes the leader, whose heartbeats keep a woken follower from campaigning.
+func (r *replica) probeLeader() {
+	r.sendEnvelope(member{Host: r.getLeaderHost()}, kindProbe, nil)
+}
+
+// abandonLeader lets r vote and campaign without waiting for the election timeout.
+func (r *replica) abandonLeader() {
+	_ = r.raw.ForgetLeader() // Fails only with lease-based reads.
+	r.wakeReplica()
+	r.scheduleCampaign(0)
+}
+
+// rankVoters returns the voters in order of preference as leader. Groups with equal keys and hosts
+// have the same order, and other groups have independent orders.
+func (r *replica) rankVoters() []member {
+	getScore := func(m member) uint64 {
+		score := rand.NewPCG(r.group.Key, uint64(m.Host)).Uint64() >> 3
+		status := r.node.getHostStatus(m.Host)
+		for bit, isPenalized := range []bool{status.Leaving, m.isOutgoing(), status.Suspect} {
+			if isPenalized {
+				score |= 1 << (61 + bit)
+			}
+		}
+		return score
+	}
+	voters := slices.DeleteFunc(slices.Clone(r.storage.Config.Members), member.isLearner)
+	slices.SortFunc(voters, func(a, b member) int { return cmp.Compare(getScore(a), getScore(b)) })
+	return voters
+}
+
+func (r *replica) scheduleCampaign(delayTicks int) {
+	voters := r.rankVoters()
+	rank := slices.IndexFunc(voters, func(m member) bool { return m.ID == r.id })
+	r.campaignCount, r.campaignTicks = 0, max(0, delayTicks+rank*rankDelayTicks)
+	if r.campaignTicks == 0 || len(voters) == 1 {
+		r.startCampaign()
+	}
+}
+
+// startCampaign starts a pre-vote, which does not disturb a leader that still has a quorum.
+func (r *replica) startCampaign() {
+	r.campaignTicks = 0
+	if r.processReady(); !r.isActive() || r.leaderID != 0 || !r.isVoter() {
+		return
+	}
+	if r.raw.BasicStatus().RaftState != raft.StateCandidate {
+		_ = r.raw.Campaign() // Stepping MsgHup returns no error.
+	}
+	if r.campaignCount++; r.campaignCount < maxEarlyCampaignCount {
+		r.campaignTicks = r.campaignCount + rand.IntN(2)
+	}
+}
+
+// quiesceLeader stops the ticks of the group if it is idle, and reports whether it did.
+func (r *replica) quiesceLeader() bool {
+	l, s := r.leadership, &r.storage
+	lastIndex := s.getLastPosition().Index
+	if r.awakeTicks < idleTicks || len(r.requests) > 0 || s.Applied.Index != lastIndex || s.Config.isJoint() ||
+		l.target.isActive() || l.isTransferActive() || !s.Config.hasQuorum(r.isResponsive) {
+		return false
+	}
+	matchIndexes := r.getMatchIndexes()
+	for _, m := range s.Config.Members {
+		isCurrent := matchIndexes[m.ID] == lastIndex && r.isResponsive(m)
+		if !isCurrent && !r.node.getHostStatus(m.Host).Suspect && !r.isUnverified(m) {
+			return false
+		}
+	}
+	if _, found := r.chooseTransferee(); found {
+		return false
+	}
+	for _, m := range s.Config.Members {
+		if m.ID != r.id && r.isResponsive(m) {
+			r.sendHeartbeat(m.ID, kindQuiesce)
+		}
+	}
+	r.stopTicking()
+	return true
+}
+
+func (r *replica) sendHeartbeat(to uint64, kind envelopeKind) {
+	r.sendEnvelope(member{ID: to, Host: r.getReplicaHost(to)}, kind, encodeProto(&pb.Message{
+		Type: pb.MsgHeartbeat.Enum(), From: new(r.id), To: new(to), Term: new(r.leadership.term),
+		Commit: new(min(r.storage.Commit, r.getMatchIndexes()[to])),
+	}))
+}
+
+func (r *replica) quiesceFollower(heartbeat *pb.Message) {
+	r.processReady()
+	s := &r.storage
+	if r.isActive() && len(r.requests) == 0 && r.leaderID == heartbeat.GetFrom() && s.replicaRecord.Term == heartbeat.GetTerm() &&
+		s.getLastPosition().Index == heartbeat.GetCommit() && !r.node.getHostStatus(r.getLeaderHost()).Suspect {
+		r.stopTicking()
+	}
+}
+
+func (r *replica) stopTicking() {
+	delete(r.node.awake, r)
+	r.storage.truncateLog(0)
+}
