@@ -41,3 +41,14 @@ one packet when it continues. Closing this needs a deadline check in the kernel,
 
 A vouch for a new epoch arrives over TCP and can overtake the old owner's last packets in a
 backlogged UDP socket. They are then rejected and TCP retransmits them.
+
+## Tests
+
+With the `Settled` check removed, the 12 seeded partition tests still passed, because none of them
+leaves a follower with an acknowledged but unapplied entry.
+`TestReplicaStopsVouchingOnAppendWithoutLearningOfCommit` builds that state and fails without the check.
+
+Under `-race`, 2 of 4 runs of this package crashed inside the race detector. In Go 1.26
+(`runtime/time.go`) all timers of a synctest bubble share one race context, and a timer that is
+already due runs on the calling thread. With `GOMAXPROCS=1`, 0 of 10 runs crashed, so race builds of
+the tests set that.
