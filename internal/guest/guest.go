@@ -3,7 +3,7 @@
 //
 // Guest memory holds, in this order: a header, the disk requests in flight, the TCP stack, the
 // sessions, the key-value store, the workload's state and version table, and the workload's pages.
-// All offsets follow from the memory size. The part before the workload's pages is 7% of the
+// All offsets follow from the memory size. The part before the workload's pages is 8% of the
 // memory from 16 MiB on, and stays zero until it is used.
 //
 // Any access to guest memory can block on a post-copy fault. Therefore:

@@ -86,6 +86,7 @@ type connection struct {
 	isTiming          bool
 	isRecovering      bool
 	needsAck          bool
+	hasDroppedInput   bool // The last in-order segment was dropped for lack of memory.
 	allowsSACK        bool
 }
 
@@ -128,7 +129,7 @@ func (s *Stack) ConsumeBytes(id ConnectionID, byteCount int) {
 func (s *Stack) RequireBytes(id ConnectionID, byteCount int) {
 	s.connections[id].requiredBytes = uint32(byteCount)
 	if byteCount+2*s.config.MTU > s.getReceiveShare() {
-		s.requestGrant(id)
+		s.requestGrant(id, false)
 	}
 	s.markPending(id)
 }

@@ -33,16 +33,32 @@ func (s *Stack) storePayload(id ConnectionID, gap int, payload []byte) bool {
 	}
 	offset := int(c.readableBytes) + gap
 	growth := offset + len(payload) - c.receiveQueue.GetLength()
-	if growth > 0 && s.receivePool.GetUsedBytes()+growth > s.receiveQuotaBytes {
-		// The application can consume what it has if readableBytes is not below requiredBytes.
-		if gap == 0 && c.readableBytes < max(c.requiredBytes, 1) {
-			s.requestGrant(id)
+	if growth > 0 && !s.fitsReceiveQuota(growth) {
+		if gap == 0 {
+			c.hasDroppedInput = true
+			if c.grant == grantWaiting {
+				s.releaseGrant(id)
+			}
+			// Otherwise the application can free memory by consuming what it has.
+			if c.readableBytes < max(c.requiredBytes, 1) {
+				s.requestGrant(id, true)
+			}
 		}
 		if c.grant != grantHeld || offset+len(payload) > int(c.requiredBytes)+minimumReceiveShare {
 			return false
 		}
 	}
+	c.hasDroppedInput = c.hasDroppedInput && gap > 0
 	return s.receivePool.WriteAt(&c.receiveQueue, offset, payload)
+}
+
+// fitsReceiveQuota reports whether the connections without a grant may hold byteCount more bytes.
+func (s *Stack) fitsReceiveQuota(byteCount int) bool {
+	excess := s.receivePool.GetUsedBytes() + byteCount - s.receiveQuotaBytes
+	for id := s.state.grantHolders.Head; id != 0 && excess > 0; id = s.grantLinks.GetNext(id) {
+		excess -= s.connections[id].receiveQueue.GetLength()
+	}
+	return excess <= 0
 }
 
 func (r sequenceRange) adjoinsRange(other sequenceRange) bool {
@@ -91,7 +107,7 @@ func (s *Stack) discardRanges(c *connection) {
 }
 
 func (s *Stack) getReceiveShare() int {
-	share := s.receiveQuotaBytes / int(max(s.state.connectionCount, 1))
+	share := s.receiveQuotaBytes / int(max(s.state.connectionCount, minimumShareCount))
 	return min(max(share, minimumReceiveShare), maximumReceiveShare)
 }
 
@@ -112,14 +128,17 @@ func (s *Stack) needsWindowUpdate(c *connection) bool {
 	return c.acceptsData() && s.getReceiveWindow(c) >= max(2*advertised, advertised+uint32(s.getLocalSegmentSize()))
 }
 
-func (s *Stack) requestGrant(id ConnectionID) {
+// requestGrant takes a free grant or waits for one. A connection that has dropped input does neither
+// unless isSegmentPresent: it could use a grant only after the peer's retransmission timeout, and all other waiters
+// would back off meanwhile. It asks again when the retransmission arrives.
+func (s *Stack) requestGrant(id ConnectionID, isSegmentPresent bool) {
 	c := &s.connections[id]
 	switch {
 	case c.grant != grantNone:
-	case s.state.grantCount < s.grantLimit:
-		s.state.grantCount++
+	case s.state.grantHolders.Length < s.grantLimit && (isSegmentPresent || !c.hasDroppedInput):
+		s.grantLinks.PushBack(&s.state.grantHolders, id)
 		c.grant = grantHeld
-	default:
+	case !c.hasDroppedInput:
 		s.grantLinks.PushBack(&s.state.grantWaiters, id)
 		c.grant = grantWaiting
 	}
@@ -128,16 +147,16 @@ func (s *Stack) requestGrant(id ConnectionID) {
 // releaseGrant passes a held grant to the first waiter, or cancels a request.
 func (s *Stack) releaseGrant(id ConnectionID) {
 	c := &s.connections[id]
-	switch nextID := s.state.grantWaiters.Head; {
-	case c.grant == grantNone:
-	case c.grant == grantWaiting:
+	switch c.grant {
+	case grantWaiting:
 		s.grantLinks.Remove(&s.state.grantWaiters, id)
-	case nextID == 0:
-		s.state.grantCount--
-	default:
-		s.grantLinks.Remove(&s.state.grantWaiters, nextID)
-		s.connections[nextID].grant = grantHeld
-		s.markPending(nextID)
+	case grantHeld:
+		s.grantLinks.Remove(&s.state.grantHolders, id)
+		if nextID := s.state.grantWaiters.Head; nextID != 0 {
+			s.releaseGrant(nextID)
+			s.requestGrant(nextID, false)
+			s.markPending(nextID)
+		}
 	}
 	c.grant = grantNone
 }

@@ -33,6 +33,8 @@ const (
 	maximumConnectionCount = 1 << 17
 	minimumReceiveShare    = 8 << 10
 	maximumReceiveShare    = 64 << 10
+	// minimumShareCount keeps the first connections from being offered the whole quota.
+	minimumShareCount = 64
 	// ReplyOverheadBytes is the amount by which the send pool exceeds the maximum message size.
 	ReplyOverheadBytes = 1 << 10
 )
@@ -58,7 +60,7 @@ type stackState struct {
 	connectionCount uint32 // Allocated control blocks.
 	openCount       uint32 // Connections that the application owns.
 	timerCount      uint32
-	grantCount      uint32
+	grantHolders    arena.List
 	grantWaiters    arena.List
 }
 
@@ -89,7 +91,7 @@ func New(layout *arena.Layout, config Config) *Stack {
 	s := &Stack{
 		config:              config,
 		maximumMessageBytes: min(max(memoryBytes/256, 65<<10), 1<<20+1<<10),
-		receiveQuotaBytes:   min(max(memoryBytes/40, 64<<10), 64<<20),
+		receiveQuotaBytes:   min(max(memoryBytes/32, 64<<10), 64<<20),
 		grantLimit:          uint32(min(1+memoryBytes>>26, 16)),
 		packet:              make([]byte, config.MTU),
 	}
