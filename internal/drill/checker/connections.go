@@ -76,7 +76,7 @@ func (c *checker) checkConnections(vm *vmHistory) {
 			continue
 		}
 		vm.breaks = append(vm.breaks, connection)
-		switch cause := c.findCause(vm, period); {
+		switch cause := c.findCause(vm, connection.Opened, period); {
 		case connection.End == history.EndGarbled:
 			garbled.addOccurrence(description, values...)
 		case cause != nil && cause.action != history.ActionRevoke:

@@ -138,7 +138,7 @@ func (c *checker) buildTimeline(vm *vmHistory, requests []history.Request) {
 	}
 	for index, b := range vm.boots {
 		if b.lost = index < len(vm.boots)-1 || !vm.answeredAtEnd; b.lost {
-			b.cause = c.findCause(vm, interval{b.last.lastSend, b.last.tenure.end})
+			b.cause = c.findCause(vm, b.first.tenure.start, interval{b.last.lastSend, b.last.tenure.end})
 		}
 	}
 }
@@ -183,15 +183,16 @@ func (vm *vmHistory) buildInstances(requests []history.Request) {
 }
 
 // findCause returns the outage of a host serving the VM that explains a failure, or nil. The VM
-// was known to work at the start of period and to have failed by its end. Of several outages, it
+// was known to work at the start of period and to have failed by its end. Hosts that served it only
+// before created, when the failed boot or connection began, do not count. Of several outages, it
 // returns the one that began closest to the start of period.
-func (c *checker) findCause(vm *vmHistory, period interval) (cause *outage) {
-	period.start = period.start.Add(-faultGracePeriod)
-	getDistance := func(o *outage) time.Duration { return o.faultTime.Sub(period.start.Add(faultGracePeriod)).Abs() }
+func (c *checker) findCause(vm *vmHistory, created history.Time, period interval) (cause *outage) {
+	earliest := max(created, period.start.Add(-faultGracePeriod))
+	getDistance := func(o *outage) time.Duration { return o.faultTime.Sub(period.start).Abs() }
 	considerHost := func(host string, serving interval, isHarmless func(*outage) bool) {
-		serving = interval{max(serving.start, period.start), min(serving.end, period.end)}
+		serving = interval{max(serving.start, earliest), min(serving.end, period.end)}
 		for _, o := range c.getHost(host).outages {
-			if serving.start <= serving.end && o.overlaps(serving) && (isHarmless == nil || !isHarmless(o)) &&
+			if serving.start < serving.end && o.overlaps(serving) && (isHarmless == nil || !isHarmless(o)) &&
 				(cause == nil || getDistance(o) < getDistance(cause)) {
 				cause = o
 			}

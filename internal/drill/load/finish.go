@@ -38,17 +38,18 @@ func (s *session) finishSession() {
 	s.stopLoad()
 	s.loadGoroutines.Wait()
 	s.monitorWakeup.notify()
+	retransmitted := s.predictLastRetransmission()
 
 	if s.role == rolePrimary && s.setupError == nil {
 		// The checker reports a silent guest from the missing evidence.
-		if err := s.runFinalChecks(ctx); err != nil && !errors.Is(err, errGuestSilent) {
+		if err := s.runFinalChecks(ctx, retransmitted); err != nil && !errors.Is(err, errGuestSilent) {
 			s.reportError(fmt.Errorf("final checks: %w", err))
 		}
 	}
 	s.stopDialing()
 	s.visitConnections(ctx, (*connection).retireConnection)
 	hasNoConnections := func() bool { return len(s.listConnections()) == 0 }
-	s.waitForPendingCalls(ctx, hasNoConnections)
+	waitForPendingCalls(ctx, retransmitted, hasNoConnections)
 
 	s.stopMonitor()
 	s.monitorGoroutines.Wait()
@@ -58,24 +59,31 @@ func (s *session) finishSession() {
 	s.flushRequestsLocked()
 }
 
-func (s *session) runFinalChecks(ctx context.Context) error {
-	s.waitForPendingCalls(ctx, func() bool { return s.disk.inFlightCount.Load() == 0 })
+func (s *session) runFinalChecks(ctx context.Context, retransmitted history.Time) error {
+	waitForPendingCalls(ctx, retransmitted, func() bool { return s.disk.inFlightCount.Load() == 0 })
 	diskError := s.disk.checkDisk(ctx)
 	ctx, cancel := context.WithTimeout(ctx, longCallTimeout)
 	defer cancel()
 	return errors.Join(diskError, s.verifyMemory(ctx, true))
 }
 
-// waitForPendingCalls waits for condition until every pending call must have been retransmitted.
+// predictLastRetransmission returns the time by which every pending call will have been sent again.
 // With exponential backoff, the next retransmission is no further away than the call is old.
-func (s *session) waitForPendingCalls(ctx context.Context, condition func() bool) {
+func (s *session) predictLastRetransmission() history.Time {
+	now := history.Now()
 	var backoff time.Duration
 	for _, c := range s.listConnections() {
 		if _, pendingCount, oldestSend := c.getState(); pendingCount > 0 {
-			backoff = max(backoff, history.Now().Sub(oldestSend))
+			backoff = max(backoff, now.Sub(oldestSend))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout+min(backoff, maxRetransmissionTimeout))
+	return now.Add(min(backoff, maxRetransmissionTimeout))
+}
+
+// waitForPendingCalls waits for condition until silenceTimeout after now or after retransmitted,
+// whichever is later.
+func waitForPendingCalls(ctx context.Context, retransmitted history.Time, condition func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout+max(0, retransmitted.Sub(history.Now())))
 	defer cancel()
 	waitUntil(ctx, condition)
 }
