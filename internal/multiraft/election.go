@@ -27,7 +27,8 @@ func (r *replica) handleTick() {
 	if r.processReady(); r.removed {
 		return
 	}
-	if r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
+	// The first reports to a restarted host are lost if the peers still use their old connections.
+	if r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 || !r.verified && r.awakeTicks == rejoinDelayTicks {
 		r.probeMembers()
 	}
 	if !r.isActive() || r.isLeader() && r.quiesceLeader() {
@@ -149,8 +150,7 @@ func (r *replica) quiesceLeader() bool {
 	}
 	matchIndexes := r.getMatchIndexes()
 	for _, m := range s.Config.Members {
-		isCurrent := matchIndexes[m.ID] == lastIndex && r.isResponsive(m)
-		if !isCurrent && !r.node.getHostStatus(m.Host).Suspect && !r.isUnverified(m) {
+		if r.isResponsive(m) && matchIndexes[m.ID] != lastIndex {
 			return false
 		}
 	}

@@ -53,6 +53,15 @@ func (r *replica) getMatchIndexes() map[uint64]uint64 {
 	return indexes
 }
 
+func (r *replica) markInactive(id uint64) {
+	if _, known := r.leadership.inactiveSince[id]; !known {
+		r.leadership.inactiveSince[id] = time.Now()
+		r.wakeReplica()
+		// The group may quiesce before the member is due to be listed as unverified.
+		time.AfterFunc(unverifiedTimeout, func() { r.node.postTask(r.markDirty) })
+	}
+}
+
 func (r *replica) isResponsive(m member) bool {
 	_, inactive := r.leadership.inactiveSince[m.ID]
 	return !inactive && !r.node.getHostStatus(m.Host).Suspect

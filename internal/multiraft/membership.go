@@ -110,7 +110,7 @@ func (r *replica) planLearners(selected map[uint64]bool, absentHosts []ids.HostI
 	if !l.probeSent {
 		for _, host := range silentHosts {
 			l.probeSent = true
-			r.sendEnvelope(member{Host: host}, kindVerify, nil)
+			r.sendEnvelope(member{Host: host}, kindProbe, nil)
 		}
 	}
 	return next

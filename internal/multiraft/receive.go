@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -167,11 +166,18 @@ func (r *replica) handleVoteRequest(from ids.HostID, e *envelope) {
 
 func (r *replica) handleProbe(e *envelope) {
 	r.processReady()
-	if _, isMember := r.storage.Config.findMember(e.From); isMember && e.Kind == kindProbe && r.isLeader() {
-		delete(r.leadership.inactiveSince, e.From)
-		r.wakeReplica()
-		r.sendHeartbeat(e.From, kindRaft)
+	if _, isMember := r.storage.Config.findMember(e.From); !isMember || !r.isLeader() {
+		return
 	}
+	if e.Kind == kindVerify {
+		// Heartbeats to a restarted host can be lost with the old connection, so the leader cannot
+		// rely on kindInactive.
+		r.markInactive(e.From)
+		return
+	}
+	delete(r.leadership.inactiveSince, e.From)
+	r.wakeReplica()
+	r.sendHeartbeat(e.From, kindRaft)
 }
 
 func (r *replica) handleReport(from ids.HostID, received *report, sawCurrentBoot bool) {
@@ -226,10 +232,7 @@ func (r *replica) handleAbsence(absent member, e *envelope) {
 		return
 	}
 	if e.Kind == kindInactive || r.getMatchIndexes()[absent.ID] > 0 {
-		if _, known := r.leadership.inactiveSince[absent.ID]; !known {
-			r.leadership.inactiveSince[absent.ID] = time.Now()
-			r.wakeReplica()
-		}
+		r.markInactive(absent.ID)
 		return
 	}
 	// Respond as an empty replica would, which makes Raft send a snapshot.
