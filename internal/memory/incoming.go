@@ -53,8 +53,8 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 	if err := r.validatePages(pages); err != nil {
 		return err
 	}
-	// Bit i of claimed and stored refers to pages[i]. A zero page needs no store into a hole.
-	var claimed, stored uint64
+	// Bit i of the masks refers to pages[i]. A zero page needs no store into a hole.
+	var claimed, stored, unpopulated uint64
 	r.mu.Lock()
 	incoming := &r.incoming
 	for index, page := range pages {
@@ -68,9 +68,12 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 		if data != nil || r.populated.Contains(page) {
 			stored |= 1 << index
 		}
+		if !r.populated.Contains(page) {
+			unpopulated |= 1 << index
+		}
 	}
 	r.mu.Unlock()
-	err := r.storePages(pages, data, stored)
+	err := r.storePages(pages, data, stored, unpopulated)
 	var buffer [MaxBatchPages]uint32
 	mappable, holes := buffer[:0], []uint32(nil)
 	r.mu.Lock()
@@ -101,12 +104,12 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 	return errors.Join(err, r.mapPages(mappable))
 }
 
-func (r *Region) storePages(pages []uint32, data []byte, stored uint64) error {
+func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uint64) error {
 	for start := 0; start < len(pages); start++ {
 		if stored&(1<<start) == 0 {
 			continue
 		}
-		first, content := pages[start], zeroPage[:]
+		first, content, isHole := pages[start], zeroPage[:], unpopulated&(1<<start) != 0
 		if data != nil {
 			end := start + 1
 			for end < len(pages) && stored&(1<<end) != 0 && pages[end] == pages[end-1]+1 {
@@ -114,7 +117,7 @@ func (r *Region) storePages(pages []uint32, data []byte, stored uint64) error {
 			}
 			content, start = data[start*PageSize:end*PageSize], end-1
 		}
-		if err := r.backend.writeRun(first, content); err != nil {
+		if err := r.backend.writeRun(first, content, isHole); err != nil {
 			return fmt.Errorf("store %d bytes at page %d: %w", len(content), first, err)
 		}
 	}

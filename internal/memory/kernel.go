@@ -18,8 +18,6 @@ const (
 	maxNameBytes = 200
 	// unmapChunkBytes bounds the time for which one call holds the agent's address space lock.
 	unmapChunkBytes = 16 << 20
-	// minPopulateBytes is the run length from which one madvise is cheaper than page faults.
-	minPopulateBytes = 4 * PageSize
 )
 
 var errNotAttached = errors.New("memory region is not attached to a guest")
@@ -36,6 +34,9 @@ type kernelBackend struct {
 	// mapping is the agent's own mapping. It is only written to, because reading a hole through
 	// it would allocate the page. Unlike pwrite, stores to it scale with the number of threads.
 	mapping []byte
+	// userfaultfd is registered on mapping. UFFDIO_COPY fills a hole without zeroing it first,
+	// which is 1.5 times as fast as a page fault.
+	userfaultfd *os.File
 }
 
 func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
@@ -53,7 +54,13 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 	if err == nil {
 		k.mapping, err = unix.Mmap(descriptor, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
+	if err == nil {
+		k.userfaultfd, err = openLocalUserfaultfd(k.mapping)
+	}
 	if err != nil {
+		if k.mapping != nil {
+			_ = unix.Munmap(k.mapping)
+		}
 		return nil, errors.Join(err, k.file.Close())
 	}
 	return k, nil
@@ -76,19 +83,19 @@ func (k *kernelBackend) readRun(first uint32, data []byte) error {
 	return err
 }
 
-func (k *kernelBackend) writeRun(first uint32, data []byte) error {
+func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
 	k.mappingMu.RLock()
 	defer k.mappingMu.RUnlock()
 	if k.mapping == nil {
 		return ErrClosed
 	}
 	destination := k.mapping[int64(first)*PageSize:][:len(data)]
-	if len(data) >= minPopulateBytes {
-		if err := unix.Madvise(destination, unix.MADV_POPULATE_WRITE); err != nil && !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("madvise(MADV_POPULATE_WRITE)", err)
-		}
+	copiedBytes := 0
+	if isHole {
+		// On an error, such as a page that has storage, the stores below write the remainder.
+		copiedBytes, _ = copyIntoHoles(k.userfaultfd, getAddress(destination), data, 0)
 	}
-	copy(destination, data)
+	copy(destination[copiedBytes:], data[copiedBytes:])
 	return nil
 }
 
@@ -106,6 +113,7 @@ func (k *kernelBackend) finishWrites() {
 		_ = unix.Madvise(mapping[offset:min(offset+unmapChunkBytes, len(mapping))], unix.MADV_DONTNEED)
 	}
 	_ = unix.Munmap(mapping)
+	_ = k.userfaultfd.Close()
 }
 
 func (k *kernelBackend) scanWritten(written *Bitmap) error {
@@ -128,7 +136,7 @@ func (k *kernelBackend) armFaults(handleFault func(Fault)) error {
 	if guest == nil {
 		return errNotAttached
 	}
-	if err := guest.register(registerModeMissing | registerModeMinor | registerModeWriteProtect); err != nil {
+	if err := registerRange(guest.userfaultfd, guest.extent, registerModeMissing|registerModeMinor|registerModeWriteProtect); err != nil {
 		return err
 	}
 	// The kernel cannot drop these modes without losing the written bits, so faults on holes are
@@ -143,7 +151,7 @@ func (k *kernelBackend) mapRun(first, count uint32, clean bool) error {
 
 func (k *kernelBackend) mapHole(page uint32, clean bool) error {
 	guest := k.guest.Load()
-	err := guest.copyZeroPage(page, clean)
+	_, err := copyIntoHoles(guest.userfaultfd, guest.getRange(page, 1).start, zeroPage[:], getInstallMode(clean))
 	if errors.Is(err, unix.EEXIST) {
 		return guest.continueRun(page, 1, clean)
 	}

@@ -46,7 +46,8 @@ type backend interface {
 	attach(mapping driver.Mapping) error
 	readRun(first uint32, data []byte) error
 	// writeRun stores whole pages without marking them as written or mapping them in the guest.
-	writeRun(first uint32, data []byte) error
+	// isHole is a hint that the first page has no storage.
+	writeRun(first uint32, data []byte, isHole bool) error
 	// finishWrites releases the resources of writeRun, which is not called again.
 	finishWrites()
 	// scanWritten adds to the empty bitmap written the pages that the guest wrote since the

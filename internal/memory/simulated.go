@@ -105,7 +105,7 @@ func (s *simulatedBackend) readRun(first uint32, data []byte) error {
 	return s.read(int64(first)*PageSize, data)
 }
 
-func (s *simulatedBackend) writeRun(first uint32, data []byte) error {
+func (s *simulatedBackend) writeRun(first uint32, data []byte, _ bool) error {
 	return s.write(int64(first)*PageSize, data, false)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +22,8 @@ const (
 	ioctlContinue     = 0xc020aa07
 	ioctlPagemapScan  = 0xc0606610
 
-	apiVersion = 0xaa
+	apiVersion       = 0xaa
+	flagUserModeOnly = 1
 	// MISSING_SHMEM, THREAD_ID, MINOR_SHMEM, WP_HUGETLBFS_SHMEM, WP_UNPOPULATED and WP_ASYNC.
 	requiredFeatures = 1<<5 | 1<<8 | 1<<10 | 1<<12 | 1<<13 | 1<<15
 
@@ -68,9 +68,8 @@ type guestMapping struct {
 func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, error) {
 	// The handshake precedes the duplication: until then the descriptor polls as POLLERR, which
 	// the runtime's poller would record as a permanent error.
-	handshake := struct{ api, features, ioctls uint64 }{api: apiVersion, features: requiredFeatures}
-	if _, err := callIoctl(mapping.Userfaultfd, ioctlAPI, unsafe.Pointer(&handshake)); err != nil {
-		return nil, fmt.Errorf("UFFDIO_API with features %#x, which need Linux 6.7: %w", requiredFeatures, err)
+	if err := enableFeatures(mapping.Userfaultfd); err != nil {
+		return nil, err
 	}
 	userfaultfd, err := duplicateNonblocking(mapping.Userfaultfd)
 	if err != nil {
@@ -89,7 +88,7 @@ func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, e
 }
 
 func (g *guestMapping) enableTracking() error {
-	if err := g.register(registerModeWriteProtect); err != nil {
+	if err := registerRange(g.userfaultfd, g.extent, registerModeWriteProtect); err != nil {
 		return err
 	}
 	return processInParallel(uint32(g.extent.length/PageSize), scanThreadCount, func(first, end uint32) error {
@@ -146,12 +145,12 @@ func (g *guestMapping) getPage(address uint64) uint32 {
 	return uint32((address - g.extent.start) / PageSize)
 }
 
-func (g *guestMapping) register(mode uint64) error {
+func registerRange(userfaultfd *os.File, extent addressRange, mode uint64) error {
 	arguments := struct {
 		extent       addressRange
 		mode, ioctls uint64
-	}{extent: g.extent, mode: mode}
-	_, err := callIoctl(g.userfaultfd, ioctlRegister, unsafe.Pointer(&arguments))
+	}{extent: extent, mode: mode}
+	_, err := callIoctl(userfaultfd, ioctlRegister, unsafe.Pointer(&arguments))
 	return os.NewSyscallError("UFFDIO_REGISTER", err)
 }
 
@@ -225,21 +224,50 @@ func (g *guestMapping) continueRun(first, count uint32, clean bool) error {
 	return nil
 }
 
-// copyZeroPage allocates and maps a hole. It returns EEXIST if the page has storage.
-func (g *guestMapping) copyZeroPage(page uint32, clean bool) error {
-	for {
+// copyIntoHoles allocates, fills and maps pages from address on, and returns the number of bytes
+// copied. It stops with EEXIST at a page that has storage.
+func copyIntoHoles(userfaultfd *os.File, address uint64, data []byte, mode uint64) (int, error) {
+	for offset := 0; ; {
 		arguments := struct {
 			destination  uint64
-			source       *[PageSize]byte
+			source       *byte
 			length, mode uint64
 			copiedBytes  int64
-		}{destination: g.getRange(page, 1).start, source: &zeroPage, length: PageSize, mode: getInstallMode(clean)}
-		_, err := callIoctl(g.userfaultfd, ioctlCopy, unsafe.Pointer(&arguments))
+		}{destination: address + uint64(offset), source: &data[offset], length: uint64(len(data) - offset), mode: mode}
+		_, err := callIoctl(userfaultfd, ioctlCopy, unsafe.Pointer(&arguments))
+		offset += int(max(arguments.copiedBytes, 0))
 		if !errors.Is(err, unix.EAGAIN) {
-			return os.NewSyscallError("UFFDIO_COPY", err)
+			return offset, os.NewSyscallError("UFFDIO_COPY", err)
 		}
-		runtime.Gosched()
 	}
+}
+
+func getAddress(data []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&data[0]))) }
+
+// openLocalUserfaultfd enables UFFDIO_COPY on a mapping of this process. No page is ever
+// write-protected, so the descriptor reports no faults.
+func openLocalUserfaultfd(mapping []byte) (*os.File, error) {
+	descriptor, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|flagUserModeOnly, 0, 0)
+	if errno != 0 {
+		return nil, os.NewSyscallError("userfaultfd", errno)
+	}
+	userfaultfd := os.NewFile(descriptor, "userfaultfd")
+	err := enableFeatures(userfaultfd)
+	if err == nil {
+		err = registerRange(userfaultfd, addressRange{getAddress(mapping), uint64(len(mapping))}, registerModeWriteProtect)
+	}
+	if err != nil {
+		return nil, errors.Join(err, userfaultfd.Close())
+	}
+	return userfaultfd, nil
+}
+
+func enableFeatures(userfaultfd *os.File) error {
+	arguments := struct{ api, features, ioctls uint64 }{api: apiVersion, features: requiredFeatures}
+	if _, err := callIoctl(userfaultfd, ioctlAPI, unsafe.Pointer(&arguments)); err != nil {
+		return fmt.Errorf("UFFDIO_API with features %#x, which need Linux 6.7: %w", requiredFeatures, err)
+	}
+	return nil
 }
 
 // readFaults returns when the userfaultfd is closed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -88,7 +89,7 @@ func startProcessCluster(t testing.TB, linkRate int64, options Options) *process
 		requireSuccess(t, err)
 		t.Cleanup(func() { hostTransport.Close() })
 		addresses[host] = hostTransport.GetAddress()
-		c.engines[host] = NewEngine(Config{Transport: hostTransport, Options: options})
+		c.engines[host] = NewEngine(Config{Transport: hostTransport, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})), Options: options})
 	}
 	return c
 }

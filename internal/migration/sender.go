@@ -139,14 +139,18 @@ func (s *Sender) Finalize(ctx context.Context, deviceState []byte) error {
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
+	start := time.Now()
 	if err := s.createHandoff(deviceState); err != nil {
 		return err
 	}
+	scanDuration := time.Since(start)
 	for {
 		s.mu.Lock()
 		isWritten := s.session != nil && s.session.isHandoffWritten && s.session.urgentWriterCount == 0 && s.pages.urgent.pages.GetCount() == 0
 		s.mu.Unlock()
 		if isWritten {
+			s.logger.Debug("handoff written", "scan", scanDuration, "write", time.Since(start)-scanDuration,
+				"handoff_bytes", len(s.handoff.payload), "required_pages", s.handoff.required.GetCount(), "missing_pages", s.handoff.missing.GetCount())
 			return nil
 		}
 		select {
