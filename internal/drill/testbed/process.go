@@ -198,8 +198,25 @@ func (t *processTree) listGuests(nodeName string, processes map[int]processStatu
 	for _, member := range t.listMembers(processes) {
 		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", member.pid)) // empty if the process is gone
 		if vm, epoch, isGuest := parseGuestArguments(strings.Split(string(commandLine), "\x00")); isGuest {
-			guests = append(guests, Guest{Node: nodeName, VM: vm, Epoch: epoch, PID: member.pid})
+			guests = append(guests, Guest{Node: nodeName, VM: vm, Epoch: epoch, PID: member.pid, MemoryBytes: readGuestMemorySize(member.pid)})
 		}
 	}
 	return guests
+}
+
+// readGuestMemorySize returns the end offset of the process's mappings of its RAM file.
+func readGuestMemorySize(pid int) int64 {
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid)) // empty if the process is gone
+	var sizeBytes int64
+	for line := range strings.Lines(string(mappings)) {
+		if !strings.Contains(line, "/memfd:evac-ram:") {
+			continue
+		}
+		var start, end, offset int64
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &start, &end, &permissions, &offset); err == nil {
+			sizeBytes = max(sizeBytes, offset+end-start)
+		}
+	}
+	return sizeBytes
 }

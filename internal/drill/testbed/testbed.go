@@ -81,6 +81,8 @@ type Guest struct {
 	VM    string
 	Epoch uint64
 	PID   int
+	// MemoryBytes is the size of the guest's RAM mapping; 0 until the guest has mapped it.
+	MemoryBytes int64
 }
 
 // File is a regular file in a node's data directory.

@@ -1,0 +1,100 @@
+package drillcmd
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/drill/scenario"
+)
+
+const (
+	devStateVersion      = 1
+	devDataDirectoryName = "evac-data"
+)
+
+// devState is the directory of one development cluster:
+//
+//	config.json     what `dev up` asked for
+//	init.json       the PID of the sandbox's init process
+//	ready.json      the API addresses, once the cluster is ready
+//	supervisor.log, logs/, evac-data/
+type devState string
+
+type devConfig struct {
+	Version   int
+	Hosts     []scenario.Host
+	Gateways  []string
+	GroupSize int
+	Standby   bool
+	LogLevel  string
+}
+
+// devProcess identifies a process. Its PID namespace tells it from a later one with the same PID.
+type devProcess struct {
+	PID          int
+	PIDNamespace string
+}
+
+func getDefaultStateDirectory() string {
+	if directory := os.Getenv("EVAC_DEV_DIR"); directory != "" {
+		return directory
+	}
+	return fmt.Sprintf("/var/tmp/evac-dev-%d", os.Geteuid())
+}
+
+func (s devState) getPath(name string) string { return filepath.Join(string(s), name) }
+
+// openDevState validates the directory, if it exists. The default is under a shared directory, so
+// another user could have created it.
+func openDevState(directory string) (devState, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	var status unix.Stat_t
+	if err := unix.Lstat(directory, &status); err == nil && int(status.Uid) != os.Geteuid() {
+		return "", fmt.Errorf("state directory %s belongs to user %d; run as that user or choose another --state-dir", directory, status.Uid)
+	}
+	return devState(directory), nil
+}
+
+func identifyProcess(pid int) (devProcess, error) {
+	namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid))
+	return devProcess{PID: pid, PIDNamespace: namespace}, err
+}
+
+// findInitProcess returns the PID of the cluster's init process, or 0 if it is not running.
+func (s devState) findInitProcess() (int, error) {
+	var recorded devProcess
+	if err := readJSONFile(s.getPath("init.json"), &recorded); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	if current, err := identifyProcess(recorded.PID); err != nil || current != recorded {
+		return 0, nil
+	}
+	// The init process of an ended sandbox can remain as a zombie, which has no network namespace.
+	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", recorded.PID)); err != nil {
+		return 0, nil
+	}
+	return recorded.PID, nil
+}
+
+// removeCluster removes all that belongs to an ended cluster, except its logs.
+func (s devState) removeCluster() error {
+	var errs []error
+	// Without config.json, the directory is not known to be a state directory.
+	if _, err := os.Stat(s.getPath("config.json")); err != nil {
+		return nil
+	}
+	for _, name := range []string{devDataDirectoryName, "ready.json", "init.json", "config.json"} {
+		errs = append(errs, os.RemoveAll(s.getPath(name)))
+	}
+	return errors.Join(errs...)
+}
