@@ -11,6 +11,8 @@ import (
 // BenchmarkLargestVM reports the cost of 20,000 connections and 20,000 requests per second. An
 // iteration is one second of load; the workers' CPU time includes opening and closing.
 func BenchmarkLargestVM(b *testing.B) {
+	// As in a drill. With the default range, the kernel's search for a free port dominates.
+	requireNoError(b, os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", []byte("1024 65535"), 0o600))
 	f := startFixture(b, 512<<20, Load{
 		Connections: 20000, ConnectionChurn: 0.01, RequestRate: 20000, RequestSkew: 1, PayloadMinBytes: 64, PayloadMaxBytes: 512, DiskWriteRate: 100,
 	})
