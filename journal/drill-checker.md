@@ -17,11 +17,11 @@ Workers still compare payloads and block contents themselves and record the outc
 
 ## Cost of the load
 
-The first run cost 141 µs of CPU per request. The suspect was the Go scheduler, which was wrong:
-`GOMAXPROCS=1` gave 51 µs against 65 µs for 3 (one run each, on a busy machine). The large gain, 141
-to 65 µs, came from widening `ip_local_port_range` to 1024..65535, which shortens the kernel's search
-for a free port at 20,000 connections to one address. Three threads stay, so that encoding records
-or hashing seeded blocks does not delay replies. Probes and the capture have their own processes.
+The first run cost 141 µs of CPU per request. Widening `ip_local_port_range` to 1024..65535, which
+shortens the kernel's search for a free port at 20,000 connections to one address, gave 65 µs.
+`GOMAXPROCS=1` instead of 3 then gave 51 µs. Each figure is one run on a busy machine. Three threads
+stay, so that encoding records or hashing seeded blocks does not delay replies.
+Probes and the capture have their own processes.
 
 ## Linearizability
 

@@ -99,6 +99,9 @@ func (c *checker) checkRun() {
 		r.Scenario, r.Seed, r.Scale, r.Standby = scenario.Name, scenario.Seed, scenario.Scale, scenario.Standby
 		r.ZoneRTTMS, r.ZoneRTTApplied = convertToMilliseconds(scenario.ZoneRTT), scenario.ZoneRTTApplied
 	}
+	if len(h.Clients) == 0 {
+		c.addViolation(PromiseEvidence, "no VM was put under load")
+	}
 	for _, failure := range h.LoadErrors {
 		c.addViolation(PromiseEvidence, "load on %s at %s: %s", cmp.Or(failure.VM, "all VMs"), c.formatTime(failure.Time), failure.Message)
 	}

@@ -115,6 +115,7 @@ func TestPlantedFaultViolatesItsPromise(t *testing.T) {
 		{PromiseEvidence, "no trailer", func(r *testRun) { r.Complete = false }},
 		{PromiseEvidence, "no scenario", func(r *testRun) { r.Scenario = nil }},
 		{PromiseEvidence, `phase "end"`, func(r *testRun) { r.Phases = r.Phases[:1] }},
+		{PromiseEvidence, "no VM was put under load", func(r *testRun) { r.Clients, r.Creates = nil, nil }},
 		{PromiseEvidence, "no client drove it", func(r *testRun) { r.Clients = nil }},
 		{PromiseEvidence, "out of descriptors", func(r *testRun) { r.Add(history.LoadError{Message: "out of descriptors"}) }},
 		{PromiseEvidence, "invalid varint", func(r *testRun) { r.Add(history.RequestBatch{VM: testVM, Data: []byte{0}}) }},
