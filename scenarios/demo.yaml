@@ -6,8 +6,8 @@ hosts:
   - {zone: b, count: 2, memory: 64GiB}
   - {zone: c, count: 2, memory: 64GiB}
 vms:
-  - {name: lobby, count: 12, memory: 4GiB..8GiB, disk_used: 256MiB}
-  - {name: chat, count: 4, memory: 8GiB..12GiB, priority: 5, dirty_rate: 2MiB/s..30MiB/s, disk_used: 256MiB}
+  - {name: lobby, count: 26, memory: 4GiB..6GiB, disk_used: 256MiB}
+  - {name: chat, count: 4, memory: 8GiB, priority: 5, dirty_rate: 2MiB/s..30MiB/s, disk_used: 256MiB}
 warmup: 10s
 duration: 32s
 events:

@@ -137,7 +137,7 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 	} else if pid != 0 {
 		return fmt.Errorf("a cluster is already running in %s; stop it with `evac dev down`, or choose another --state-dir", state)
 	}
-	if err := errors.Join(state.removeCluster(), writeJSONFile(state.getPath("config.json"), config)); err != nil {
+	if err := errors.Join(state.removeCluster(), writeJSONFile(state.getPath(devConfigFileName), config)); err != nil {
 		return err
 	}
 	output := command.OutOrStdout()
@@ -206,11 +206,11 @@ func startSupervisor(ctx context.Context, state devState) error {
 // superviseCluster runs the cluster inside the sandbox until it receives a signal.
 func superviseCluster(command *cobra.Command, state devState, _ []string) (err error) {
 	var config devConfig
-	if err := readJSONFile(state.getPath("config.json"), &config); err != nil {
+	if err := readJSONFile(state.getPath(devConfigFileName), &config); err != nil {
 		return err
 	}
 	if config.Version != devStateVersion {
-		return fmt.Errorf("%s has version %d, not %d", state.getPath("config.json"), config.Version, devStateVersion)
+		return fmt.Errorf("%s has version %d, not %d", state.getPath(devConfigFileName), config.Version, devStateVersion)
 	}
 	executable, err := os.Executable()
 	if err != nil {

@@ -15,11 +15,12 @@ import (
 const (
 	devStateVersion      = 1
 	devDataDirectoryName = "evac-data"
+	devConfigFileName    = "evac-dev.json"
 )
 
 // devState is the directory of one development cluster:
 //
-//	config.json     what `dev up` asked for
+//	evac-dev.json   what `dev up` asked for
 //	init.json       the PID of the sandbox's init process
 //	ready.json      the API addresses, once the cluster is ready
 //	supervisor.log, logs/, evac-data/
@@ -89,11 +90,11 @@ func (s devState) findInitProcess() (int, error) {
 // removeCluster removes all that belongs to an ended cluster, except its logs.
 func (s devState) removeCluster() error {
 	var errs []error
-	// Without config.json, the directory is not known to be a state directory.
-	if _, err := os.Stat(s.getPath("config.json")); err != nil {
+	// Without its configuration, the directory is not known to be a state directory.
+	if _, err := os.Stat(s.getPath(devConfigFileName)); err != nil {
 		return nil
 	}
-	for _, name := range []string{devDataDirectoryName, "ready.json", "init.json", "config.json"} {
+	for _, name := range []string{devDataDirectoryName, "ready.json", "init.json", devConfigFileName} {
 		errs = append(errs, os.RemoveAll(s.getPath(name)))
 	}
 	return errors.Join(errs...)

@@ -68,19 +68,34 @@ func Parse(file string, data []byte) (*Scenario, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty; a scenario needs at least the key \"hosts\"", file)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
+		return nil, describeSyntaxError(file, data, err)
 	}
 	p := &parser{file: file}
 	if err := decoder.Decode(&nextDocument); err == nil && !newValue("", nextDocument.Content[0]).isNull() {
 		p.recordError(nextDocument.Line, "a second YAML document starts here; a file holds one scenario")
 	} else if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s: %w", file, err)
+		return nil, describeSyntaxError(file, data, err)
 	}
 	scenario := p.parseScenario(newValue("the scenario", document.Content[0]))
 	if p.err != nil {
 		return nil, p.err
 	}
 	return scenario, nil
+}
+
+// describeSyntaxError names the cause of the errors that text pasted from a web page gives. The
+// YAML library reports them in terms of its tokens.
+func describeSyntaxError(file string, data []byte, err error) error {
+	for index, line := range strings.Split(string(data), "\n") {
+		code, _, _ := strings.Cut(line, "#")
+		if strings.HasPrefix(code, "```") {
+			return &Error{File: file, Line: index + 1, Cause: "remove the Markdown code fence"}
+		}
+		if strings.Contains(code, ":\u00a0") || strings.HasPrefix(code, "\u00a0") {
+			return &Error{File: file, Line: index + 1, Cause: "replace the no-break space (U+00A0) by a space"}
+		}
+	}
+	return fmt.Errorf("%s: %w", file, err)
 }
 
 func (p *parser) parseScenario(root value) *Scenario {

@@ -112,6 +112,8 @@ func TestMergeKeyCopiesAGroup(t *testing.T) {
 
 func TestErrorsNameLineAndCause(t *testing.T) {
 	for addition, cause := range map[string]string{
+		"```":                                    "Markdown code fence",
+		"seed:\u00a03\nscale: 1":                 "no-break space",
 		"sclae: 3":                               `unknown key "sclae"`,
 		"vms: []":                                "is repeated",
 		"warmup: 30":                             "not a duration",

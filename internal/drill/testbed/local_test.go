@@ -17,10 +17,12 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
-	testPort = 7000
+	testPort   = 7000
+	chunkBytes = 256 << 10
 	// silenceTimeout is how long a test waits for a reply that must not come.
 	silenceTimeout = 300 * time.Millisecond
 	replyTimeout   = 30 * time.Second
@@ -57,7 +59,9 @@ func runTestNode(arguments []string) error {
 			for scanner := bufio.NewScanner(connection); scanner.Scan(); {
 				var length int
 				if _, err := fmt.Sscanf(scanner.Text(), "send %d", &length); err == nil {
-					_, _ = connection.Write(make([]byte, length))
+					for buffer := make([]byte, chunkBytes); length > 0; length -= chunkBytes {
+						_, _ = connection.Write(buffer[:min(length, chunkBytes)])
+					}
 				} else if scanner.Text() == "exit" {
 					panic("requested by the test")
 				} else {
@@ -125,13 +129,19 @@ func requireReply(t *testing.T, connection net.Conn) {
 	requireNoError(t, err)
 }
 
+func receiveBytes(connection net.Conn, length int) error {
+	_ = connection.SetDeadline(time.Now().Add(time.Minute))
+	_, err := fmt.Fprintln(connection, "send", length)
+	for buffer := make([]byte, chunkBytes); err == nil && length > 0; length -= chunkBytes {
+		_, err = io.ReadFull(connection, buffer[:min(length, chunkBytes)])
+	}
+	return err
+}
+
 func measureRate(t *testing.T, connection net.Conn, length int64) float64 {
 	t.Helper()
 	startTime := time.Now()
-	_ = connection.SetDeadline(startTime.Add(time.Minute))
-	fmt.Fprintln(connection, "send", length)
-	_, err := io.CopyN(io.Discard, connection, length)
-	requireNoError(t, err)
+	requireNoError(t, receiveBytes(connection, int(length)))
 	return float64(length) / time.Since(startTime).Seconds()
 }
 
@@ -155,7 +165,7 @@ func TestLinkIsCappedInBothDirections(t *testing.T) {
 		if err != nil || min(counters.SentBytes, counters.ReceivedBytes) < rate/2 {
 			t.Errorf("got the counters %+v and error %v", counters, err)
 		}
-		for _, override := range []int64{rate / 10, 25e9 / 8} {
+		for _, override := range []int64{rate / 10, rate * 4} {
 			restore, err := local.SetLink([]string{"capped"}, override)
 			requireNoError(t, err)
 			requireRateAtMost(override)
@@ -322,6 +332,29 @@ func TestUnexpectedExitIsReportedWithItsPanic(t *testing.T) {
 		fmt.Fprintln(dialNode(t, local, "", "tcp4", startTestNode(t, local, NodeSpec{Name: "host"}).Address), "exit")
 		if err := <-exits; !strings.Contains(err.Error(), "panic: requested by the test") {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestFastLinkIsCapped(t *testing.T) {
+	runInSandbox(t, Config{}, func(local *Local) {
+		const rate = 25e9 / 8
+		startTestNode(t, local, NodeSpec{Name: "receiver", LinkBytesPerSecond: rate})
+		sender := startTestNode(t, local, NodeSpec{Name: "sender", LinkBytesPerSecond: rate})
+		connections := make([]net.Conn, 8)
+		for index := range connections {
+			connections[index] = dialNode(t, local, "receiver", "tcp4", sender.Address)
+		}
+		const length = 256 << 20
+		startTime := time.Now()
+		var group errgroup.Group
+		for _, connection := range connections {
+			group.Go(func() error { return receiveBytes(connection, length) })
+		}
+		requireNoError(t, group.Wait())
+		measured := float64(length*len(connections)) / time.Since(startTime).Seconds()
+		if t.Logf("cap %.0f: %.0f bytes per second", rate, measured); measured > 1.05*rate {
+			t.Errorf("the rate exceeds the cap")
 		}
 	})
 }
