@@ -3,8 +3,8 @@
 //
 // Guest memory holds, in this order: a header, the disk requests in flight, the TCP stack, the
 // sessions, the key-value store, the workload's state and version table, and the workload's pages.
-// All offsets follow from the memory size. The part before the workload's pages is 8% of the
-// memory from 16 MiB on, and stays zero until it is used.
+// All offsets follow from the memory size. The part before the workload's pages is about 45% of
+// 1 MiB, 13% of 4 MiB, 8% of 16 MiB to 2 GiB and 3% of 16 GiB. It stays zero until it is used.
 //
 // Any access to guest memory can block on a post-copy fault. Therefore:
 //   - No system call refers to guest memory, because a user-mode-only userfaultfd makes it fail.

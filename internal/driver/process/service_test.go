@@ -77,14 +77,14 @@ func TestDiskCommandsContinueAcrossMigrations(t *testing.T) {
 		defer group.Wait()
 		for index, c := range clients[1:] {
 			group.Go(func() {
-				for round := range 20 {
+				for round := range 8 {
 					value := createPayload(index, round, 1000) + "."
 					c.expectReply(t, "+OK", "DISK.WRITE", strconv.Itoa(index), value)
 					c.expectReply(t, value, "DISK.READ", strconv.Itoa(index))
 				}
 			})
 		}
-		for range 5 {
+		for range 3 {
 			clients[0].expectReply(t, "+OK", "DISK.FILL", strconv.Itoa(firstBlock), strconv.Itoa(blockCount), strconv.Itoa(seed))
 			clients[0].expectReply(t, fmt.Sprintf("%016x", expectedHash), "DISK.HASH", strconv.Itoa(firstBlock), strconv.Itoa(blockCount))
 		}

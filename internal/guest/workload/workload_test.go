@@ -52,6 +52,7 @@ func TestContentFollowsFractions(t *testing.T) {
 			if seen[string(data)] = true; index < len(w.pages)/2 {
 				firstHalfCount++
 			}
+			//nolint:staticcheck // The compression ratio is specified for s2.
 			if size := len(s2.Encode(nil, data)); size < arena.PageSize {
 				compressibleCount, compressedBytes = compressibleCount+1, compressedBytes+float64(size)
 			} else {
@@ -71,6 +72,8 @@ func TestWritesFollowRateWorkingSetAndDrift(t *testing.T) {
 		w, _, origin := startWorkload(t, map[string]string{"dirty_rate": "4096000", "working_set": "0.05", "dirty_skew": "0", "working_set_drift": "0"})
 		countWrittenPages := func() float64 {
 			synctest.Wait()
+			w.Pause()
+			defer w.Resume(origin, 0)
 			return float64(len(slices.DeleteFunc(slices.Clone(w.versions), func(version uint64) bool { return version < 2 })))
 		}
 		time.Sleep(5 * time.Second)
@@ -121,9 +124,11 @@ func TestVerificationDetectsCorruption(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w, _, _ := startWorkload(t, map[string]string{"dirty_rate": "1MiB/s", "working_set": "0", "working_set_drift": "0"})
+				w, _, origin := startWorkload(t, map[string]string{"dirty_rate": "1MiB/s", "working_set": "0", "working_set_drift": "0"})
 				hot := &w.pages[w.plan.content.order.permuteIndex(0)]
+				w.Pause()
 				old := snapshot{*hot, w.versions[0]}
+				w.Resume(origin, 0)
 				time.Sleep(1050 * time.Millisecond)
 				w.SetLoad(Load{}, time.Second)
 				synctest.Wait()
@@ -185,10 +190,10 @@ func TestParseOptionsRejectsInvalidValues(t *testing.T) {
 func BenchmarkGeneratePage(b *testing.B) {
 	for _, compressibleCount := range []uint64{0, 1} {
 		b.Run("compressible="+strconv.FormatUint(compressibleCount, 10), func(b *testing.B) {
-			c, pages := content{nonZeroCount: 1, compressibleCount: compressibleCount}, slices.Repeat([]page{{1}}, 1<<16)
+			c, target := content{nonZeroCount: 1, compressibleCount: compressibleCount}, new(page)
 			b.SetBytes(arena.PageSize)
 			for version := uint64(1); b.Loop(); version++ {
-				c.generatePage(&pages[mixWord(version)%(1<<16)], 0, version)
+				c.generatePage(target, 0, version)
 			}
 		})
 	}
