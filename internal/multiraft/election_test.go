@@ -11,6 +11,7 @@ import (
 )
 
 func TestCrashedLeaderOfQuiescedGroupIsReplaced(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 4, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.incrementRegister(3, 0)
@@ -30,6 +31,7 @@ func TestCrashedLeaderOfQuiescedGroupIsReplaced(t *testing.T) {
 }
 
 func TestLaggingQuiescedFollowerDoesNotBlockElection(t *testing.T) {
+	t.Parallel()
 	for _, lagging := range []int{1, 2} {
 		runCluster(t, 3, 1, func(c *testCluster) {
 			c.createRegister(0, 1, 2)
@@ -47,6 +49,7 @@ func TestLaggingQuiescedFollowerDoesNotBlockElection(t *testing.T) {
 }
 
 func TestFollowerWithoutLinkToLeaderDoesNotDisruptIt(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.requireQuiescence()
@@ -61,6 +64,7 @@ func TestFollowerWithoutLinkToLeaderDoesNotDisruptIt(t *testing.T) {
 }
 
 func TestProposalsContinueWhileLeavingHostTransfersLeadership(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 4, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.incrementRegister(3, 0)
@@ -84,6 +88,7 @@ func TestProposalsContinueWhileLeavingHostTransfersLeadership(t *testing.T) {
 }
 
 func TestDiskGroupFollowsLeaderOfVMGroup(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		diskGroup := testVM.GetGroup(ids.KindDisk)
 		c.createRegister(0, 1, 2)
@@ -96,6 +101,7 @@ func TestDiskGroupFollowsLeaderOfVMGroup(t *testing.T) {
 }
 
 func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.requireQuiescence()
@@ -113,6 +119,7 @@ func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 }
 
 func TestMassWakeUpHasBoundedTraffic(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 4, 1, func(c *testCluster) {
 		const groupCount, toggleCount, maxMessagesPerToggle = 300, 3, 60
 		var creations sync.WaitGroup

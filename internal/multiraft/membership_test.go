@@ -12,6 +12,7 @@ import (
 )
 
 func TestReplacedMembersCannotFormSecondGroup(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 6, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.incrementRegister(0, 0)
@@ -36,6 +37,7 @@ func TestReplacedMembersCannotFormSecondGroup(t *testing.T) {
 }
 
 func TestReplacingLeaderNeedsNoElectionTimeout(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 4, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.requireQuiescence()
@@ -49,10 +51,12 @@ func TestReplacingLeaderNeedsNoElectionTimeout(t *testing.T) {
 
 // Hosts 0 and 3 share a zone. The fault occurs when the leader has applied each configuration.
 func TestZoneLossAtEachReplacementStepKeepsQuorum(t *testing.T) {
+	t.Parallel()
 	for step := uint64(1); step <= 3; step++ {
 		for _, zone := range [][]int{{0, 3}, {1}, {2}} {
 			for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}} {
 				t.Run(fmt.Sprint(step, zone, order), func(t *testing.T) {
+					t.Parallel()
 					runCluster(t, 5, step, func(c *testCluster) { loseZoneDuringReplacement(c, step, zone, order) })
 				})
 			}
@@ -94,25 +98,56 @@ func loseZoneDuringReplacement(c *testCluster, step uint64, zone, order []int) {
 	c.waitUntil(requestTimeout, "the old replica is deleted", func() bool { return !c.hasReplica(0) })
 }
 
-// The only follower of the old half that learns of the final commit deletes itself, so the new
-// half must leave the joint configuration without the old half's votes.
+// Only the old voters learn of the final commit, so the new ones cannot get their votes.
+func TestNewVotersLeaveJointAfterOldVotersAreDeleted(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 6, 1, func(c *testCluster) {
+		c.network.SetLatency(time.Millisecond, time.Millisecond)
+		c.createRegister(0, 1, 2)
+		newVoters := c.getIDs(3, 4, 5)
+		var blockOnce sync.Once
+		for index := 3; index < 6; index++ {
+			node := c.getNode(index)
+			defer node.OnChange(ids.KindVM, func(ids.GroupID) {
+				if info, _ := node.GetLocalInfo(testGroup); info.IsLeader && len(info.OutgoingVoters) == 0 {
+					blockOnce.Do(func() {
+						for _, host := range newVoters {
+							c.network.SetBlocked(node.host, host, host != node.host)
+						}
+					})
+				}
+			})()
+		}
+		if err := c.getNode(0).SetMembers(c.newContext(500*time.Millisecond), testGroup, newVoters); err == nil || c.hasReplica(1) || c.hasReplica(2) {
+			c.t.Fatalf("SetMembers returned %v, expected a timeout and no old replicas\n%s", err, c.describeGroup())
+		}
+		c.crashHost(c.findLeader(3, 4, 5))
+		c.incrementRegister(1, 0)
+	})
+}
+
 func TestLeaderCrashAtAnyTimeOfFullReplacement(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 16*time.Millisecond; delay += 500 * time.Microsecond {
-		runCluster(t, 7, uint64(delay), func(c *testCluster) {
-			c.createRegister(0, 1, 2)
-			c.incrementRegister(6, 0)
-			c.network.SetLatency(100*time.Microsecond, time.Millisecond)
-			ctx, result := c.newContext(time.Minute), make(chan error, 1)
-			go func() { result <- c.getNode(6).SetMembers(ctx, testGroup, c.getIDs(3, 4, 5)) }()
-			time.Sleep(delay)
-			c.crashHost(max(0, c.findLeader(0, 1, 2, 3, 4, 5)))
-			c.incrementRegister(6, 1)
-			c.requireSuccess(<-result)
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 7, uint64(delay), func(c *testCluster) {
+				c.createRegister(0, 1, 2)
+				c.incrementRegister(6, 0)
+				c.network.SetLatency(100*time.Microsecond, time.Millisecond)
+				ctx, result := c.newContext(time.Minute), make(chan error, 1)
+				go func() { result <- c.getNode(6).SetMembers(ctx, testGroup, c.getIDs(3, 4, 5)) }()
+				time.Sleep(delay)
+				c.crashHost(max(0, c.findLeader(0, 1, 2, 3, 4, 5)))
+				c.incrementRegister(6, 1)
+				c.requireSuccess(<-result)
+			})
 		})
 	}
 }
 
 func TestLaterSetMembersSupersedesDeadHost(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 6, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.crashHost(3)
@@ -134,6 +169,7 @@ func TestLaterSetMembersSupersedesDeadHost(t *testing.T) {
 }
 
 func TestForceRecoverUsesMostAdvancedSurvivor(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 5, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2, 3, 4)
 		if err := c.getNode(4).ForceRecover(c.newContext(requestTimeout), testGroup, nil); !errors.Is(err, ErrHasQuorum) {

@@ -37,6 +37,7 @@ func listInvalidMessages(from, to uint64) []*pb.Message {
 }
 
 func TestInvalidMessagesAreDropped(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 2, 1, func(c *testCluster) {
 		c.createRegister(0, 1)
 		c.requireQuiescence()
@@ -104,6 +105,7 @@ func newTestRawNode(t interface{ Fatal(...any) }, id uint64, config configuratio
 }
 
 func TestAcceptedConfigurationChangesMatchRaft(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		config := newInitialSnapshot([]ids.HostID{1, 2, 3}[:rapid.IntRange(1, 3).Draw(t, "voterCount")], nil).Config
 		raw := newTestRawNode(t, 1, config)

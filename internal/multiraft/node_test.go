@@ -39,6 +39,7 @@ func (tableMachine) Query(state *State, prefix []byte) (keys []byte, err error) 
 }
 
 func TestGroupsOfEverySizeCommitAndQuiesce(t *testing.T) {
+	t.Parallel()
 	for _, indexes := range [][]int{{0}, {1, 0}, {2, 0, 1}, {0, 1, 2, 3, 4}} {
 		t.Run(fmt.Sprint(len(indexes)), func(t *testing.T) {
 			runCluster(t, 6, 1, func(c *testCluster) {
@@ -62,6 +63,7 @@ func TestGroupsOfEverySizeCommitAndQuiesce(t *testing.T) {
 }
 
 func TestProposalTakesOneRoundTripAndOneSync(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		const latency, syncDuration = 5 * time.Millisecond, 3 * time.Millisecond
 		c.network.SetLatency(latency, latency)
@@ -88,6 +90,7 @@ func TestProposalTakesOneRoundTripAndOneSync(t *testing.T) {
 }
 
 func TestSettledIsFalseBeforeAppendIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 2, 1, func(c *testCluster) {
 		c.createRegister(0, 1)
 		c.requireQuiescence()
@@ -108,6 +111,7 @@ func TestSettledIsFalseBeforeAppendIsAcknowledged(t *testing.T) {
 }
 
 func TestBootstrappedGroupGrowsAndKeepsStateAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		group := ids.GroupID{Kind: ids.KindCatalog}
 		c.crashHost(0)
@@ -135,6 +139,7 @@ func TestBootstrappedGroupGrowsAndKeepsStateAcrossRestarts(t *testing.T) {
 }
 
 func TestDestroyedGroupStaysDestroyed(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 4, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.crashHost(2)
@@ -157,6 +162,7 @@ func TestDestroyedGroupStaysDestroyed(t *testing.T) {
 }
 
 func TestMemberThatMissedCreationJoins(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.crashHost(0)
 		c.requireSuccess(register.Create(c.newContext(requestTimeout), c.getNode(1), testVM, c.getIDs(0, 1, 2), 0))
@@ -168,6 +174,7 @@ func TestMemberThatMissedCreationJoins(t *testing.T) {
 }
 
 func TestStorageErrorFailsNode(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.waitUntilSettled(0, 0, 1, 2)

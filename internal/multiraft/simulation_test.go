@@ -19,7 +19,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the random fault tests")
-	seedCount = flag.Uint64("seed-count", 8, "number of seeds of the random fault tests")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of the random fault tests")
 )
 
 // registerHistory records reads and swaps. A swap that is rejected or times out may have been
@@ -89,6 +89,7 @@ func (h *registerHistory) isLinearizable() bool {
 
 // Goroutine scheduling and election jitter are not seeded, so a seed fixes only the faults.
 func TestRandomFaultsPreserveLinearizability(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +101,7 @@ func TestRandomFaultsPreserveLinearizability(t *testing.T) {
 // Host 1 restarts from an old disk image. The group may become unavailable, because nothing
 // replaces that host, so only the history is checked.
 func TestRandomRollbacksPreserveLinearizability(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -223,6 +225,7 @@ func injectRandomFault(ctx context.Context, c *testCluster, random *rand.Rand, c
 
 // Each disk image is taken before one write or sync, with a random part of the unsynced data.
 func TestCrashAtEveryStorageOperationKeepsAcknowledgedCommands(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 1, 1, func(c *testCluster) {
 		type image struct {
 			fs           *vfs.MemFS

@@ -15,6 +15,7 @@ func (c *testCluster) waitUntilRolledBack(index int) {
 }
 
 func TestRolledBackVoterCannotElectStaleLeader(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2)
 		c.requireQuiescence()
@@ -37,6 +38,7 @@ func TestRolledBackVoterCannotElectStaleLeader(t *testing.T) {
 }
 
 func TestRollbackIsDetectedAndRemembered(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{0, 2} {
 		runCluster(t, 3, 1, func(c *testCluster) {
 			c.createRegister(0, 1, 2)
@@ -71,6 +73,7 @@ func TestRollbackIsDetectedAndRemembered(t *testing.T) {
 // The leader loses power before it has synced the follower's watermark, so only the reported log
 // position prevents the loss of the commit.
 func TestCommitSurvivesPowerLossCombinedWithRollback(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		runCluster(t, 3, seed, func(c *testCluster) {
 			c.createRegister(0, 1, 2)
@@ -90,6 +93,7 @@ func TestCommitSurvivesPowerLossCombinedWithRollback(t *testing.T) {
 }
 
 func TestUnverifiableMemberGetsNewReplica(t *testing.T) {
+	t.Parallel()
 	runCluster(t, 5, 1, func(c *testCluster) {
 		c.createRegister(0, 1, 2, 3, 4)
 		c.incrementRegister(0, 0)

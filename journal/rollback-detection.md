@@ -1,0 +1,37 @@
+# Detecting a rolled-back data directory
+
+## Problem
+
+A voter that restarts from an old disk image can elect a stale leader, which overwrites a committed
+entry without any error. The image is internally consistent, so only peers can know.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new replica ID after every restart | Safe, but a power loss of all hosts never recovers. |
+| Verification by a quorum | Unsafe: only the leader saw the acknowledgement, and it may be outside that quorum. |
+| Verification by a current leader | It has every committed entry, but a candidate outside its quorum may hold the forgotten vote. |
+| Reports from all other voters, otherwise a new replica ID | Chosen. |
+
+## Details that the first design missed
+
+- A peer must keep the watermark of an old boot until the host confirms it. Otherwise the new
+  boot's first message overwrites the evidence.
+- A leader that synced the acknowledgements' watermarks before answering would add an fsync to every
+  proposal. Without that sync, a power loss on the leader plus a rollback on the follower is
+  invisible. The entry is still in the leader's log, so reports carry the last log position, and the
+  restarted replica supports no candidate behind it. With this check removed,
+  `TestCommitSurvivesPowerLossCombinedWithRollback` and `TestRolledBackVoterCannotElectStaleLeader`
+  fail. Both also fail if a replica does not wait for all reports.
+- A host can be rolled back to before a replica existed and then receive a snapshot. A member
+  records the boot for which its ID was allocated, and only that boot skips verification.
+
+## Cost and limits
+
+With three voters, one dead and one restarted, the group waits for the dead one or for a forced
+recovery. `CreateGroup` skips verification, so it must not be repeated for a group that is in use
+while one of its hosts may have been rolled back to before the creation.
+
+The random rollback test passed with either check removed (16 seeds each), so the scripted tests
+are the evidence for them.
