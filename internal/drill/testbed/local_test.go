@@ -154,8 +154,11 @@ func TestLinkIsCappedInBothDirections(t *testing.T) {
 		requireRateAtMost := func(limit int64) {
 			t.Helper()
 			for _, connection := range []net.Conn{sending, receiving} {
-				measured := measureRate(t, connection, min(limit/2, 256<<20))
-				if t.Logf("cap %d: %.0f bytes per second", limit, measured); measured > 1.05*float64(limit) {
+				// A token bucket lets its burst through at once, and HTB one whole GSO packet on credit.
+				creditBytes := int64(computeBurstBytes(limit)) + 64<<10
+				length := limit/2 + creditBytes
+				measured := measureRate(t, connection, length) * float64(length-creditBytes) / float64(length)
+				if t.Logf("cap %d: %.0f bytes per second", limit, measured); measured > float64(limit) {
 					t.Errorf("the rate exceeds the cap")
 				}
 			}
