@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,8 @@ type clusterOptions struct {
 	pinsGroups bool
 	// linkRate paces copies, in bytes per second. Zero is unlimited.
 	linkRate int64
+	// directory, if set, stores the replicas in real files, which can be large and sparse.
+	directory string
 }
 
 type testCluster struct {
@@ -176,14 +179,19 @@ func (c *testCluster) startHost(number hostNumber) {
 		},
 	})
 	requireNoError(t, err)
-	store, err := Open(Config{
-		FS: errorfs.Wrap(host.diskFS, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
+	config := Config{
+		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
 		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory,
 		RankHosts: func(_ context.Context, _ ids.VMID, _ int64, keep []ids.HostID) []ids.HostID {
 			return rankHosts(directory, keep)
 		},
-	})
+	}
+	if c.options.directory != "" {
+		config.FS, config.Directory = vfs.Default, filepath.Join(c.options.directory, id.String())
+		config.CapacityBytes, config.JournalSegmentBytes = replicastore.MaxSizeBytes, 0
+	}
+	store, err := Open(config)
 	requireNoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var reconciler sync.WaitGroup
@@ -199,6 +207,19 @@ func (c *testCluster) startHost(number hostNumber) {
 		endpoint.Close()
 		scheduler.Close()
 	}
+}
+
+// presizingFS fills new replica files with zeros, because MemFS extends a file in WriteAt one
+// byte at a time, which is slow under the race detector.
+type presizingFS struct{ *vfs.MemFS }
+
+func (f presizingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	_, statErr := f.Stat(name)
+	file, err := f.MemFS.OpenReadWrite(name, category, options...)
+	if err == nil && statErr != nil && strings.Contains(name, "replica-") {
+		_, err = file.Write(make([]byte, testSizeBytes+testSizeBytes/replicastore.ExtentBlockCount))
+	}
+	return file, err
 }
 
 func (h *testHost) injectFault(operation errorfs.Op) error {

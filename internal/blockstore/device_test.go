@@ -187,7 +187,10 @@ func TestLostFenceRequestLosesNoAcknowledgedWrite(t *testing.T) {
 		c.writeBlock(first, 0, 1)
 		c.setBlocked(5, 1, true)
 		second := c.hosts[5].store.Attach(testDisk, testSizeBytes, 2)
-		time.Sleep(100 * time.Millisecond)
+		c.waitUntil("host 2 is fenced", func() bool {
+			status, err := c.hosts[2].store.handleSeal(t.Context(), 0, sealRequest{Disk: testDisk})
+			return err == nil && status.Fence.Epoch == 2
+		})
 		requireError(t, first.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
 		c.requireBlock(second, 0, 1)
 		c.network.Heal()
@@ -254,12 +257,22 @@ func TestReadNeverReturnsUnacknowledgedWrite(t *testing.T) {
 		c.fillDisk(device, 1)
 		// The read takes six round trips to host 1, and the write arrives after the second.
 		c.network.SetLatency(10*time.Millisecond, 10*time.Millisecond)
-		result := make(chan error)
+		result := make(chan error, 1)
 		ctx := c.newContext(time.Second)
 		go func() { result <- device.ReadAt(ctx, make([]byte, testSizeBytes), 0) }()
 		time.Sleep(45 * time.Millisecond)
 		c.setBlocked(4, 2, true)
 		requireError(t, device.WriteAt(ctx, makeBlock(2), testSizeBytes-blockSize), context.DeadlineExceeded)
 		requireError(t, <-result, context.DeadlineExceeded)
+	})
+}
+
+func TestIsolatedOwnerDoesNotReadItsOutdatedLocalReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		first := c.attachDisk(1, 1)
+		c.writeBlock(first, 0, 1)
+		c.network.Isolate(c.hosts[1].id)
+		c.writeBlock(c.attachDisk(2, 2), 0, 2)
+		requireError(t, first.ReadAt(c.newContext(5*time.Second), makeBlock(0), 0), context.DeadlineExceeded)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/ids"
 	"evac/internal/membership"
 	"evac/internal/ownership/diskrecord"
@@ -194,5 +196,35 @@ func TestMostEndangeredDiskIsCopiedFirst(t *testing.T) {
 		}
 		c.waitUntil("the other disks are repaired", func() bool { return countRepairedDisks() == len(others) })
 		c.waitUntilReplicasAre(4, 5, 6)
+	})
+}
+
+func TestRebuildOfLargeSparseDiskSpansDigestPages(t *testing.T) {
+	const (
+		disk, sizeBytes = ids.VMID(2), 100 << 30
+		writeCount      = digestPageSize + 20
+		stride          = sizeBytes / blockSize / writeCount
+	)
+	runCluster(t, clusterOptions{hostCount: 4, directory: t.TempDir()}, func(t *testing.T, c *testCluster) {
+		ctx := c.newContext(time.Hour)
+		requireNoError(t, c.getObserver().CreateDisk(ctx, disk, sizeBytes, c.getIDs(1, 2, 3)))
+		device := c.hosts[2].store.Attach(disk, sizeBytes, 1)
+		var writes errgroup.Group
+		for position := range int64(writeCount) {
+			writes.Go(func() error { return device.WriteAt(ctx, makeBlock(uint64(position+1)), position*stride*blockSize) })
+		}
+		requireNoError(t, writes.Wait())
+		c.setLeaving(1, true)
+		c.waitUntil("host 4 has a complete replica", func() bool {
+			record, _ := device.getState()
+			return slices.Contains(record.ListCompleteHosts(), c.hosts[4].id)
+		})
+		replica, err := c.hosts[4].store.engine.GetReplica(disk)
+		requireNoError(t, err)
+		for position := range int64(writeCount) {
+			if blocks, _, err := replica.ReadBlocks(position*stride, 1); err != nil || !bytes.Equal(blocks[0].Data, makeBlock(uint64(position+1))) {
+				t.Fatalf("block %d of the new replica differs from the written value: %v", position*stride, err)
+			}
+		}
 	})
 }

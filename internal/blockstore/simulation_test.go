@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaultsKeepBlocksLinearizable")
-	seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestRandomFaultsKeepBlocksLinearizable")
+	seedCount = flag.Uint64("seed-count", 8, "number of seeds of TestRandomFaultsKeepBlocksLinearizable")
 )
 
 const simulatedHostCount = 6

@@ -16,7 +16,7 @@
 //
 // # Files (format version 1, little-endian)
 //
-//	manifest     version (4 bytes) | XXH3 of the rest (8) | S2-compressed CBOR of type manifest
+//	manifest     version (4 bytes) | XXH3 of the rest (8) | Snappy-compressed CBOR of type manifest
 //	journal-0,1  frames: payload length (4) | checksum (8) | CBOR of type mutation
 //	replica-ID   sparse; per extent, one page of 128 entries and then 128 blocks
 //	entry        epoch (8) | sequence (8) | checksum of index, stamp and data (8) | zero (8)

@@ -329,3 +329,24 @@ func FuzzSplitFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestOpenDiscardsTruncatedReplicaAndRejectsCorruptManifest(t *testing.T) {
+	memory := vfs.NewMem()
+	engine := openEngine(t, memory)
+	replica, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, State{})
+	requireNoError(t, err)
+	requireNoError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(1, 5), true))
+	engine.Close()
+	openEngine(t, memory).Close()
+
+	requireNoError(t, engine.directory.replaceFile(getReplicaName(replica.fileID), nil))
+	engine = openEngine(t, memory)
+	_, err = engine.GetReplica(1)
+	requireError(t, err, ErrNotFound)
+	engine.Close()
+
+	requireNoError(t, engine.directory.replaceFile(manifestName, append(encodeManifest(manifest{}), 0)))
+	if _, err := Open(engine.config); err == nil || !strings.Contains(err.Error(), "checksum") {
+		t.Fatalf("error is %v, expected a checksum mismatch", err)
+	}
+}

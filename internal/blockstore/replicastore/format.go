@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/ids"
@@ -58,7 +58,7 @@ type mutation struct {
 }
 
 func encodeManifest(content manifest) []byte {
-	body := s2.Encode(nil, wire.Encode(content))
+	body := snappy.Encode(nil, wire.Encode(content))
 	data := binary.LittleEndian.AppendUint32(nil, formatVersion)
 	data = binary.LittleEndian.AppendUint64(data, xxh3.Hash(body))
 	return append(data, body...)
@@ -75,10 +75,10 @@ func decodeManifest(data []byte) (manifest, error) {
 	if actual, expected := xxh3.Hash(body), binary.LittleEndian.Uint64(data[4:]); actual != expected {
 		return manifest{}, fmt.Errorf("manifest has checksum %016x, expected %016x", actual, expected)
 	}
-	if length, err := s2.DecodedLen(body); err != nil || length > maxManifestSize {
+	if length, err := snappy.DecodedLen(body); err != nil || length > maxManifestSize {
 		return manifest{}, fmt.Errorf("manifest length is invalid or exceeds %d bytes", maxManifestSize)
 	}
-	decoded, err := s2.Decode(nil, body)
+	decoded, err := snappy.Decode(nil, body)
 	if err != nil {
 		return manifest{}, fmt.Errorf("decompress manifest: %w", err)
 	}
