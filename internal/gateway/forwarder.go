@@ -70,14 +70,13 @@ func (f *forwarder) handleDeviceBatch(packets [][]byte) {
 	for _, packet := range packets {
 		// The kernel also sends IPv6 neighbor discovery to the device.
 		if _, destination, ok := tunnel.ParseAddresses(packet); ok && f.vmNetwork.Contains(destination) {
-			f.routeInboundLocked(destination, packet)
+			f.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
 		}
 	}
 	f.writer.Flush()
 }
 
-func (f *forwarder) routeInboundLocked(destination netip.Addr, packet []byte) {
-	message := tunnel.Message{Record: tunnel.Record{Payload: packet}}
+func (f *forwarder) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
 	if f.inboundHeld.hasPackets(destination) || !f.tryInboundLocked(destination, message) {
 		f.inboundHeld.holdPacket(destination, message)
 		f.signalPacketHeld()
@@ -92,6 +91,18 @@ func (f *forwarder) tryInboundLocked(destination netip.Addr, message tunnel.Mess
 		f.countForwarded(message.Payload)
 	}
 	return ok
+}
+
+// retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
+// delay, so a packet from a guest is dropped unless its epoch is still accepted.
+func (f *forwarder) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
+	if message.Kind == tunnel.KindFromGuest {
+		if _, verdict := f.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict != routelease.VerdictAccepted {
+			f.inboundHeld.droppedCount.Add(1)
+			return true
+		}
+	}
+	return f.tryInboundLocked(destination, message)
 }
 
 func (f *forwarder) handleSocketBatch(messages []tunnel.Message) {
@@ -138,7 +149,7 @@ func (f *forwarder) tryOutboundLocked(vm ids.VMID, message tunnel.Message) bool 
 		f.invalidCount.Add(1)
 	case isForGuest:
 		f.inboundMu.Lock()
-		f.routeInboundLocked(destination, message.Payload)
+		f.routeInboundLocked(destination, message)
 		f.inboundMu.Unlock()
 		f.needsFlush = true
 	case f.device.writePacket(message.Payload):
@@ -219,7 +230,7 @@ func (f *forwarder) retryHeldPackets() bool {
 	f.outboundMu.Unlock()
 	f.inboundMu.Lock()
 	defer f.inboundMu.Unlock()
-	hasInbound := f.inboundHeld.retryPackets(f.tryInboundLocked)
+	hasInbound := f.inboundHeld.retryPackets(f.retryInboundLocked)
 	f.writer.Flush()
 	return hasOutbound || hasInbound
 }

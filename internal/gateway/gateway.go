@@ -53,7 +53,8 @@ type Stats struct {
 	StaleAnnouncementsRejected int64
 	// ForwardedPackets and ForwardedBytes count IP packets in both directions.
 	ForwardedPackets, ForwardedBytes int64
-	// UnroutablePackets were dropped from a hold queue by its time or size limit.
+	// UnroutablePackets were dropped from a hold queue by its time or size limit, or because
+	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64
 	// InvalidPackets were malformed or had another VM's source address.
 	InvalidPackets int64

@@ -154,6 +154,34 @@ func TestGuestsReachEachOtherOnlyFromTheirOwnAddress(t *testing.T) {
 	c.waitUntilStats("the gateway rejects the wrong source", 0, func(stats Stats) bool { return stats.InvalidPackets == 1 })
 }
 
+func TestHeldPacketOfSupersededEpochIsDropped(t *testing.T) {
+	c := startCluster(t)
+	c.startGateway(0)
+	old, receiver := c.agents[0].openPort(1, 1), c.agents[0].openPort(2, 1)
+	startEchoGuest(old)
+	c.createAddress(1)
+	connection := c.dialGuest(1)
+	c.requireSuccess(exchangePackets(connection, 0, 1, 16, testTimeout))
+	// VM 2 has no route yet. The echo proves that the gateway has accepted and held the packet.
+	old.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 1)})
+	c.requireSuccess(exchangePackets(connection, 1, 1, 16, testTimeout))
+
+	successor := c.agents[1].openPort(1, 2)
+	c.requireSuccess(old.Forward(t.Context(), c.agents[1].id, 2))
+	markers := make(chan byte, 10)
+	receiver.Deliver(func(packets [][]byte) {
+		for _, packet := range packets {
+			markers <- packet[27]
+		}
+	})
+	c.createAddress(2)
+	successor.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
+	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })
+	if epoch := <-markers; epoch != 2 {
+		t.Errorf("first packet has epoch %d, expected 2", epoch)
+	}
+}
+
 func TestFlowsAndForwardOutlastDeadGateway(t *testing.T) {
 	c := startCluster(t)
 	stopFirst := c.startGateway(0)
