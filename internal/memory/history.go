@@ -158,7 +158,7 @@ func (r *Region) ExportHistory() []byte {
 	rate := r.history.dirtyPagesPerSecond
 	r.mu.Unlock()
 	header := binary.LittleEndian.AppendUint64([]byte{historyVersion}, math.Float64bits(rate))
-	return append(header, s2.Encode(nil, scores)...)
+	return append(header, s2.Encode(nil, scores)...) //nolint:staticcheck // s2 is deprecated, but its format is stable.
 }
 
 // ImportHistory replaces the write history with the ExportHistory of a region of the same size.

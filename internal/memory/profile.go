@@ -70,7 +70,7 @@ func (r *Region) updateProfile() {
 		if r.backend.readRun(page, data) != nil {
 			return
 		}
-		compressedBytes += min(PageSize, len(s2.Encode(compressed, data)))
+		compressedBytes += min(PageSize, len(s2.Encode(compressed, data))) //nolint:staticcheck // s2 is deprecated, but its format is stable.
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -54,7 +54,8 @@ type scanArguments struct {
 	categoryInverted, categoryMask, categoryAnyOfMask, returnMask uint64
 }
 
-type scannedRange struct{ start, end, categories uint64 }
+// scannedRange is struct page_region, whose last field is the categories.
+type scannedRange struct{ start, end, _ uint64 }
 
 // guestMapping operates on the page tables of a guest process.
 type guestMapping struct {

@@ -16,6 +16,8 @@ import (
 
 const simulatedLinkRate = 12_000_000
 
+var isRaceBuild bool
+
 var (
 	calmGuest  = guestSpecification{pageCount: 2048, workingSetFraction: 0.15, pagesPerSecond: 80}
 	busyGuest  = guestSpecification{pageCount: 4096, workingSetFraction: 0.15, pagesPerSecond: 900}
@@ -51,6 +53,9 @@ func TestMigrationStaysNearLinkRate(t *testing.T) {
 		{"mixed without zero skipping", simulatedLinkRate, mixedGuest, Options{DisableCompression: true, DisableZeroSkipping: true}, StrategyPostcopy, 1.7, 40 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
+			if isRaceBuild && test.options != (Options{}) {
+				t.Skip("the switches are measured without the race detector, which is ten times slower")
+			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				simulation := startSimulation(t, 1, test.linkRate, test.options, test.specification)
@@ -77,7 +82,11 @@ func TestMigrationStaysNearLinkRate(t *testing.T) {
 }
 
 func TestMemorySurvivesRandomAbortsOnwardMovesAndPartitions(t *testing.T) {
-	for seed := range uint64(24) {
+	seedCount := uint64(24)
+	if isRaceBuild {
+		seedCount = 6
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { runRandomMigrations(t, seed) })

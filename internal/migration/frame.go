@@ -101,7 +101,7 @@ func (f *frameEncoder) compressMessage(message []byte, offset int, flowRate int6
 	capacity := offset + s2.MaxEncodedLen(len(contents))
 	f.compressed = slices.Grow(f.compressed[:0], capacity)[:capacity]
 	start := time.Now()
-	length := len(s2.Encode(f.compressed[offset:], contents))
+	length := len(s2.Encode(f.compressed[offset:], contents)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
 	gain := float64(max(0, len(contents)-length))/float64(flowRate) - time.Since(start).Seconds()
 	// A preempted encoder must not disable compression for long, hence the lower bound.
 	gain = max(gain, -float64(len(contents))/float64(flowRate))

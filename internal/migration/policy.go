@@ -84,6 +84,7 @@ func computePausePages(linkRate int64) int {
 // observation is the state of a pre-copy after a scan. Counts are pages, and rates are pages per
 // second.
 type observation struct {
+	// linkRate is the achievable rate in bytes per second.
 	linkRate     int64
 	nonZeroCount int
 	// remainingCount includes unacknowledged pages.

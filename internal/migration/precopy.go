@@ -17,6 +17,10 @@ const (
 	scanIntervalFactor = 25
 	// rateTimeConstant is the averaging period of the dirty rate and the invalidation rate.
 	rateTimeConstant = 50 * time.Millisecond
+	// sendRateTimeConstant is the averaging period of the achieved send rate.
+	sendRateTimeConstant = 500 * time.Millisecond
+	// minSendRateFraction keeps a sender that yields to a lower rank from planning for a slow link.
+	minSendRateFraction = 0.25
 	// throttleInterval lets the rates settle after a change of the throttle.
 	throttleInterval = 4 * rateTimeConstant
 	// endingDuration is the remaining transfer time at which the target is told of the pause.
@@ -32,19 +36,27 @@ type precopyState struct {
 	recent           *memory.Bitmap
 	lastScanTime     time.Time
 	lastThrottleTime time.Time
-	isFinalized      bool
+	// sendRateDeficit is the share of the link rate that the sender did not achieve while it had
+	// pages queued, for example because the target is short of CPU time.
+	sendRateDeficit       float64
+	lastAcknowledgedCount int
+	isFinalized           bool
 }
 
 // Precopy sends pages while the guest runs. It returns nil when the guest should be paused,
 // because the remainder is small or because post-copy was chosen. The sender is then connected.
 // Link breaks do not end the call. After ctx ends, a further call continues the transfer.
-func (s *Sender) Precopy(ctx context.Context) error {
+func (s *Sender) Precopy(ctx context.Context) (err error) {
 	if s.precopy.isFinalized {
 		return errors.New("migration was already finalized")
 	}
 	s.setPrecopying(true)
 	defer s.setPrecopying(false)
-	defer s.setThrottle(0)
+	defer func() {
+		if err != nil {
+			s.setThrottle(0)
+		}
+	}()
 	s.precopy.lastScanTime = time.Time{}
 	timer := time.NewTimer(maxScanInterval)
 	defer timer.Stop()
@@ -90,8 +102,10 @@ func (s *Sender) setPrecopying(isPrecopying bool) {
 }
 
 func (s *Sender) setThrottle(fraction float64) {
-	if s.precopy.throttle != fraction {
-		s.precopy.throttle = fraction
+	s.throttleMu.Lock()
+	defer s.throttleMu.Unlock()
+	if s.throttle != fraction && (fraction == 0 || s.ctx.Err() == nil) {
+		s.throttle = fraction
 		s.options.Throttle(fraction)
 	}
 }
@@ -122,19 +136,35 @@ func (s *Sender) measureRates() error {
 	}
 	state, now := &s.precopy, time.Now()
 	state.wastedCount += invalidatedCount
+	s.mu.Lock()
+	acknowledgedCount, isBacklogged := s.acknowledgedCount, s.session != nil && s.pages.bulk.pages.GetCount() > 0
+	s.mu.Unlock()
 	if elapsed := now.Sub(state.lastScanTime).Seconds(); !state.lastScanTime.IsZero() && elapsed > 0 {
 		weight := -math.Expm1(-elapsed / rateTimeConstant.Seconds())
 		state.dirtyRate += weight * (float64(dirtyCount)/elapsed - state.dirtyRate)
 		state.invalidationRate += weight * (float64(invalidatedCount)/elapsed - state.invalidationRate)
+		if isBacklogged {
+			sendRate := float64(acknowledgedCount-state.lastAcknowledgedCount) * memory.PageSize / elapsed
+			deficit := 1 - sendRate/float64(s.engine.getLinkRate())
+			state.sendRateDeficit -= math.Expm1(-elapsed/sendRateTimeConstant.Seconds()) * (deficit - state.sendRateDeficit)
+		}
 	}
-	state.lastScanTime = now
+	state.lastScanTime, state.lastAcknowledgedCount = now, acknowledgedCount
 	return nil
+}
+
+// getAchievableRate returns the bytes per second that this migration can expect.
+func (s *Sender) getAchievableRate() int64 {
+	return int64(float64(s.engine.getLinkRate()) * min(max(1-s.precopy.sendRateDeficit, minSendRateFraction), 1))
 }
 
 // advanceRounds decides the next action, and starts a round if pre-copy continues.
 func (s *Sender) advanceRounds() action {
 	state := &s.precopy.observation
-	state.linkRate = s.engine.getLinkRate()
+	state.linkRate = s.getAchievableRate()
+	s.throttleMu.Lock()
+	state.throttle = s.throttle
+	s.throttleMu.Unlock()
 	state.nonZeroCount = int(s.region.GetProfile().NonZeroBytes / memory.PageSize)
 	s.mu.Lock()
 	defer s.mu.Unlock()

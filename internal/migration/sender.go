@@ -19,8 +19,8 @@ var errComplete = errors.New("migration is complete")
 // SenderOptions are the choices of the planner for one migration.
 type SenderOptions struct {
 	Strategy Strategy
-	// Throttle keeps the guest from running for a fraction of the time. It is called only by
-	// Precopy, which resets the fraction to 0 before it returns.
+	// Throttle keeps the guest from running for a fraction of the time. It must not block. A
+	// failed Precopy, Finalize and Close reset the fraction to 0.
 	Throttle func(fraction float64)
 	// Deadline is the time by which the last page should have arrived, or zero.
 	Deadline time.Time
@@ -66,13 +66,18 @@ type Sender struct {
 	changed chan struct{}
 	precopy precopyState
 
+	// throttleMu serializes the calls of SenderOptions.Throttle.
+	throttleMu sync.Mutex
+	throttle   float64
+
 	mu         sync.Mutex
 	options    SenderOptions
 	receiverID uint64
 	// session is nil while the sender is not connected.
-	session  *sendSession
-	pages    pageSets
-	progress Progress
+	session           *sendSession
+	pages             pageSets
+	progress          Progress
+	acknowledgedCount int
 	// isPrecopying is set during Precopy. At other times before the handoff no page is sent.
 	isPrecopying bool
 	isEnding     bool
@@ -133,6 +138,7 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 // been written to a connection; it is repeated after a link break. It may be called once, also
 // without a successful Precopy.
 func (s *Sender) Finalize(ctx context.Context, deviceState []byte) error {
+	defer s.setThrottle(0)
 	if len(deviceState) > MaxDeviceStateBytes {
 		return fmt.Errorf("device state has %d bytes, more than the limit %d", len(deviceState), MaxDeviceStateBytes)
 	}
@@ -171,7 +177,7 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 	if _, _, err := s.collectDirty(true); err != nil {
 		return err
 	}
-	pausePages := computePausePages(s.engine.getLinkRate())
+	pausePages := computePausePages(s.getAchievableRate())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	missing := s.pages.getMissing()
@@ -182,7 +188,7 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 		if s.engine.options.DisableEagerPages {
 			limit = 0
 		}
-		// No page was sent after the last scan of Precopy, but an earlier one may have been.
+		// A page that was sent after its last write is recent but not missing.
 		candidates := s.precopy.recent
 		for page := range candidates.IterateAll() {
 			if !missing.Contains(page) {
@@ -269,6 +275,7 @@ func (s *Sender) GetProgress() Progress {
 // Close stops the transfer and returns when the Sender no longer reads the region.
 func (s *Sender) Close() {
 	s.cancel(ErrClosed)
+	s.setThrottle(0)
 	<-s.stopped
 	s.tracker.Close()
 }

@@ -15,6 +15,9 @@ const (
 	urgentReaderThread
 )
 
+// maxSelectionsPerFrame bounds the time for which claimFrame holds the sender's mutex.
+const maxSelectionsPerFrame = 8
+
 // writeFlow sends frames from the queue of flow until ctx ends or a write fails.
 func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *sendFlow, sendsHistory bool) error {
 	if sendsHistory && s.isHistoryUseful() {
@@ -118,14 +121,12 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 	return pages, isFinal, true
 }
 
-// maxSelectionsPerFrame bounds the time for which claimFrame holds the sender's mutex.
-const maxSelectionsPerFrame = 8
-
 func (s *Sender) acknowledgeFrameLocked(flow *sendFlow) {
 	frame := &flow.unacknowledged[0]
 	for _, page := range frame.pages[:frame.pageCount] {
 		s.pages.inFlight.Remove(page)
 	}
+	s.acknowledgedCount += frame.pageCount
 	flow.unacknowledged = slices.Delete(flow.unacknowledged, 0, 1)
 	s.progress.LastProgress = time.Now()
 	if flow.isBulk {
