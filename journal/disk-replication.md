@@ -1,0 +1,60 @@
+# Disk replication: one chain of batches per disk
+
+## Problem
+
+Three operations must decide which replica is right: an attachment after a crash, the detection of
+rolled-back files, and a rebuild that runs beside live writes and migrations. An attachment is on
+the path of every migration, so it cannot scan a 100 GiB disk.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Independent writes with per-block stamps; the highest stamp wins | Rejected on paper. An attachment needs a log of in-flight blocks, and a returning replica that is *ahead* would resurrect a write whose absence a reader has seen. |
+| Several batches in flight | Rejected on paper. Replicas can then differ by a window of batches, and each must keep the blocks of the whole window. |
+| One batch in flight; each batch names its predecessor | Chosen. Replicas differ by at most one batch, and all three operations become a comparison of two stamps. |
+
+The cost is that a write waits for the batch before it: up to two rounds under load. Measurements
+are in [disk-local-storage.md](disk-local-storage.md).
+
+## Holes found while designing
+
+- **The epoch does not identify a writer.** An agent that attaches twice under one epoch would
+  reuse stamps. The record counts attachments, and the count is part of the stamp and the fence.
+- **Choosing the head is not final by itself.** An unreached replica can hold one more batch and
+  be added again later. An attachment therefore ends with an empty batch, at the cost of a second sync.
+- **A copy can be ahead of the replica that receives it.** The source may hold a batch that a
+  takeover then discards. A rebuild installs only blocks older than its first live batch.
+- **Reads need the fence too.** A stale owner with a local replica could read old values for ever.
+  Each read waits for a concurrent probe of all replicas. Reads then stall, like writes, until a
+  crashed replica is removed.
+- **An owner that can send but not receive** sees its local replica answer and the others fall
+  silent. A removal is proposed only after a linearizable read has returned.
+- **Raft's rollback check does not cover block files**, because block writes do not advance the
+  Raft log. A restarted replica is not trusted alone. The price: if two hosts are gone for good and
+  the third has restarted before their removal was committed, an operator must recover the disk.
+- **During a change of leader two controllers add replicas.** Retrying a failed compare-and-swap
+  blindly would give six rebuilds, so the retry stops at the planned count.
+
+## Do the tests detect a missing safeguard?
+
+Each safeguard was removed in turn, and the package's tests were run with 40 random seeds.
+
+| Removed safeguard | Scripted tests that failed | Random seeds that failed |
+|---|---|---|
+| The fence | 2 | 4 |
+| Waiting for every replica | 9 | not reached; the run aborted |
+| The probe before a read returns | 0, so `TestIsolatedOwnerDoesNotReadItsOutdatedLocalReplica` was added | 0 |
+| Waiting until a read value is acknowledged | 1 | 0 |
+| Distrust of a restarted replica | 1 | 0 |
+| Copies skip live writes | 1 | 0 |
+
+The guess that 40 random seeds would find each of them was wrong: most need a narrow interleaving,
+and the scripted tests carry that load. With all safeguards, 500 seeds passed
+(`go test ./internal/blockstore -run Random -first-seed 1000 -seed-count 500`).
+
+## Not built
+
+A rebuilding replica's live writes are not merged with an older copy from a former replica. It
+would help only if every complete replica is lost during a rebuild. There is no background scrub:
+checksums are verified by reads and by rebuilds.
