@@ -245,6 +245,6 @@ func (r *Record) reportRecovery(command Command) error {
 	}
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
-	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery})
+	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning})
 	return nil
 }

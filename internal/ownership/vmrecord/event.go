@@ -9,6 +9,9 @@ import (
 // maxEventCount bounds Record.Events. The catalog keeps a longer history.
 const maxEventCount = 12
 
+// RecoveryWarning is the message of EventRecovered. No survivor can prove that it was current.
+const RecoveryWarning = "rebuilt from a minority of its hosts; disk writes and changes that only the lost hosts stored are gone"
+
 // EventType is the type field of the API's Event.
 type EventType string
 
