@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/units"
+	"evac/internal/yamlfile"
 )
 
 const (
@@ -94,9 +95,9 @@ func (s Step) Describe() string {
 func (vm VM) GetDriverOptions() map[string]string {
 	options := vm.Load.GetWorkloadOptions()
 	options["seed"] = strconv.FormatUint(vm.Seed, 10)
-	options["zero"] = formatNumber(vm.Content.Zero)
-	options["compressible"] = formatNumber(vm.Content.Compressible)
-	options["random"] = formatNumber(vm.Content.Random)
+	options["zero"] = yamlfile.FormatNumber(vm.Content.Zero)
+	options["compressible"] = yamlfile.FormatNumber(vm.Content.Compressible)
+	options["random"] = yamlfile.FormatNumber(vm.Content.Random)
 	return options
 }
 
@@ -104,9 +105,9 @@ func (vm VM) GetDriverOptions() map[string]string {
 func (l Load) GetWorkloadOptions() map[string]string {
 	return map[string]string{
 		"dirty_rate":        strconv.FormatInt(l.DirtyBytesPerSecond, 10),
-		"working_set":       formatNumber(l.WorkingSet),
-		"dirty_skew":        formatNumber(l.DirtySkew),
-		"working_set_drift": formatNumber(l.WorkingSetDrift),
+		"working_set":       yamlfile.FormatNumber(l.WorkingSet),
+		"dirty_skew":        yamlfile.FormatNumber(l.DirtySkew),
+		"working_set_drift": yamlfile.FormatNumber(l.WorkingSetDrift),
 	}
 }
 
@@ -130,7 +131,7 @@ func (s *Scenario) Resolve() (*Plan, error) {
 		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect,
 	}
 	r := resolver{
-		parser: parser{file: s.File}, scenario: s,
+		parser: parser{yamlfile.Parser{File: s.File}}, scenario: s,
 		hostCounts: map[string]int{}, groups: map[string]VMGroup{}, vmCounts: map[string]int{},
 	}
 	for index := range s.Gateways {
@@ -147,8 +148,8 @@ func (s *Scenario) Resolve() (*Plan, error) {
 	for _, event := range s.Events {
 		plan.Steps = append(plan.Steps, r.resolveEvent(event))
 	}
-	if r.err != nil {
-		return nil, r.err
+	if r.Err != nil {
+		return nil, r.Err
 	}
 	return plan, nil
 }
@@ -177,7 +178,7 @@ func formatName(prefix string, index int) string { return prefix + "-" + strconv
 func (r *resolver) scaleLink(line int, bytesPerSecond int64) int64 {
 	scaled := bytesPerSecond / r.scenario.Scale
 	if scaled < minLinkBytesPerSecond {
-		r.recordError(line, "link %s is %d bytes per second at scale %d; the minimum is %d",
+		r.RecordError(line, "link %s is %d bytes per second at scale %d; the minimum is %d",
 			units.FormatRate(bytesPerSecond), scaled, r.scenario.Scale, minLinkBytesPerSecond)
 	}
 	return scaled
@@ -202,7 +203,7 @@ func (r *resolver) addHosts(group HostGroup) []Host {
 func (r *resolver) addVMs(groupName string, count int) []VM {
 	group := r.groups[groupName]
 	if smallest := r.scaleSize(group.Fields["memory"].Min); count > 0 && smallest < minMemoryBytes {
-		r.recordError(group.Line, "memory of VM group %q is %s at scale %d; the minimum is %s, so raise memory or lower the scale",
+		r.RecordError(group.Line, "memory of VM group %q is %s at scale %d; the minimum is %s, so raise memory or lower the scale",
 			groupName, units.FormatBytes(smallest), r.scenario.Scale, units.FormatBytes(minMemoryBytes))
 	}
 	var vms []VM

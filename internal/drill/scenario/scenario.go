@@ -13,7 +13,6 @@ import "time"
 
 // Limits on a scenario.
 const (
-	MaxFileBytes    = 1 << 20
 	MaxHostCount    = 1000 // add_hosts included
 	MaxGatewayCount = 64
 	MaxVMCount      = 50000 // create_vms included

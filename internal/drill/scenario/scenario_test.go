@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"evac/internal/yamlfile"
 )
 
 const baseScenario = `hosts:
@@ -142,7 +144,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		if err == nil {
 			_, err = parsed.Resolve()
 		}
-		if !errors.As(err, new(*Error)) || !strings.HasPrefix(err.Error(), "test.yaml:5: ") || !strings.Contains(err.Error(), cause) {
+		if !errors.As(err, new(*yamlfile.Error)) || !strings.HasPrefix(err.Error(), "test.yaml:5: ") || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: got %v, expected line 5 and %q", addition, err, cause)
 		}
 	}

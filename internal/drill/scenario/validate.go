@@ -22,21 +22,21 @@ func (p *parser) validateReferences(s *Scenario, rootLine int) {
 		p.countHosts(&known, group)
 	}
 	if known.hostCount == 0 {
-		p.recordError(rootLine, "hosts must describe at least one host")
+		p.RecordError(rootLine, "hosts must describe at least one host")
 	}
 	for _, group := range s.VMs {
 		if _, repeated := known.vmCounts[group.Name]; repeated {
-			p.recordError(group.Line, "VM group name %q is used twice", group.Name)
+			p.RecordError(group.Line, "VM group name %q is used twice", group.Name)
 		}
 		p.countVMs(&known, group.Line, group.Name, group.Count)
 	}
 	for _, event := range s.Events {
 		if event.At > s.Duration {
-			p.recordError(event.Line, "at %s is later than the duration %s", event.At, s.Duration)
+			p.RecordError(event.Line, "at %s is later than the duration %s", event.At, s.Duration)
 		}
 		p.validateEvent(&known, event)
 		if earlier, repeated := known.events[event.ID]; repeated {
-			p.recordError(event.Line, "event id %q is also used on line %d", event.ID, earlier.Line)
+			p.RecordError(event.Line, "event id %q is also used on line %d", event.ID, earlier.Line)
 		} else if event.ID != "" {
 			known.events[event.ID] = event
 		}
@@ -48,20 +48,20 @@ func (p *parser) countHosts(known *inventory, group HostGroup) {
 		known.zones[group.Zone] = true
 	}
 	if known.hostCount += group.Count; known.hostCount > MaxHostCount {
-		p.recordError(group.Line, "the scenario has %d hosts; the limit is %d", known.hostCount, MaxHostCount)
+		p.RecordError(group.Line, "the scenario has %d hosts; the limit is %d", known.hostCount, MaxHostCount)
 	}
 }
 
 func (p *parser) countVMs(known *inventory, line int, group string, count int) {
 	known.vmCounts[group] += count
 	if known.vmCount += count; known.vmCount > MaxVMCount {
-		p.recordError(line, "the scenario has %d VMs; the limit is %d", known.vmCount, MaxVMCount)
+		p.RecordError(line, "the scenario has %d VMs; the limit is %d", known.vmCount, MaxVMCount)
 	}
 }
 
 func (p *parser) validateEvent(known *inventory, event Event) {
 	if _, exists := known.vmCounts[event.VMGroup]; event.VMGroup != "" && !exists {
-		p.recordError(event.Line, "VM group %q is not listed under vms", event.VMGroup)
+		p.RecordError(event.Line, "VM group %q is not listed under vms", event.VMGroup)
 	}
 	switch event.Action {
 	case ActionAddHosts:
@@ -70,7 +70,7 @@ func (p *parser) validateEvent(known *inventory, event Event) {
 		p.countVMs(known, event.Line, event.VMGroup, event.VMCount)
 	case ActionSetLoad:
 		if known.loadChangeCount += known.vmCounts[event.VMGroup]; known.loadChangeCount > MaxLoadChangeCount {
-			p.recordError(event.Line, "set_load events change %d VMs in total; the limit is %d", known.loadChangeCount, MaxLoadChangeCount)
+			p.RecordError(event.Line, "set_load events change %d VMs in total; the limit is %d", known.loadChangeCount, MaxLoadChangeCount)
 		}
 	default:
 		p.validateSelector(known, event)
@@ -80,30 +80,30 @@ func (p *parser) validateEvent(known *inventory, event Event) {
 func (p *parser) validateSelector(known *inventory, event Event) {
 	selector := event.Hosts
 	if selector.Zone != "" && !known.zones[selector.Zone] {
-		p.recordError(event.Line, "zone %q has no hosts at %s", selector.Zone, event.At)
+		p.RecordError(event.Line, "zone %q has no hosts at %s", selector.Zone, event.At)
 	}
 	if selector.Event != "" {
 		if earlier, exists := known.events[selector.Event]; !exists {
-			p.recordError(event.Line, "no earlier event has the id %q", selector.Event)
+			p.RecordError(event.Line, "no earlier event has the id %q", selector.Event)
 		} else if earlier.VMGroup != "" {
-			p.recordError(event.Line, "event %q is a %s event, which picks no hosts", selector.Event, earlier.Action)
+			p.RecordError(event.Line, "event %q is a %s event, which picks no hosts", selector.Event, earlier.Action)
 		}
 	}
 	if selector.VM != "" {
 		if selector.Role == RoleAny || selector.Role == RoleGateway {
-			p.recordError(event.Line, "vm %q needs a role that relates hosts to a VM, such as vm_owner; the role is %s", selector.VM, selector.Role)
+			p.RecordError(event.Line, "vm %q needs a role that relates hosts to a VM, such as vm_owner; the role is %s", selector.VM, selector.Role)
 		}
 		separator := strings.LastIndexByte(selector.VM, '-')
 		group := selector.VM[:max(separator, 0)]
 		index, err := strconv.Atoi(selector.VM[separator+1:])
 		if err != nil || index >= known.vmCounts[group] || selector.VM != formatName(group, index) {
-			p.recordError(event.Line, "VM %q does not exist at %s; VMs are named GROUP-0, GROUP-1, ...", selector.VM, event.At)
+			p.RecordError(event.Line, "VM %q does not exist at %s; VMs are named GROUP-0, GROUP-1, ...", selector.VM, event.At)
 		}
 	}
 	if selector.Role == RoleGateway && selector.Zone != "" {
-		p.recordError(event.Line, "role gateway cannot be combined with zone %q: gateways have no zone", selector.Zone)
+		p.RecordError(event.Line, "role gateway cannot be combined with zone %q: gateways have no zone", selector.Zone)
 	}
 	if selector.Role == RoleGateway && event.Action == ActionRevoke {
-		p.recordError(event.Line, "gateways run on stable nodes and cannot be revoked; use the action crash")
+		p.RecordError(event.Line, "gateways run on stable nodes and cannot be revoked; use the action crash")
 	}
 }
