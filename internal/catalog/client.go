@@ -56,7 +56,8 @@ func (c *Client) SetState(ctx context.Context, name string, vm ids.VMID, state E
 	return err
 }
 
-// Publish stores summary and adds its record's new events to the history.
+// Publish stores summary and adds its record's new events to the history. It restores an entry that
+// a forced recovery of the shard has lost, and returns ErrRemoved for one that was removed.
 func (c *Client) Publish(ctx context.Context, summary Summary) error {
 	_, err := c.proposeCommand(ctx, summary.Record.Spec.Name, command{Publish: &summary})
 	return err

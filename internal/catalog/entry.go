@@ -30,6 +30,7 @@ const (
 // The classes of rejections.
 var (
 	ErrNotFound    = wire.NewError("vm_not_found", "no such VM")
+	ErrRemoved     = wire.NewError("vm_removed", "the VM has been removed from the catalog")
 	ErrNoAddresses = wire.NewError("no_addresses", "no free address in the VM network")
 )
 

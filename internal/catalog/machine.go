@@ -24,6 +24,10 @@ const (
 	nextAddressKey   = "next-address"
 	nextEventKey     = "next-event"
 	lastHostEventKey = "last-host-event"
+
+	tombstonePrefix     = "tombstone/"      // + VM ID: present for a recently removed VM
+	tombstoneSlotPrefix = "tombstone-slot/" // + index in a ring: VM ID
+	tombstoneCountKey   = "tombstone-count"
 )
 
 // command has exactly one operation field set.
@@ -206,6 +210,9 @@ func (s shardState) setEntryState(request stateCommand) error {
 func (s shardState) publishSummary(summary Summary) error {
 	record := summary.Record
 	entry, err := s.getMatchingEntry(entryKey{Name: record.Spec.Name, VM: record.ID})
+	if errors.Is(err, ErrNotFound) {
+		entry, err = s.restoreEntry(summary)
+	}
 	if err != nil {
 		return err
 	}
@@ -229,6 +236,7 @@ func (s shardState) publishSummary(summary Summary) error {
 }
 
 func (s shardState) removeEntry(key entryKey) error {
+	s.addTombstone(key.VM)
 	entry, err := s.getMatchingEntry(key)
 	if errors.Is(err, ErrNotFound) {
 		return nil

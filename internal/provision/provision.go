@@ -138,6 +138,15 @@ func (p *Provisioner) createResources(ctx context.Context, entry catalog.Entry, 
 
 var errActivated = errors.New("the creation has succeeded")
 
+// ResolveCreation ends a creation whose agent has failed. A VM whose record has been published is
+// complete and is kept: a forced recovery of the catalog may have lost its activation.
+func (p *Provisioner) ResolveCreation(ctx context.Context, entry catalog.Entry) error {
+	if entry.State == catalog.EntryCreating && entry.Record.Revision > 0 {
+		return p.Catalog.SetState(ctx, entry.Record.Spec.Name, entry.Record.ID, catalog.EntryActive)
+	}
+	return p.AbandonCreation(ctx, entry)
+}
+
 // AbandonCreation removes a VM whose creation was never acknowledged.
 func (p *Provisioner) AbandonCreation(ctx context.Context, entry catalog.Entry) error {
 	name, vm := entry.Record.Spec.Name, entry.Record.ID

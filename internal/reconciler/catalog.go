@@ -42,8 +42,15 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	if isPublished {
 		return nil
 	}
-	// The entry is missing if the VM is being deleted or its creation was abandoned.
-	if err := r.Catalog.Publish(ctx, summary); err != nil && !errors.Is(err, catalog.ErrNotFound) {
+	switch err := r.Catalog.Publish(ctx, summary); {
+	case errors.Is(err, catalog.ErrRemoved):
+		// The VM was deleted, or its creation abandoned, while its group could not be reached.
+		if _, err := r.Provisioner.SetIntent(ctx, vm, vmrecord.IntentDeleted); err != nil {
+			return err
+		}
+	case errors.Is(err, vmrecord.ErrConflict):
+		r.Logger.Error("the catalog cannot list a VM", "error", err)
+	case err != nil && !errors.Is(err, catalog.ErrNotFound):
 		return err
 	}
 	r.withState(vm, func(state *vmState) { state.published = encoded })
@@ -83,7 +90,7 @@ func (r *Reconciler) reconcileShard(ctx context.Context, shard catalog.Shard) er
 
 // removeAbandonedEntries deletes what is left of creations whose agent failed. It returns an
 // error while entries are pending, so that the queue calls it again.
-func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.Shard) error {
+func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.Shard) (err error) {
 	var entries []catalog.Entry
 	if info, _ := r.Groups.GetLocalInfo(shard.GetGroup()); info.IsLeader {
 		entries = r.Catalog.ListPendingEntries(shard)
@@ -101,13 +108,22 @@ func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.S
 	r.mu.Unlock()
 	for _, entry := range entries {
 		if time.Since(pendingSince[entry.Record.ID]) > 2*provision.CreateTimeout {
-			if err := r.Provisioner.AbandonCreation(ctx, entry); err != nil {
-				return err
-			}
+			err = errors.Join(err, r.Provisioner.ResolveCreation(ctx, entry))
 		}
 	}
 	if len(entries) > 0 {
-		return fmt.Errorf("%d creations are pending", len(entries))
+		return errors.Join(fmt.Errorf("%d creations are pending", len(entries)), err)
 	}
 	return nil
+}
+
+// handleRepublish sends every summary again, because the catalog may have lost some.
+func (r *Reconciler) handleRepublish(context.Context, ids.HostID, struct{}) (struct{}, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for vm, state := range r.vms {
+		state.published = ""
+		r.publishQueue.Add(vm)
+	}
+	return struct{}{}, nil
 }

@@ -126,11 +126,11 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 	if len(voters) >= min(len(info.Voters), request.Count) {
 		return voters, nil
 	}
-	// A failed voter may return, so it stays as long as the others are a majority. A leaving one
-	// will not.
+	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
+	// for one of them beside an even number of healthy voters. A leaving one will not return.
 	healthyCount := len(voters)
 	for _, host := range info.Voters {
-		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, 2*healthyCount-1) {
+		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, healthyCount|1) {
 			voters = append(voters, host)
 		}
 	}

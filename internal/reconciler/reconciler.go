@@ -92,6 +92,7 @@ func Start(config Config) *Reconciler {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
 	}
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
+	provision.RepublishMethod.Handle(r.Transport, r.handleRepublish)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
 }
