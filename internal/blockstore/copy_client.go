@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"evac/internal/blockstore/replicastore"
+	"evac/internal/driver"
 )
 
 const (
@@ -24,6 +25,8 @@ type copier struct {
 	replica    *replicastore.Replica
 	// generation is that of the local replica when the copy began.
 	generation uint64
+	// reportRemaining receives an estimate of the bytes left, before each extent.
+	reportRemaining func(byteCount int64)
 }
 
 func (c *copier) copyDifferences(ctx context.Context) error {
@@ -32,7 +35,9 @@ func (c *copier) copyDifferences(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := c.copyExtents(ctx, extents); err != nil {
+		// The rest of the disk is assumed to differ as densely as this part.
+		laterCount := int64(len(extents)) * (c.replica.GetExtentCount() - end) / (end - first)
+		if err := c.copyExtents(ctx, extents, laterCount); err != nil {
 			return err
 		}
 		first = end
@@ -74,10 +79,11 @@ func (c *copier) compareDigests(first int64) (extents []int64, end int64, err er
 	return slices.DeleteFunc(extents, func(extent int64) bool { return extent >= end }), end, nil
 }
 
-func (c *copier) copyExtents(ctx context.Context, extents []int64) error {
+func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount int64) error {
 	var blocks []replicastore.Block
 	requestCount := 0
 	for position := range extents {
+		c.reportRemaining((int64(len(extents)-position) + laterCount) * replicastore.ExtentBlockCount * driver.BlockSize)
 		for ; requestCount < min(len(extents), position+copyPipelineDepth); requestCount++ {
 			stamps, err := c.replica.ReadStamps(extents[requestCount])
 			if err != nil {

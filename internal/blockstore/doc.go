@@ -37,10 +37,9 @@
 // leaving, and earlier rebuilding ones. A host receives two copies and serves two at a time, and
 // a lower rank preempts a higher one.
 //
-//	rank  source not leaving   source leaving
-//	0     ClassUrgentRepair    ClassUrgentRepair
-//	1     ClassUrgentRepair    ClassRepair, only if the other sources are busy
-//	2+    ClassRepair          ClassRepair, only if the other sources are busy
+// Copies that share a link go in turn, by rank and then by age. Rank 0 outranks guest memory, and so
+// does rank 1 when it would otherwise miss the deadline. A leaving host is a source only if the
+// others are busy.
 //
 // A block that fails its checksum is read from another replica and repaired in the background.
 package blockstore

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"evac/internal/blockstore/replicastore"
 	"evac/internal/ids"
@@ -40,13 +41,6 @@ func (s *Store) planRebuild(record diskrecord.Record) rebuildPlan {
 	}
 	plan.rank = min(plan.rank, diskrecord.TargetReplicaCount)
 	return plan
-}
-
-func (p rebuildPlan) getClass(isSourceLeaving bool) linksched.Class {
-	if p.rank == 0 || p.rank == 1 && !isSourceLeaving {
-		return linksched.ClassUrgentRepair
-	}
-	return linksched.ClassRepair
 }
 
 // rebuildAttempt is one pass over the disk from one source. A later attempt skips the extents
@@ -104,12 +98,15 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context, isExclusive bool) e
 		return nil // The replica has missed no batch.
 	}
 
-	stream, err := s.config.Transport.OpenStream(ctx, a.source, copyStreamName, a.plan.getClass(s.isLeaving(a.source)))
+	getClass := func(remainingBytes int64) linksched.Class {
+		return s.getCopyClass(a.plan.rank, remainingBytes, a.worker.getRecord().ListCompleteHosts())
+	}
+	stream, err := s.config.Transport.OpenStream(ctx, a.source, copyStreamName, getClass(0))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	stream.SetRank(a.plan.rank)
+	stream.SetRank(computeStreamRank(a.plan.rank, time.Now()))
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	header := copyHeader{Disk: a.worker.disk, Generation: a.sourceGeneration, Rank: a.plan.rank, IsExclusive: isExclusive}
 	if err := writeFrame(stream, header); err != nil {
@@ -118,7 +115,10 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context, isExclusive bool) e
 	if _, err := receiveResponse(stream); err != nil {
 		return err
 	}
-	return (&copier{store: s, connection: stream, replica: a.replica, generation: a.localGeneration}).copyDifferences(ctx)
+	return (&copier{
+		store: s, connection: stream, replica: a.replica, generation: a.localGeneration,
+		reportRemaining: func(remainingBytes int64) { stream.SetClass(getClass(remainingBytes)) },
+	}).copyDifferences(ctx)
 }
 
 // catchUpWithSource appends the source's last batch if it is missing, and returns its stamp.

@@ -39,7 +39,8 @@ type priority struct {
 }
 
 func (p priority) outranks(other priority) bool {
-	return p.class < other.class || p.class == other.class && p.sender == other.sender && p.rank < other.rank
+	isComparable := p.sender == other.sender || p.class == ClassUrgentRepair || p.class == ClassRepair
+	return p.class < other.class || p.class == other.class && isComparable && p.rank < other.rank
 }
 
 // level is a priority that has waiters or had a recent grant.

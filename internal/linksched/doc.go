@@ -9,8 +9,9 @@
 // requests ingress tokens before it grants credit to the remote sender, which bounds the queue when
 // many senders converge and applies priorities at the receiver's link.
 //
-// Requests are served by class, then by rank, then in FIFO order. Ranks are chosen by the sending
-// host, so ingress compares only the ranks of one peer. There are two exceptions, so that no
+// Requests are served by class, then by rank, then in FIFO order. The repair classes have one rank
+// order for the cluster; in the others, ingress compares only the ranks of one peer.
+// There are two exceptions, so that no
 // protocol times out: each class gets one quantum per floorInterval, and short writes such as
 // acknowledgments bypass the queue within a small budget.
 //
