@@ -185,6 +185,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.push(evacuator.Close)
 	n.cleanup.push(n.Supervisor.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
+		FS: config.FS, DataDirectory: config.DataDirectory,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
 		Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,

@@ -23,15 +23,18 @@ import (
 	"evac/internal/memory"
 	"evac/internal/migration"
 	"evac/internal/multiraft"
+	"evac/internal/notice"
 	"evac/internal/overlay"
 	"evac/internal/pki"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
-	"evac/internal/workqueue"
 )
 
 // APIPortOffset is the distance of the API's port from the node's port.
 const APIPortOffset = 3
+
+// apiShutdownTimeout is how long a drained agent waits for running API calls.
+const apiShutdownTimeout = 2 * time.Second
 
 // Config holds the settings of an agent process.
 type Config struct {
@@ -46,15 +49,20 @@ type Config struct {
 	DisableStandby   bool
 	EnableFailpoints bool
 	MigrationOptions migration.Options
-	// Drain is closed to move everything off the host and then return.
-	Drain  <-chan struct{}
-	Logger *slog.Logger
+	// Notices is nil unless the agent polls a cloud for revocation notices.
+	Notices *notice.Config
+	// Drain is closed to drain the host for at most DrainTimeout and then return.
+	Drain        <-chan struct{}
+	DrainTimeout time.Duration
+	Logger       *slog.Logger
 }
 
 // Run runs an agent until ctx ends, which kills its guests, or until it has been drained.
 func Run(ctx context.Context, config Config) error {
-	authority, err := JoinCluster(ctx, config.DataDirectory, config.TokenFile, config.Seeds, config.Logger)
-	if err != nil {
+	authority, err := joinUnlessDrained(ctx, config)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for {
@@ -70,6 +78,20 @@ func Run(ctx context.Context, config Config) error {
 			}
 		}
 	}
+}
+
+// joinUnlessDrained lets a shutdown end the wait for a seed.
+func joinUnlessDrained(ctx context.Context, config Config) (*pki.Authority, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-config.Drain:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return JoinCluster(ctx, config.DataDirectory, config.TokenFile, config.Seeds, config.Logger)
 }
 
 // removeAtomically never leaves a part of the directory under its name.
@@ -122,6 +144,9 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	}
 	cleanup.pushFallible(node.Close)
 	cleanup.push(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
+	if config.Notices != nil {
+		cleanup.push(startNoticeWatch(ctx, *config.Notices, node.Controller, logger))
+	}
 
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String())
 	if err != nil {
@@ -137,9 +162,15 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	case <-ctx.Done():
 		return nil
 	case <-config.Drain:
-		if drainHost(ctx, node.Controller) == nil {
-			gossip.Leave()
+		logger.Info("draining before exit; a second signal exits at once and kills the guests", "timeout", config.DrainTimeout)
+		if err := node.Controller.DrainForShutdown(ctx, config.DrainTimeout); err != nil {
+			return err
 		}
+		shutdownCtx, cancel := context.WithTimeout(ctx, apiShutdownTimeout)
+		defer cancel()
+		_ = server.Shutdown(shutdownCtx) // Close ends the calls that are still running.
+		gossip.Leave()
+		logger.Info("drained")
 		return nil
 	case <-node.Groups.Failed():
 		return node.Groups.Err()
@@ -157,14 +188,17 @@ func newHTTPServer(node *Node, authority *pki.Authority, logger *slog.Logger) *h
 	}
 }
 
-func drainHost(ctx context.Context, controller *hostcontrol.Controller) error {
-	controller.ApplyChange(hostcontrol.Change{Drain: true})
-	for !controller.GetStatus(hostcontrol.StatusRequest{}).Released {
-		if err := workqueue.Sleep(ctx, 100*time.Millisecond); err != nil {
-			return err
-		}
+func startNoticeWatch(ctx context.Context, config notice.Config, controller *hostcontrol.Controller, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		notice.Watch(ctx, config, logger, func(current notice.Notice) { controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
+	}()
+	return func() {
+		cancel()
+		<-stopped
 	}
-	return nil
 }
 
 type overlayNetwork struct{ *overlay.Endpoint }

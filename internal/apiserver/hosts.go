@@ -153,6 +153,10 @@ func validateNotice(notice time.Duration) error {
 
 // RevokeHost implements the API call of the same name.
 func (s *Server) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
+	if request.Withdraw {
+		host, err := s.changeHost(ctx, request.Name, hostcontrol.Change{WithdrawNotice: true})
+		return &evacv1.RevokeHostResponse{Host: host}, err
+	}
 	if err := validateNotice(request.Notice.AsDuration()); err != nil {
 		return nil, err
 	}

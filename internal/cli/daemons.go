@@ -106,6 +106,7 @@ func newAgentCommand() *cobra.Command {
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
 	flags.DurationVar(&config.ExpectedNotice, "expected-notice", 2*time.Minute, "notice against which the host reports its slack")
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.DisableStandby, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
 	flags.BoolVar(&config.EnableFailpoints, "enable-failpoints", false, "let drills hold migrations; never use in production")
 	for _, name := range []string{"listen", "memory", "disk", "link"} {

@@ -1,5 +1,7 @@
 // Package hostcontrol holds one host's operational state (notice, drain, cordon), applies it to
 // the host's components, and answers other agents' requests about the host.
+//
+// A cordon, a requested drain and a deadline survive a restart of the agent, in host-state.json.
 package hostcontrol
 
 import (
@@ -7,7 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/blockstore"
 	"evac/internal/catalog"
@@ -29,62 +34,15 @@ const (
 	releasePollInterval = 100 * time.Millisecond
 )
 
-// Change is a request to alter a host's state. Its fields apply in order.
-type Change struct {
-	// Uncordon ends a cordon, a drain, and a notice whose deadline has passed or is withdrawn.
-	Uncordon bool
-	// WithdrawNotice ends a notice, as a cloud does when it cancels a scheduled event.
-	WithdrawNotice bool
-	Cordon         bool
-	Drain          bool
-	// Revoke gives a notice of Notice. Of several deadlines the earliest stands.
-	Revoke bool
-	Notice time.Duration
-}
-
 // ChangeMethod applies a Change on the called host and returns its status afterwards.
 var ChangeMethod = transport.Method[Change, Status]{Name: "host.change", Class: linksched.ClassControl}
-
-// State is a host's operational state.
-type State struct {
-	Cordoned bool
-	Draining bool
-	// Deadline is zero unless the host is under notice.
-	Deadline time.Time
-}
-
-// IsLeaving reports whether everything has to move off the host.
-func (s State) IsLeaving() bool { return s.Draining || !s.Deadline.IsZero() }
-
-func (s State) applyChange(change Change, now time.Time) State {
-	if change.Uncordon {
-		s.Cordoned, s.Draining = false, false
-	}
-	if change.WithdrawNotice || (change.Uncordon && now.After(s.Deadline)) {
-		s.Deadline = time.Time{}
-	}
-	s.Cordoned, s.Draining = s.Cordoned || change.Cordon, s.Draining || change.Drain
-	if deadline := now.Add(change.Notice); change.Revoke && (s.Deadline.IsZero() || deadline.Before(s.Deadline)) {
-		s.Deadline = deadline
-	}
-	return s
-}
-
-func (s State) getClosedReason() string {
-	switch {
-	case !s.Deadline.IsZero():
-		return "under notice"
-	case s.Draining:
-		return "draining"
-	case s.Cordoned:
-		return "cordoned"
-	}
-	return ""
-}
 
 // Config holds the controller's dependencies.
 type Config struct {
 	Name string
+	// FS and DataDirectory hold the state file.
+	FS            vfs.FS
+	DataDirectory string
 	// ExpectedNotice is the notice against which a host without one computes its slack.
 	ExpectedNotice time.Duration
 	Transport      *transport.Transport
@@ -107,15 +65,21 @@ type Controller struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
-	// mu guards state, and orders its application to the components.
-	mu    sync.Mutex
-	state State
+	// isRequestingExit is set from before a shutdown counts the staying hosts; see waitUntilAdmitted.
+	isRequestingExit atomic.Bool
+	// saveTurn is held while the state file is written.
+	saveTurn chan struct{}
+
+	// mu guards inputs, and orders their application to the components.
+	mu     sync.Mutex
+	inputs stateInputs
 }
 
-// Start registers the controller's methods with the transport.
+// Start restores the saved state and registers the controller's methods with the transport.
 func Start(config Config) *Controller {
-	c := &Controller{Config: config}
+	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.restoreState()
 	ChangeMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, change Change) (Status, error) {
 		c.ApplyChange(change)
 		return c.GetStatus(StatusRequest{}), nil
@@ -140,26 +104,50 @@ func (c *Controller) Close() {
 func (c *Controller) GetState() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.state
+	return c.inputs.getState()
 }
 
-// ApplyChange alters the host's state and tells the components and the other hosts.
+func (c *Controller) restoreState() {
+	inputs, err := loadInputs(c.FS, c.DataDirectory, time.Now())
+	if err != nil {
+		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
+	}
+	if inputs.getState() != (State{}) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.setInputsLocked(inputs)
+	}
+}
+
+// ApplyChange alters the host's state, tells the components and the other hosts, and then saves it.
 func (c *Controller) ApplyChange(change Change) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	previous, state := c.state, c.state.applyChange(change, time.Now())
-	if state == previous || c.ctx.Err() != nil {
+	if !c.updateInputs(change) {
 		return
 	}
-	c.state = state
-	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
-	c.Ledger.SetClosed(state.getClosedReason())
-	c.Evacuator.SetNotice(state.IsLeaving(), state.Deadline)
-	c.Liveness.SetLeaving(state.IsLeaving(), state.Deadline)
-	c.Members.UpdateLocal(func(member *membership.Member) { member.Leaving, member.Cordoned = state.IsLeaving(), state.Cordoned })
+	c.saveTurn <- struct{}{}
+	defer func() { <-c.saveTurn }()
+	c.mu.Lock()
+	inputs := c.inputs
+	c.mu.Unlock()
+	if err := saveInputs(c.FS, c.DataDirectory, inputs); err != nil {
+		c.Logger.Error("the host state will not survive a restart", "error", err)
+	}
+}
+
+// updateInputs reports whether change had an effect.
+func (c *Controller) updateInputs(change Change) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	inputs := c.inputs.applyChange(change, now)
+	if inputs == c.inputs || c.ctx.Err() != nil {
+		return false
+	}
+	previous, state := c.inputs.getState(), inputs.getState()
+	c.setInputsLocked(inputs)
 	if previous.Deadline.IsZero() && !state.Deadline.IsZero() {
 		c.group.Go(func() {
-			c.reportEvent(vmrecord.EventHostRevoked, fmt.Sprintf("notice of %v", change.Notice.Round(time.Millisecond)))
+			c.reportEvent(vmrecord.EventHostRevoked, fmt.Sprintf("notice of %v", state.Deadline.Sub(now).Round(time.Millisecond)))
 		})
 	}
 	if state.Draining && !previous.Draining {
@@ -168,6 +156,18 @@ func (c *Controller) ApplyChange(change Change) {
 	if state.IsLeaving() && !previous.IsLeaving() {
 		c.group.Go(c.reportRelease)
 	}
+	return true
+}
+
+func (c *Controller) setInputsLocked(inputs stateInputs) {
+	c.inputs = inputs
+	state := inputs.getState()
+	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
+	deadline := selectEarlier(state.Deadline, inputs.exitDeadline)
+	c.Ledger.SetClosed(state.getClosedReason())
+	c.Evacuator.SetNotice(state.IsLeaving(), deadline)
+	c.Liveness.SetLeaving(state.IsLeaving(), deadline)
+	c.Members.UpdateLocal(func(member *membership.Member) { member.Leaving, member.Cordoned = state.IsLeaving(), state.Cordoned })
 }
 
 func (c *Controller) reportEvent(eventType vmrecord.EventType, message string) {

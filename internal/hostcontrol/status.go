@@ -28,6 +28,8 @@ type Status struct {
 	Load                        placement.Load
 	Cordoned, Draining, Revoked bool          `cbor:",omitempty"`
 	TimeToDeadline              time.Duration `cbor:",omitempty"`
+	// RequestingExit is set while a shutdown decides whether to start its drain, and afterwards.
+	RequestingExit bool `cbor:",omitempty"`
 
 	VMCount, DiskReplicaCount, RaftReplicaCount, RaftLeaderCount int
 
@@ -85,7 +87,7 @@ func (c *Controller) GetStatus(request StatusRequest) Status {
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
 		VMCount: len(instances), DiskReplicaCount: len(replicas),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount,
-		VMsEvacuated: state.IsLeaving() && len(instances) == 0,
+		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
 	}
 	status.Released = status.VMsEvacuated && raft.ReplicaCount == 0 && len(replicas) == 0
 	notice := c.ExpectedNotice

@@ -2358,9 +2358,11 @@ func (x *GetHostResponse) GetDetail() *HostDetail {
 }
 
 type RevokeHostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Notice        *durationpb.Duration   `protobuf:"bytes,2,opt,name=notice,proto3" json:"notice,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Notice *durationpb.Duration   `protobuf:"bytes,2,opt,name=notice,proto3" json:"notice,omitempty"`
+	// Withdraws the injected notices instead. A notice from the cloud stays.
+	Withdraw      bool `protobuf:"varint,3,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2407,6 +2409,13 @@ func (x *RevokeHostRequest) GetNotice() *durationpb.Duration {
 		return x.Notice
 	}
 	return nil
+}
+
+func (x *RevokeHostRequest) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
 }
 
 type RevokeHostResponse struct {
@@ -3438,10 +3447,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"a\n" +
 	"\x0fGetHostResponse\x12!\n" +
 	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\x12+\n" +
-	"\x06detail\x18\x02 \x01(\v2\x13.evac.v1.HostDetailR\x06detail\"Z\n" +
+	"\x06detail\x18\x02 \x01(\v2\x13.evac.v1.HostDetailR\x06detail\"v\n" +
 	"\x11RevokeHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\"7\n" +
+	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12\x1a\n" +
+	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\"7\n" +
 	"\x12RevokeHostResponse\x12!\n" +
 	"\x04host\x18\x01 \x01(\v2\r.evac.v1.HostR\x04host\"&\n" +
 	"\x10DrainHostRequest\x12\x12\n" +

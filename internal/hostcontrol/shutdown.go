@@ -1,0 +1,152 @@
+package hostcontrol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/membership"
+	"evac/internal/multiraft"
+	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
+)
+
+const (
+	// minStayingHostCount is the number of other hosts that a disk needs to keep two copies.
+	minStayingHostCount = 2
+	// maxPeerQueryCount bounds the hosts that are asked whether they stay.
+	maxPeerQueryCount   = 8
+	shutdownCallTimeout = time.Second
+	// admissionRetryDelay is the mean delay between two attempts of waitUntilAdmitted.
+	admissionRetryDelay = 400 * time.Millisecond
+	shutdownLogInterval = 5 * time.Second
+)
+
+// DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
+// unnoticed: no guest runs here, no group has a voter here, and no disk waits for this host before
+// it acknowledges a write. The disk controllers release a replica only when two other copies are
+// complete. Unlike a release, this does not wait for the third copy, because the host keeps its
+// files and needs only the changed blocks when it returns.
+//
+// timeout acts like a notice: guests that have not left by then are stopped, so that they restart
+// elsewhere without waiting for failure detection. The error then says what remained.
+func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration) error {
+	if len(c.listOtherAgents()) == 0 {
+		c.Logger.Warn("no other agent is known, so nothing can leave this host")
+		return nil
+	}
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	c.waitUntilAdmitted(ctx, timeout/2)
+	c.ApplyChange(Change{exitDeadline: deadline})
+	releasedDisks, lastLog := map[ids.VMID]bool{}, time.Now()
+	for {
+		guestCount, voterCount, diskCount := len(c.Supervisor.ListInstances()), c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
+		if guestCount+voterCount+diskCount == 0 {
+			return nil
+		}
+		if time.Since(lastLog) >= shutdownLogInterval {
+			lastLog = time.Now()
+			c.Logger.Info("draining before exit", "guests", guestCount, "voters", voterCount, "disk_replicas", diskCount, "time_left", time.Until(deadline).Round(time.Second))
+		}
+		if err := workqueue.Sleep(ctx, releasePollInterval); err != nil {
+			return fmt.Errorf("the drain ended with %d guests, %d Raft voters and %d disk replicas on this host: %w", guestCount, voterCount, diskCount, err)
+		}
+	}
+}
+
+func (c *Controller) listOtherAgents() []membership.Member {
+	return slices.DeleteFunc(slices.Clone(c.Members.ListMembers()), func(member membership.Member) bool {
+		return member.Role != membership.RoleAgent || member.ID == c.Transport.GetHost()
+	})
+}
+
+// waitUntilAdmitted delays the drain while it would leave disks with one copy, which is the case
+// when another of three hosts is restarting. A host sets isRequestingExit before it asks the others,
+// so two hosts never both count each other as staying. The random delay breaks ties.
+func (c *Controller) waitUntilAdmitted(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for attempt := 0; !c.GetState().IsLeaving(); attempt++ {
+		c.isRequestingExit.Store(true)
+		if c.countStayingAgents(ctx) >= c.countRequiredAgents() {
+			return
+		}
+		c.isRequestingExit.Store(false)
+		if attempt == 0 {
+			c.Logger.Info("delaying the drain until enough other agents stay", "required", c.countRequiredAgents(), "timeout", timeout)
+		}
+		if workqueue.Sleep(ctx, rand.N(2*admissionRetryDelay)) != nil {
+			return
+		}
+	}
+}
+
+// countRequiredAgents is less than minStayingHostCount only if the cluster never had that many other
+// hosts for the local disks, or if the host holds no disk.
+func (c *Controller) countRequiredAgents() int {
+	requiredCount := 1
+	for _, disk := range c.Disks.GetUsage().Replicas {
+		record, _, _ := diskrecord.Type.GetLocal(c.Groups, disk)
+		requiredCount = max(requiredCount, len(record.Replicas)+len(record.FormerHosts)-1)
+	}
+	return min(requiredCount, minStayingHostCount)
+}
+
+func (c *Controller) countStayingAgents(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
+	defer cancel()
+	agents := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool { return member.Leaving })
+	var stayingCount atomic.Int32
+	var calls sync.WaitGroup
+	for _, index := range rand.Perm(len(agents))[:min(len(agents), maxPeerQueryCount)] {
+		calls.Go(func() {
+			status, err := StatusMethod.Call(ctx, c.Transport, agents[index].ID, StatusRequest{})
+			if err == nil && !status.RequestingExit && !status.Draining && !status.Revoked && stayingCount.Add(1) >= minStayingHostCount {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return int(stayingCount.Load())
+}
+
+func (c *Controller) countVoters() (voterCount int) {
+	for _, info := range c.Groups.ListLocalGroups() {
+		if info.IsLeader || slices.Contains(slices.Concat(info.Voters, info.OutgoingVoters), c.Transport.GetHost()) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// countRecordedReplicas counts the local replicas that their disks' records may still name, and adds
+// the others to released.
+func (c *Controller) countRecordedReplicas(ctx context.Context, released map[ids.VMID]bool) (replicaCount int) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
+	defer cancel()
+	disks := slices.DeleteFunc(c.Disks.GetUsage().Replicas, func(disk ids.VMID) bool { return released[disk] })
+	isReleased := make([]bool, len(disks))
+	var reads sync.WaitGroup
+	for index, disk := range disks {
+		reads.Go(func() {
+			record, err := diskrecord.Type.Read(ctx, c.Groups, disk)
+			isReleased[index] = errors.Is(err, multiraft.ErrGroupNotFound) ||
+				err == nil && (record.Deleted || !record.HasReplica(c.Transport.GetHost()))
+		})
+	}
+	reads.Wait()
+	for index, disk := range disks {
+		if released[disk] = isReleased[index]; !isReleased[index] {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
