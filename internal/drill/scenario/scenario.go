@@ -160,7 +160,8 @@ type Event struct {
 	LoadFields map[string]Range
 }
 
-// Expectations are the limits of the expect section. A nil limit is not checked.
+// Expectations are the limits of the expect section. A nil limit is not checked, except that the
+// checker applies a default MaxPauseP99 to runs that have migrations.
 type Expectations struct {
 	MinLiveFraction      *float64
 	MinLiveFractionOf    map[string]float64
@@ -174,11 +175,9 @@ type Expectations struct {
 }
 
 func newDefaultScenario(file string) *Scenario {
-	maxPauseP99 := 200 * time.Millisecond
 	return &Scenario{
 		File: file, Seed: 1, Scale: 256, Standby: true, GroupSize: 3, Gateways: 2,
 		Warmup: 60 * time.Second, Duration: 150 * time.Second,
-		Expect: Expectations{MaxPauseP99: &maxPauseP99},
 	}
 }
 

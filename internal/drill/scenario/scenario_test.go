@@ -77,7 +77,7 @@ func TestResolveAppliesDefaultsAndScale(t *testing.T) {
 	if plan.Hosts[0] != expectedHost || plan.VMs[0] != expectedVM {
 		t.Errorf("got %+v and %+v, expected %+v and %+v", plan.Hosts[0], plan.VMs[0], expectedHost, expectedVM)
 	}
-	if !plan.Standby || len(plan.Gateways) != 2 || plan.Warmup != time.Minute || *plan.Expect.MaxPauseP99 != 200*time.Millisecond {
+	if !plan.Standby || len(plan.Gateways) != 2 || plan.Warmup != time.Minute || plan.Expect.MaxPauseP99 != nil {
 		t.Errorf("wrong defaults in %+v", plan)
 	}
 }
