@@ -2,11 +2,6 @@
 
 package migration
 
-import "runtime"
+import _ "evac/internal/racetest"
 
-// The timers of a synctest bubble share one race detector context, and the Go 1.26 runtime
-// crashes if two threads run them at once.
-func init() {
-	runtime.GOMAXPROCS(1)
-	isRaceBuild = true
-}
+func init() { isRaceBuild = true }
