@@ -87,6 +87,14 @@ func (b *Bitmap) RemoveAll(other *Bitmap) {
 	}
 }
 
+// Intersect deletes the pages that are not in other.
+func (b *Bitmap) Intersect(other *Bitmap) {
+	for index, word := range other.words {
+		b.words[index] &= word
+	}
+	b.updateCount()
+}
+
 // CountCommon returns the size of the intersection with other.
 func (b *Bitmap) CountCommon(other *Bitmap) int {
 	if other.setCount == 0 || b.setCount == 0 {

@@ -53,8 +53,8 @@ func TestMigrationStaysNearLinkRate(t *testing.T) {
 		{"mixed without zero skipping", simulatedLinkRate, mixedGuest, Options{DisableCompression: true, DisableZeroSkipping: true}, StrategyPostcopy, 1.7, 40 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			if isRaceBuild && test.options != (Options{}) {
-				t.Skip("the switches are measured without the race detector, which is ten times slower")
+			if isRaceBuild && test.name != "calm" && test.name != "hot" {
+				t.Skip("this case is measured only without the race detector, which is ten times slower")
 			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

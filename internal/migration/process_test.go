@@ -311,11 +311,12 @@ func BenchmarkMigrateProcess(b *testing.B) {
 				requireSuccess(b, attempt.sender.Precopy(cluster.ctx))
 				pauseStart := time.Now()
 				handoff := attempt.handOff()
+				resumableDuration := time.Since(pauseStart)
 				attempt.resumeOnTarget()
 				pause := time.Since(pauseStart)
 				attempt.waitUntilComplete()
 				b.StopTimer()
-				b.Logf("total %v, pause %v, post-copy %t, sent/size %.3f", time.Since(start), pause, handoff.Postcopy,
+				b.Logf("total %v, resumable after %v, pause %v, post-copy %t, sent/size %.3f", time.Since(start), resumableDuration, pause, handoff.Postcopy,
 					float64(attempt.sender.GetProgress().SentBytes)/float64(benchmark.sizeBytes))
 				maxPause = max(maxPause, pause)
 				attempt.sourceGuest.Close()

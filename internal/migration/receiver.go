@@ -145,6 +145,7 @@ func (r *Receiver) getOutcome() receiverOutcome {
 // applyHandoff declares the missing pages. Holding installMu excludes frames that were read
 // before the pause.
 func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
+	start := time.Now()
 	deviceState, missing, required, err := decodeHandoff(payload, r.region.GetPageCount())
 	if err != nil {
 		return fmt.Errorf("handoff: %w", err)
@@ -154,6 +155,7 @@ func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 	if err := session.ctx.Err(); err != nil || isClosed(r.handedOff) {
 		return err
 	}
+	lockDuration := time.Since(start)
 	isPostcopy := required.GetCount() < missing.GetCount()
 	r.region.SetMissing(missing)
 	if isPostcopy {
@@ -162,6 +164,7 @@ func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 			return err
 		}
 	}
+	r.engine.logger.Debug("handoff applied", "vm", r.key.VM, "epoch", r.key.Epoch, "decode_and_lock", lockDuration, "arm", time.Since(start)-lockDuration)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.handoff, r.required = Handoff{DeviceState: deviceState, Postcopy: isPostcopy}, required

@@ -184,18 +184,13 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 	handoff := &pendingHandoff{missing: missing, required: missing}
 	message := handoffMessage{DeviceState: deviceState, Missing: missing.Encode()}
 	if missing.GetCount() > 2*pausePages {
-		limit := max(minPausePages, pausePages/4)
+		limit := max(minPausePages, pausePages/8)
 		if s.engine.options.DisableEagerPages {
 			limit = 0
 		}
 		// A page that was sent after its last write is recent but not missing.
-		candidates := s.precopy.recent
-		for page := range candidates.IterateAll() {
-			if !missing.Contains(page) {
-				candidates.Remove(page)
-			}
-		}
-		handoff.required = s.region.SelectMostWritten(candidates, limit)
+		s.precopy.recent.Intersect(missing)
+		handoff.required = s.region.SelectMostWritten(s.precopy.recent, limit)
 		message.Required = handoff.required.Encode()
 		s.progress.Postcopy = true
 	}

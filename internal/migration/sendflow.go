@@ -56,7 +56,6 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 		if !flow.isBulk {
 			session.urgentWriterCount--
 			if s.handoff != nil && session.urgentWriterCount+s.pages.urgent.pages.GetCount() == 0 {
-				s.wakeSessionLocked()
 				notify(s.changed)
 			}
 		}
@@ -88,8 +87,8 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 	queue := &s.pages.urgent
 	if flow.isBulk {
 		queue = &s.pages.bulk
-		// The required pages have the link to themselves.
-		isHeld := isFinal && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentWriterCount > 0 || !session.isHandoffWritten)
+		// The required pages have the link and the target's CPUs to themselves.
+		isHeld := isFinal && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten)
 		if isHeld || len(flow.unacknowledged) >= session.tuning.windowFrames {
 			return nil, isFinal, false
 		}
@@ -115,13 +114,14 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 	flow.unacknowledged = append(flow.unacknowledged, frame)
 	if !flow.isBulk {
 		session.urgentWriterCount++
+		session.urgentFrameCount++
 	} else if !isFinal && queue.pages.GetCount() == 0 {
 		notify(s.changed)
 	}
 	return pages, isFinal, true
 }
 
-func (s *Sender) acknowledgeFrameLocked(flow *sendFlow) {
+func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow) {
 	frame := &flow.unacknowledged[0]
 	for _, page := range frame.pages[:frame.pageCount] {
 		s.pages.inFlight.Remove(page)
@@ -131,6 +131,8 @@ func (s *Sender) acknowledgeFrameLocked(flow *sendFlow) {
 	s.progress.LastProgress = time.Now()
 	if flow.isBulk {
 		notify(flow.wake)
+	} else if session.urgentFrameCount--; session.urgentFrameCount == 0 && s.handoff != nil {
+		s.wakeSessionLocked()
 	}
 	if s.pages.countQueued() == 0 && s.pages.inFlight.GetCount() == 0 {
 		notify(s.changed)

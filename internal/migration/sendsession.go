@@ -31,6 +31,8 @@ type sendSession struct {
 	isHandoffWritten bool
 	// urgentWriterCount counts the urgent frames that were claimed but not yet written.
 	urgentWriterCount int
+	// urgentFrameCount counts the urgent frames that were claimed but not yet acknowledged.
+	urgentFrameCount int
 }
 
 type sendFlow struct {
@@ -244,7 +246,7 @@ func (s *Sender) handleControlMessage(session *sendSession, kind messageType, pa
 		if len(payload) != 1 || int(payload[0]) >= len(session.flows) || len(session.flows[payload[0]].unacknowledged) == 0 {
 			return fmt.Errorf("acknowledgement %x matches no frame", payload)
 		}
-		s.acknowledgeFrameLocked(session.flows[payload[0]])
+		s.acknowledgeFrameLocked(session, session.flows[payload[0]])
 	case messageFault:
 		fault, err := decodeFault(payload, s.region.GetPageCount())
 		if err != nil {

@@ -1,0 +1,53 @@
+# Guest memory: installing pages, and the write history
+
+## Installing pages into an empty memfd
+
+A 25 Gbit/s link needs 3.0 GB/s. The first version, MADV_POPULATE_WRITE and a copy, reached about
+3.0 GB/s with 8 flows and less with 16. `perf` put 40% of all samples at one spinlock release with
+interrupts disabled, which we take to be the page cache lock of the memfd.
+
+GB/s and system CPU seconds for 2 GiB in 256 KiB runs, one run each, on 32 shared vCPUs:
+
+| Threads | Populate and copy | UFFDIO_COPY on the agent's own mapping |
+|---|---|---|
+| 2 | 1.75, 2.5 s | 2.70, 1.8 s |
+| 4 | 3.00, 2.9 s | 4.56, 2.0 s |
+| 8 | 2.98, 5.8 s | 3.75, 4.7 s |
+| 16 | 2.97, 11.5 s | 3.33, 10.4 s |
+
+A whole unpaced migration of 4 GiB over TLS, seconds, three runs:
+
+| Method | 8 flows | 16 flows |
+|---|---|---|
+| Populate and copy | 1.48, 1.45, 1.38 | 1.52, 1.74, 1.48 |
+| fallocate per frame under a mutex, then the same | 3.16, 3.26, 3.09 | 2.83, 3.01, 3.03 |
+| **UFFDIO_COPY** | 1.19, 1.20, 1.24 | 1.40, 1.40, 1.36 |
+
+- The guess that one thread allocates much faster without lock contention was wrong: serializing
+  the allocation halved the throughput.
+- Spreading the threads over distant addresses gained 15% at most.
+- With populate and copy, one flow gave 0.26 to 0.62 GB/s and four gave 1.3 to 2.6 GB/s.
+- Installation is not limited to the best count of 4 threads. In a virtual machine, memory that
+  was never touched fills at 0.3 GB/s per thread, so the flow count allows 200 MB/s per flow.
+
+Pages are never installed through the guest's mapping before the handoff: a mapped stale page
+would need a hole punch, about 5 us each, inside the pause. The source reads with pread, which
+allocates neither holes nor page tables.
+
+## Write history
+
+One byte per page holds the logarithm of a decaying write count. A shift register of the same size
+would cover only 8 scans and depend on the scan interval, which varies from 25 ms to a minute.
+With its bitmaps, a 16 GiB region has 5 to 7 MiB of tracking state.
+
+The background scan interval is the largest of 1 s, 2 us per page and 60 us per rewritten page.
+At 1.5 us per write-protection fault, that is at most 2.5% of one guest thread. This is calculated
+from the fault cost, not measured end to end. A scan of 16 GiB with 1,000 written pages takes
+2.9 ms (`BenchmarkScan`).
+
+## A scan of a dead guest
+
+The written bits live in the guest's page tables, so a scan after its exit must not report that
+nothing changed. A test expected every scan after SIGKILL and wait to fail, and was wrong: the
+address space outlived the process by 19 ms or more, and those scans were complete. The invariant
+is "complete or an error", and each scan ends by checking that the address space still exists.
