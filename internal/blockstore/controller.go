@@ -37,6 +37,8 @@ type controller struct {
 	backoffs map[ids.HostID]backoff
 	// rebalance delays the next search for a better placement.
 	rebalance backoff
+	// relocationTime is when the last search for a free link began.
+	relocationTime time.Time
 }
 
 func newController(s *Store, disk ids.VMID) *controller {
@@ -65,6 +67,7 @@ func (c *controller) run() {
 		var delay time.Duration
 		if !record.Deleted {
 			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
+				c.startRelocation(record, info.Voters)
 				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
 			} else {
 				delay = c.improvePlacement(s.ctx, record, info)
@@ -95,7 +98,7 @@ func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
 	if record.SetVersion == c.published.SetVersion {
 		return false
 	}
-	hosts := slices.Concat(record.ListHosts(), record.FormerHosts, c.published.FormerHosts, []ids.HostID{record.Owner})
+	hosts := slices.Concat(record.ListHosts(), record.FormerHosts, c.published.ListHosts(), c.published.FormerHosts, []ids.HostID{record.Owner})
 	payload := wire.Encode(recordMessage{Disk: c.disk, Record: record})
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		if host != 0 && host != c.store.host && !c.store.isFailed(host) {

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	extentBytes = replicastore.ExtentBlockCount * driver.BlockSize
 	// copyPipelineDepth is the number of extents that are requested but not yet received.
 	copyPipelineDepth = 8
 	// installBlockCount is the number of copied blocks from which they are journaled together.
@@ -20,7 +21,7 @@ const (
 
 // copier pulls the blocks in which a rebuilding replica differs from a source.
 type copier struct {
-	store      *Store
+	worker     *replicaWorker
 	connection net.Conn
 	replica    *replicastore.Replica
 	// generation is that of the local replica when the copy began.
@@ -83,7 +84,7 @@ func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount in
 	var blocks []replicastore.Block
 	requestCount := 0
 	for position := range extents {
-		c.reportRemaining((int64(len(extents)-position) + laterCount) * replicastore.ExtentBlockCount * driver.BlockSize)
+		c.reportRemaining((int64(len(extents)-position) + laterCount) * extentBytes)
 		for ; requestCount < min(len(extents), position+copyPipelineDepth); requestCount++ {
 			stamps, err := c.replica.ReadStamps(extents[requestCount])
 			if err != nil {
@@ -95,17 +96,21 @@ func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount in
 		}
 		response, err := receiveResponse(c.connection)
 		if err != nil {
+			if len(blocks) > 0 {
+				_ = c.replica.InstallBlocks(ctx, c.generation, blocks) // It only saves the next attempt work.
+			}
 			return err
 		}
 		for _, block := range response.Blocks {
-			c.store.copiedBytes.Add(int64(len(block.Data)))
+			c.worker.store.copiedBytes.Add(int64(len(block.Data)))
+			c.worker.copiedBytes.Add(int64(len(block.Data)))
 		}
 		blocks = append(blocks, response.Blocks...)
 		if len(blocks) >= installBlockCount || position == len(extents)-1 {
 			if err := c.replica.InstallBlocks(ctx, c.generation, blocks); err != nil {
 				return err
 			}
-			c.store.reportCorruptBlocks(c.replica.GetDisk(), blocks)
+			c.worker.store.reportCorruptBlocks(c.replica.GetDisk(), blocks)
 			blocks = nil
 		}
 	}

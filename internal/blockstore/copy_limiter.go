@@ -50,3 +50,9 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool
 		l.slots = slices.DeleteFunc(l.slots, func(other *copySlot) bool { return other == slot })
 	}, true
 }
+
+func (l *copyLimiter) getCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.slots)
+}

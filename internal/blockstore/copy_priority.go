@@ -40,9 +40,19 @@ func (s *Store) getCopyClass(rank int, remainingBytes int64, holders []ids.HostI
 			timeToDeadline = max(timeToDeadline, time.Until(deadline))
 		}
 	}
-	var neededTime time.Duration
-	if rate := s.config.Transport.GetScheduler().GetRate(); rate > 0 {
-		neededTime = time.Duration(float64(linksched.EstimateWireBytes(int(remainingBytes))) / float64(rate) * float64(time.Second))
+	return selectCopyClass(rank, s.estimateLinkTime(remainingBytes), timeToDeadline)
+}
+
+func (s *Store) estimateLinkTime(byteCount int64) time.Duration {
+	rate := s.config.Transport.GetScheduler().GetRate()
+	if rate == 0 {
+		return 0
 	}
-	return selectCopyClass(rank, neededTime, timeToDeadline)
+	return time.Duration(float64(linksched.EstimateWireBytes(int(byteCount))) / float64(rate) * float64(time.Second))
+}
+
+// getStarvationTimeout returns the time for one extent at a tenth of the link, or relocationDelay
+// if that is longer.
+func (s *Store) getStarvationTimeout() time.Duration {
+	return max(relocationDelay, 10*s.estimateLinkTime(extentBytes))
 }

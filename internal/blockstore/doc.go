@@ -39,7 +39,7 @@
 //
 // Copies that share a link go in turn, by rank and then by age. Rank 0 outranks guest memory, and so
 // does rank 1 when it would otherwise miss the deadline. A leaving host is a source only if the
-// others are busy.
+// others are busy. A rebuild that waits for its turn moves to a host whose link is free.
 //
 // A block that fails its checksum is read from another replica and repaired in the background.
 package blockstore

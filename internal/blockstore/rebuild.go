@@ -27,7 +27,11 @@ type rebuildPlan struct {
 
 // planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
 func (s *Store) planRebuild(record diskrecord.Record) rebuildPlan {
-	local, ok := record.GetReplica(s.host)
+	return s.planRebuildOn(record, s.host)
+}
+
+func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID) rebuildPlan {
+	local, ok := record.GetReplica(host)
 	if !ok || local.Complete || record.Deleted {
 		return rebuildPlan{}
 	}
@@ -63,16 +67,15 @@ func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) erro
 	rand.Shuffle(len(result.trusted), func(i, j int) { result.trusted[i], result.trusted[j] = result.trusted[j], result.trusted[i] })
 	leaving := filterHosts(result.trusted, s.isLeaving)
 	err := fmt.Errorf("no trusted replica on hosts %v", record.ListCompleteHosts())
-	for _, sources := range [][]ids.HostID{subtractHosts(result.trusted, leaving...), leaving} {
-		// Idle sources are tried first, which spreads simultaneous copies over the uplinks.
-		for position, source := range slices.Concat(sources, sources) {
-			a.source, a.sourceGeneration = source, result.statuses[source].Generation
-			if err = a.copyFromSource(ctx, position < len(sources)); err == nil {
-				return a.promoteReplica(ctx)
-			}
-			if !errors.Is(err, errSourceBusy) {
-				return err
-			}
+	// Idle sources are tried first, which spreads simultaneous copies over the uplinks.
+	sources := append(subtractHosts(result.trusted, leaving...), leaving...)
+	for position, source := range slices.Concat(sources, sources) {
+		a.source, a.sourceGeneration = source, result.statuses[source].Generation
+		if err = a.copyFromSource(ctx, position < len(sources)); err == nil {
+			return a.promoteReplica(ctx)
+		}
+		if !errors.Is(err, errSourceBusy) {
+			return err
 		}
 	}
 	return err
@@ -106,7 +109,7 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context, isExclusive bool) e
 		return err
 	}
 	defer stream.Close()
-	stream.SetRank(computeStreamRank(a.plan.rank, time.Now()))
+	stream.SetRank(computeStreamRank(a.plan.rank, a.worker.getPreparationTime()))
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	header := copyHeader{Disk: a.worker.disk, Generation: a.sourceGeneration, Rank: a.plan.rank, IsExclusive: isExclusive}
 	if err := writeFrame(stream, header); err != nil {
@@ -115,9 +118,19 @@ func (a *rebuildAttempt) copyFromSource(ctx context.Context, isExclusive bool) e
 	if _, err := receiveResponse(stream); err != nil {
 		return err
 	}
+	// A copy that waits behind another gives up its slots, and looks for an idle source again.
+	starvation := time.AfterFunc(frameTimeout, func() {
+		if !isExclusive || s.incomingCopies.getCount() > 1 {
+			stream.Close()
+		}
+	})
+	defer starvation.Stop()
 	return (&copier{
-		store: s, connection: stream, replica: a.replica, generation: a.localGeneration,
-		reportRemaining: func(remainingBytes int64) { stream.SetClass(getClass(remainingBytes)) },
+		worker: a.worker, connection: stream, replica: a.replica, generation: a.localGeneration,
+		reportRemaining: func(remainingBytes int64) {
+			stream.SetClass(getClass(remainingBytes))
+			starvation.Reset(s.getStarvationTimeout())
+		},
 	}).copyDifferences(ctx)
 }
 

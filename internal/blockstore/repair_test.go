@@ -228,3 +228,33 @@ func TestRebuildOfLargeSparseDiskSpansDigestPages(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingRebuildsMoveToFreeLinks(t *testing.T) {
+	const (
+		linkRate, diskCount = 256 << 10, 6
+		copyTime            = time.Duration(testSizeBytes) * time.Second / linkRate
+	)
+	runCluster(t, clusterOptions{hostCount: 4, linkRate: linkRate}, func(t *testing.T, c *testCluster) {
+		for disk := range ids.VMID(diskCount) {
+			c.createDisk(disk+1, 1, 2, 3)
+			c.fillDisk(c.hosts[2].store.Attach(disk+1, testSizeBytes, 1), 1)
+		}
+		// All rebuilds go to host 4. Host 7, in the same zone, joins only afterwards.
+		start := time.Now()
+		c.setLeaving(1, true)
+		time.Sleep(time.Second)
+		c.startHost(7)
+		c.waitUntil("every disk has three complete replicas on staying hosts", func() bool {
+			for disk := range ids.VMID(diskCount) {
+				record, err := c.getObserver().readRecord(t.Context(), disk+1)
+				if err != nil || len(subtractHosts(record.ListCompleteHosts(), c.hosts[1].id)) < 3 {
+					return false
+				}
+			}
+			return true
+		})
+		if elapsed := time.Since(start); elapsed > (diskCount-1)*copyTime {
+			t.Errorf("%d copies of %v each took %v of simulated time on two links", diskCount, copyTime, elapsed)
+		}
+	})
+}

@@ -50,6 +50,8 @@ type prepareRequest struct {
 	SizeBytes  int64
 	Version    diskrecord.Version
 	GroupHosts []ids.HostID
+	// IdleRank, if set, makes the host refuse unless a rebuild of that rank would go first.
+	IdleRank *int
 }
 
 type deleteRequest struct {
@@ -100,6 +102,7 @@ func (s *Store) registerHandlers() {
 	t := s.config.Transport
 	createMethod.Handle(t, s.handleCreate)
 	prepareMethod.Handle(t, s.handlePrepare)
+	backlogMethod.Handle(t, s.handleBacklog)
 	deleteMethod.Handle(t, s.handleDelete)
 	sealMethod.Handle(t, s.handleSeal)
 	verifyMethod.Handle(t, s.handleVerify)
@@ -139,6 +142,11 @@ func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRe
 func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
 	if s.isLeaving(s.host) {
 		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
+	}
+	if request.IdleRank != nil {
+		if err := s.claimIdleLink(ctx, *request.IdleRank); err != nil {
+			return struct{}{}, err
+		}
 	}
 	state := replicastore.State{Fence: request.Version, Rebuilding: true}
 	replica, err := s.engine.GetReplica(request.Disk)

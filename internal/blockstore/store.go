@@ -99,6 +99,8 @@ type Store struct {
 	devices     map[*Device]struct{}
 	workers     map[ids.VMID]*replicaWorker
 	controllers map[ids.VMID]*controller
+	// claimExpiry is when the last moved rebuild stops counting as a claim on the link.
+	claimExpiry time.Time
 }
 
 // Open recovers the replicas in config.Directory and starts to serve and repair them.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/blockstore/replicastore"
@@ -38,6 +39,9 @@ type replicaWorker struct {
 	wake    signal
 	watches watchSet
 
+	// copiedBytes counts what rebuilds have received since the replica was last prepared.
+	copiedBytes atomic.Int64
+
 	// Only run uses these fields.
 	failedAttemptCount int
 	failedReadCount    int
@@ -63,6 +67,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	worker.mu.Lock()
 	defer worker.mu.Unlock()
 	worker.preparedAt = time.Now()
+	worker.copiedBytes.Store(0)
 	worker.wake.notify()
 }
 
@@ -87,10 +92,14 @@ func (w *replicaWorker) getRecord() diskrecord.Record {
 	return w.record
 }
 
-func (w *replicaWorker) getRemainingTime(timeout time.Duration) time.Duration {
+func (w *replicaWorker) getPreparationTime() time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return timeout - time.Since(w.preparedAt)
+	return w.preparedAt
+}
+
+func (w *replicaWorker) getRemainingTime(timeout time.Duration) time.Duration {
+	return timeout - time.Since(w.getPreparationTime())
 }
 
 func (w *replicaWorker) run() {

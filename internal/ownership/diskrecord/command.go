@@ -33,6 +33,7 @@ const (
 	operationClearFormerHosts
 	operationSetLost
 	operationMarkDeleted
+	operationMoveRebuild
 )
 
 // Command is a change to a Record. The functions of this package construct it.
@@ -69,6 +70,11 @@ func AddReplicas(expected Version, hosts ...ids.HostID) Command {
 // It is rejected with ErrInvalidCommand if no complete replica would remain.
 func RemoveReplicas(expected Version, acknowledged Stamp, hosts ...ids.HostID) Command {
 	return Command{Operation: operationRemoveReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
+}
+
+// MoveRebuild replaces the rebuilding replica on from by a new one on to, at the same position.
+func MoveRebuild(expected Version, from, to ids.HostID) Command {
+	return Command{Operation: operationMoveRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
 }
 
 // PromoteReplica marks the replica on host as complete.
@@ -126,6 +132,8 @@ func (r *Record) applyCommand(command Command) error {
 		return r.removeReplicas(command.Hosts, command.Acknowledged)
 	case operationPromoteReplica:
 		return r.promoteReplicas(command.Hosts)
+	case operationMoveRebuild:
+		return r.moveRebuild(command.Hosts)
 	case operationClearFormerHosts:
 		r.FormerHosts = nil
 	case operationSetLost:
@@ -195,6 +203,20 @@ func (r *Record) removeReplicas(hosts []ids.HostID, acknowledged Stamp) error {
 	if r.Acknowledged.IsBefore(acknowledged) {
 		r.Acknowledged = acknowledged
 	}
+	return nil
+}
+
+func (r *Record) moveRebuild(hosts []ids.HostID) error {
+	index := slices.IndexFunc(r.Replicas, func(replica Replica) bool { return len(hosts) == 2 && replica.Host == hosts[0] && !replica.Complete })
+	if index < 0 {
+		return fmt.Errorf("hosts %v are not a rebuilding replica and its replacement: %w", hosts, ErrInvalidCommand)
+	}
+	if err := r.addReplicas(hosts[1:]); err != nil {
+		return err
+	}
+	last := len(r.Replicas) - 1
+	r.Replicas[index] = r.Replicas[last]
+	r.Replicas = r.Replicas[:last]
 	return nil
 }
 

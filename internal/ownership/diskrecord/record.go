@@ -62,7 +62,7 @@ type Record struct {
 	AttachCount uint64
 	AttachID    uint64
 	SetVersion  uint64
-	// Replicas is in the order of addition.
+	// Replicas is in the order of addition. A moved rebuild keeps its position.
 	Replicas []Replica
 	// FormerHosts held a replica that was removed. They keep its files for a delta resync.
 	FormerHosts []ids.HostID
