@@ -164,6 +164,8 @@ func (r *runner) runUnderLoad(ctx context.Context) error {
 		r.history.Append(history.Host{Time: history.Now(), Name: name, Gateway: true})
 		r.watchNode(ctx, name, "", 0)
 	}
+	// The checker judges a refusal by the statuses before and after it.
+	r.refreshStatuses(ctx, r.listNodes(func(n *node) bool { return !n.isGateway }), callTimeout)
 	r.startObservers(ctx)
 
 	for _, runPhase := range []func(context.Context) error{r.createInitialVMs, r.runWarmup, r.runEvents, r.waitUntilConverged, r.runFinalChecks} {
