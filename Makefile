@@ -22,9 +22,10 @@ lint: $(GOLANGCI_LINT)
 unit-test: test-packages
 	$(SUDO) go test -race -timeout 15m ./...
 
-# The tests in test/ start real clusters in network namespaces.
+# test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
+# One package runs at a time, because each of them uses all the cores of a small machine.
 cluster-test: test-packages
-	$(SUDO) go test -tags cluster -count 1 -timeout 15m ./test/...
+	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m ./test/...
 
 test-packages:
 	@$(SUDO) scripts/install-test-packages
