@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"evac/internal/membership"
 	"evac/internal/multiraft"
 	"evac/internal/transport"
+	"evac/internal/wire"
 )
 
 const locateTimeout = 500 * time.Millisecond
@@ -22,6 +24,23 @@ type locateRequest struct {
 }
 
 var locateMethod = transport.Method[locateRequest, []ids.HostID]{Name: "catalog.locate", Class: linksched.ClassControl}
+
+var peekMethod = transport.Method[string, Summary]{Name: "catalog.peek", Class: linksched.ClassControl}
+
+// IsOutdated reports whether one replica of the VM's shard holds another summary. It wakes no group,
+// so it suits periodic checks. It returns false if the replica does not answer.
+func IsOutdated(ctx context.Context, t *transport.Transport, members membership.Directory, current Summary) bool {
+	name := current.Record.Spec.Name
+	hosts := listShardHosts(members, GetShard(name))
+	if len(hosts) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	stored, err := peekMethod.Call(ctx, t, hosts[rand.N(len(hosts))], name)
+	current.Record.Events = nil
+	return err == nil && !bytes.Equal(wire.Encode(stored), wire.Encode(current))
+}
 
 // LocateGroup returns hosts that probably have a replica of group, for a host whose own hints have
 // failed. Shards are found by gossip. The groups of a VM are found by asking one replica of every
@@ -58,8 +77,15 @@ func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {
 	return hosts
 }
 
-// ServeLocations answers LocateGroup from the local shard replicas.
+// ServeLocations answers LocateGroup and IsOutdated from the local shard replicas.
 func (c *Client) ServeLocations(t *transport.Transport) {
+	peekMethod.Handle(t, func(_ context.Context, _ ids.HostID, name string) (Summary, error) {
+		var entry Entry
+		c.Groups.ViewLocal(GetShard(name).GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
+			entry, _ = shardState{state}.getEntry(name) // A missing entry differs from every summary.
+		})
+		return entry.Summary, nil
+	})
 	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (hosts []ids.HostID, _ error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
 			entry, _ := shardState{state}.getEntry(string(state.Get(namePrefix + request.VM.String())))

@@ -37,9 +37,12 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 		return nil
 	}
 	summary := r.buildSummary(ctx, record, info)
-	encoded, isPublished := string(wire.Encode(summary)), false
-	r.withState(vm, func(state *vmState) { isPublished = state.published == encoded })
-	if isPublished {
+	encoded, isPublished, needsAudit := string(wire.Encode(summary)), false, false
+	r.withState(vm, func(state *vmState) {
+		isPublished, needsAudit, state.needsAudit = state.published == encoded, state.needsAudit, false
+	})
+	// A repeated proposal or a former leader can overwrite a summary with an older one.
+	if isPublished && (!needsAudit || !catalog.IsOutdated(ctx, r.Transport, r.Placer.Members, summary)) {
 		return nil
 	}
 	switch err := r.Catalog.Publish(ctx, summary); {

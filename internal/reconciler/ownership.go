@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/liveness"
 	"evac/internal/multiraft"
 	"evac/internal/ownership/addressrecord"
 	"evac/internal/ownership/diskrecord"
@@ -77,7 +78,19 @@ func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vm
 
 func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	status := r.Liveness.GetStatus(record.Owner.Host)
+	var quorumTime time.Time
+	if status.Suspect || status.Failed {
+		var err error
+		if quorumTime, err = r.confirmQuorum(ctx, record.ID, status.Silence); err != nil {
+			return err
+		}
+	}
 	if status.Failed {
+		// Voters that were cut off themselves have lost a healthy owner too. They get time to hear
+		// from it once they are connected again. After a crash that time has passed already.
+		if err := workqueue.Sleep(ctx, liveness.SuspectTimeout-time.Since(quorumTime)); err != nil || !r.Liveness.GetStatus(record.Owner.Host).Failed {
+			return err
+		}
 		cause := vmrecord.CauseHostFailure
 		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
 			cause = vmrecord.CauseMissedDeadline
@@ -102,6 +115,21 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
 	}
 	return err
+}
+
+// confirmQuorum returns the first time, within the owner's silence, at which this host reached a
+// majority of the VM group as its leader.
+func (r *Reconciler) confirmQuorum(ctx context.Context, vm ids.VMID, silence time.Duration) (quorumTime time.Time, err error) {
+	r.withState(vm, func(state *vmState) { quorumTime = state.quorumTime })
+	if time.Since(quorumTime) < silence {
+		return quorumTime, nil
+	}
+	if _, err := r.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM)); err != nil {
+		return quorumTime, err
+	}
+	quorumTime = time.Now()
+	r.withState(vm, func(state *vmState) { state.quorumTime = quorumTime })
+	return quorumTime, nil
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {

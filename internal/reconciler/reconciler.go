@@ -57,6 +57,10 @@ type vmState struct {
 	syncedVoters []ids.HostID
 	// published is the encoding of the summary that was last sent to the catalog.
 	published string
+	// needsAudit requests a comparison of published with the catalog.
+	needsAudit bool
+	// quorumTime caches the result of confirmQuorum.
+	quorumTime time.Time
 }
 
 // Reconciler runs until it is closed.
@@ -133,7 +137,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 		case <-resync.C:
 			r.mu.Lock()
 			for _, state := range r.vms {
-				state.syncedVoters = nil
+				state.syncedVoters, state.needsAudit = nil, true
 			}
 			r.mu.Unlock()
 		case <-r.fleetChanged:
@@ -187,7 +191,7 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 		delete(r.vms, vm)
 	}
 	if !info.IsLeader {
-		state.syncedVoters, state.published = nil, ""
+		state.syncedVoters, state.published, state.quorumTime = nil, "", time.Time{}
 	}
 	state.watches = r.replaceWatches(state.watches, hosts)
 	r.mu.Unlock()
