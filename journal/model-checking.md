@@ -55,12 +55,12 @@ The invariants:
    and then held the packet for up to 3 s while the destination had no route. It could be delivered
    after the sender's successor had booted. The gateway now checks again when it retries a held
    packet. `NO_HELD_PACKET_CHECK` is the old behavior.
-2. **Open: a superseded writer can verify a rolled-back replica** (`STALE_WRITER_AFTER_ROLLBACK`).
+2. **Fixed: a superseded writer could verify a rolled-back replica** (`NO_WRITER_VALIDATION`).
    A rollback also lowers the fence. If a request of the owner of that older epoch then arrives and
    fits the chain, `WriteBatch` marks the replica as verified. An owner that attaches while the other
-   replicas are silent trusts it alone, removes them, and serves old data. The `rollback`
-   configuration assumes that no such request arrives, and that the rolled-back replica is not the
-   only one left.
+   replicas are silent trusts it alone, removes them, and serves old data. An unverified replica now
+   reads the record before it accepts a batch. The `rollback` configuration assumes that the
+   rolled-back replica is not the only one left.
 3. **Limit: a gateway can freeze between the lease check and the device write**
    (`FREEZE_BEFORE_DEVICE_WRITE`). That one packet leaves after the takeover delay, as a packet that
    the network delays would. Guest-to-guest packets in the unflushed batch do the same.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/blockstore/replicastore"
 )
 
 func TestDeviceReadsItsWritesAndRejectsInvalidRanges(t *testing.T) {
@@ -274,5 +276,29 @@ func TestIsolatedOwnerDoesNotReadItsOutdatedLocalReplica(t *testing.T) {
 		c.network.Isolate(c.hosts[1].id)
 		c.writeBlock(c.attachDisk(2, 2), 0, 2)
 		requireError(t, first.ReadAt(c.newContext(5*time.Second), makeBlock(0), 0), context.DeadlineExceeded)
+	})
+}
+
+func TestSupersededWriterCannotVerifyRolledBackReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		superseded := c.attachDisk(4, 1)
+		c.writeBlock(superseded, 0, 1)
+		snapshot := c.hosts[1].diskFS.CrashClone(vfs.CrashCloneCfg{})
+		c.writeBlock(c.attachDisk(2, 2), 0, 2)
+		for host := range hostNumber(3) {
+			c.crashHost(host + 1)
+		}
+		c.hosts[1].diskFS = snapshot
+		c.startHost(1)
+		// The batch continues the chain of the rolled-back replica, whose fence admits it.
+		record, acknowledged := superseded.getState()
+		request := writeRequest{Disk: testDisk, Version: record.GetVersion(), Batch: replicastore.Batch{Previous: acknowledged}, IsComplete: true}
+		_, err := c.hosts[1].store.handleWrite(c.newContext(time.Minute), c.hosts[4].id, request)
+		requireError(t, err, ErrStaleEpoch)
+
+		device := c.hosts[1].store.Attach(testDisk, testSizeBytes, 3)
+		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), context.DeadlineExceeded)
+		c.startHost(2)
+		c.requireBlock(device, 0, 2)
 	})
 }

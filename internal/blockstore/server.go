@@ -204,12 +204,28 @@ func (s *Store) handleVerify(ctx context.Context, _ ids.HostID, request verifyRe
 	return struct{}{}, replica.MarkVerified(ctx, request.Generation)
 }
 
+// validateWriter compares the writer of an unverified replica with the record. The replica's fence
+// may have been rolled back with its blocks, and a batch that fits its chain verifies it.
+func (s *Store) validateWriter(ctx context.Context, replica *replicastore.Replica, version diskrecord.Version) error {
+	status, err := replica.GetStatus()
+	if err != nil || status.Verified || status.Rebuilding {
+		return err
+	}
+	record, err := s.readRecord(ctx, replica.GetDisk())
+	if err == nil && version.CompareWriter(record.GetVersion()) < 0 {
+		err = fmt.Errorf("disk %s: request version %s is less than record version %s: %w", replica.GetDisk(), version, record.GetVersion(), ErrStaleEpoch)
+	}
+	return err
+}
+
 func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, request writeRequest) (struct{}, error) {
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
 		return struct{}{}, err
 	}
-	err = replica.WriteBatch(ctx, request.Version, request.Batch, request.IsComplete)
+	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
+		err = replica.WriteBatch(ctx, request.Version, request.Batch, request.IsComplete)
+	}
 	if errors.Is(err, ErrStaleEpoch) {
 		s.staleWriteCount.Add(int64(len(request.Batch.Blocks)))
 	}

@@ -50,7 +50,7 @@ var configurations = []configuration{
 	{
 		name:       "rollback",
 		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "WRITER_COUNT=3"}, memoryMiB: 700},
-		weakenings: []string{"NO_EMPTY_BATCH", "NO_VERIFICATION", "STALE_WRITER_AFTER_ROLLBACK"},
+		weakenings: []string{"NO_EMPTY_BATCH", "NO_VERIFICATION", "NO_WRITER_VALIDATION"},
 	},
 	{
 		name:   "handoff",

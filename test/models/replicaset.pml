@@ -188,8 +188,8 @@ inline surveyReplicas(answering) {
 #define PASSES_FENCE(host) (device.version >= fence[host])
 #endif
 
-/* The rollback configuration assumes that no superseded writer reaches an unverified replica. */
-#ifdef STALE_WRITER_AFTER_ROLLBACK
+/* Store.validateWriter: an unverified replica compares its writer with the record. */
+#ifdef NO_WRITER_VALIDATION
 #define CAN_REACH(host) true
 #else
 #define CAN_REACH(host) (IS_CURRENT_WRITER || !HAS(unverified, host))
