@@ -23,6 +23,7 @@ var ErrNoCapacity = wire.NewError("no_capacity", "insufficient capacity")
 type Demand struct {
 	VM                ids.VMID
 	MemoryBytes       int64
+	Priority          int32
 	AntiAffinityGroup string
 	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation
 	// reserve, and anti-affinity yields if no other host has room.
@@ -69,13 +70,22 @@ func (l *Ledger) SetClosed(reason string) {
 
 // Reserve creates or renews the reservation of demand.VM.
 func (l *Ledger) Reserve(demand Demand) error {
+	_, err := l.reserveUnlessFuller(demand, nil)
+	return err
+}
+
+// reserveUnlessFuller returns the load, and reserves nothing, if it exceeds seenUsedBytes.
+func (l *Ledger) reserveUnlessFuller(demand Demand, seenUsedBytes *int64) (*MemoryLoad, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.admitLocked(demand); err != nil {
-		return err
+		return nil, err
+	}
+	if load := l.getMemoryLoadLocked(); seenUsedBytes != nil && load.UsedBytes > *seenUsedBytes {
+		return &load, nil
 	}
 	l.reservations[demand.VM] = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
-	return nil
+	return nil, nil
 }
 
 // Cancel removes the reservation of vm, if there is one.
@@ -118,7 +128,7 @@ func (l *Ledger) admitLocked(demand Demand) error {
 }
 
 func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
-	load := MemoryLoad{CapacityBytes: l.capacityBytes, ReserveBytes: l.reserveBytes, ClosedReason: l.closedReason}
+	load := MemoryLoad{CapacityBytes: l.capacityBytes, ReserveBytes: l.reserveBytes, ClosedReason: l.closedReason, BytesByPriority: map[int32]int64{}}
 	for demand := range l.allocations {
 		load.addDemand(*demand)
 	}
@@ -135,9 +145,11 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 
 // MemoryLoad is a snapshot of a Ledger.
 type MemoryLoad struct {
-	CapacityBytes      int64
-	ReserveBytes       int64
-	UsedBytes          int64
+	CapacityBytes int64
+	ReserveBytes  int64
+	UsedBytes     int64
+	// BytesByPriority divides UsedBytes.
+	BytesByPriority    map[int32]int64 `cbor:",omitempty"`
 	AntiAffinityGroups map[string]bool `cbor:",omitempty"`
 	// ClosedReason is not empty if the host accepts nothing new.
 	ClosedReason string `cbor:",omitempty"`
@@ -145,6 +157,7 @@ type MemoryLoad struct {
 
 func (l *MemoryLoad) addDemand(demand Demand) {
 	l.UsedBytes += demand.MemoryBytes
+	l.BytesByPriority[demand.Priority] += demand.MemoryBytes
 	if demand.AntiAffinityGroup == "" {
 		return
 	}

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,11 +18,15 @@ const (
 	// maxReservationPasses bounds how often the fleet is asked when concurrent requests take the
 	// room that a pass saw.
 	maxReservationPasses = 3
+	// maxConditionalAttempts is how often a search gives way to concurrent ones. They all see the
+	// same best host, so without that they would all take it.
+	maxConditionalAttempts = 24
 	// evacuationGracePeriod is how long a new VM waits for evacuees to obtain their reservations.
 	evacuationGracePeriod = 2 * time.Second
 	// noticeZonePenalty inflates the score of hosts in a zone with hosts under notice, because
 	// revocations come in waves per zone.
-	noticeZonePenalty = 1.15
+	noticeZonePenalty     = 1.15
+	lowerPriorityDiscount = 16
 )
 
 // ReserveMemory reserves room for demand on a host other than the excluded ones, and returns it.
@@ -57,9 +60,14 @@ func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...i
 
 // ReserveMemoryOn creates or renews a reservation on host.
 func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
+	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand})
+	return response.Owner, err
+}
+
+func (p *Placer) requestReservation(ctx context.Context, host ids.HostID, request reserveRequest) (reserveResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return reserveMethod.Call(ctx, p.Transport, host, demand)
+	return reserveMethod.Call(ctx, p.Transport, host, request)
 }
 
 // CancelReservation frees a reservation before it expires, if host can be reached.
@@ -126,25 +134,37 @@ func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, 
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
 		return !s.canHost(candidate) || candidate.Load.Memory.AntiAffinityGroups[s.demand.AntiAffinityGroup] == honorAntiAffinity
 	})
-	slices.SortFunc(candidates, func(a, b Candidate) int {
-		return cmp.Or(cmp.Compare(s.computeScore(a), s.computeScore(b)), cmp.Compare(hashPair(uint64(s.demand.VM), a.ID), hashPair(uint64(s.demand.VM), b.ID)))
-	})
-	for _, candidate := range candidates {
-		owner, err := s.placer.ReserveMemoryOn(ctx, candidate.ID, s.demand)
-		if err == nil {
-			return owner, true
+	for attempt := 0; len(candidates) > 0 && ctx.Err() == nil; attempt++ {
+		slices.SortFunc(candidates, func(a, b Candidate) int {
+			return cmp.Or(cmp.Compare(s.computeScore(a), s.computeScore(b)), cmp.Compare(hashPair(uint64(s.demand.VM), a.ID), hashPair(uint64(s.demand.VM), b.ID)))
+		})
+		best, request := &candidates[0], reserveRequest{Demand: s.demand}
+		if attempt < maxConditionalAttempts && len(candidates) > 1 {
+			request.SeenUsedBytes = &best.Load.Memory.UsedBytes
 		}
-		s.contended = true
-		if !errors.Is(err, ErrNoCapacity) && ctx.Err() != nil {
-			break
+		switch response, err := s.placer.requestReservation(ctx, best.ID, request); {
+		case err != nil:
+			s.contended, candidates = true, candidates[1:]
+		case response.NewerLoad != nil:
+			best.Load.Memory = *response.NewerLoad
+		default:
+			return response.Owner, true
 		}
 	}
 	return vmrecord.Owner{}, false
 }
 
-// computeScore returns the seconds that a full copy of the host's memory would take with the VM.
+// computeScore returns the seconds until a full copy would have moved the VM off the host. VMs of a
+// lower priority leave after it, so they count for little, and important VMs spread out.
 func (s *memorySearch) computeScore(candidate Candidate) float64 {
-	score := float64(candidate.Load.Memory.UsedBytes+s.demand.MemoryBytes) / float64(max(candidate.LinkBytesPerSecond, 1))
+	score := float64(s.demand.MemoryBytes)
+	for priority, byteCount := range candidate.Load.Memory.BytesByPriority {
+		if priority < s.demand.Priority {
+			byteCount /= lowerPriorityDiscount
+		}
+		score += float64(byteCount)
+	}
+	score /= float64(max(candidate.LinkBytesPerSecond, 1))
 	if s.noticeZones[candidate.Zone] {
 		score *= noticeZonePenalty
 	}

@@ -38,17 +38,30 @@ type Load struct {
 	UnplacedBytes int64 `cbor:",omitempty"`
 }
 
+type reserveRequest struct {
+	Demand Demand
+	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
+	SeenUsedBytes *int64 `cbor:",omitempty"`
+}
+
+type reserveResponse struct {
+	Owner vmrecord.Owner
+	// NewerLoad is set instead of a reservation if the condition failed.
+	NewerLoad *MemoryLoad `cbor:",omitempty"`
+}
+
 var (
 	loadMethod    = transport.Method[struct{}, Load]{Name: "placement.load", Class: linksched.ClassControl}
-	reserveMethod = transport.Method[Demand, vmrecord.Owner]{Name: "placement.reserve", Class: linksched.ClassControl}
+	reserveMethod = transport.Method[reserveRequest, reserveResponse]{Name: "placement.reserve", Class: linksched.ClassControl}
 	cancelMethod  = transport.Method[ids.VMID, struct{}]{Name: "placement.cancel", Class: linksched.ClassControl}
 )
 
 // Serve answers other hosts' placers from ledger and getLoad.
 func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad func() Load) {
 	loadMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (Load, error) { return getLoad(), nil })
-	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, demand Demand) (vmrecord.Owner, error) {
-		return local, ledger.Reserve(demand)
+	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
+		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)
+		return reserveResponse{Owner: local, NewerLoad: newerLoad}, err
 	})
 	cancelMethod.Handle(t, func(_ context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
 		ledger.Cancel(vm)

@@ -77,7 +77,7 @@ func (p *Provisioner) CreateVM(ctx context.Context, spec vmrecord.Spec) (entry c
 
 func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec) (entry catalog.Entry, err error) {
 	vm := ids.New[ids.VMID]()
-	owner, err := p.Placer.ReserveMemory(ctx, placement.Demand{VM: vm, MemoryBytes: spec.MemoryBytes, AntiAffinityGroup: spec.AntiAffinityGroup})
+	owner, err := p.Placer.ReserveMemory(ctx, placement.Demand{VM: vm, MemoryBytes: spec.MemoryBytes, Priority: spec.Priority, AntiAffinityGroup: spec.AntiAffinityGroup})
 	if err != nil {
 		return entry, err
 	}

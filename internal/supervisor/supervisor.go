@@ -138,7 +138,7 @@ func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, incomi
 // GetDemand returns what the VM of record needs from a host.
 func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
 	return placement.Demand{
-		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes,
+		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
 		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced,
 	}
 }
