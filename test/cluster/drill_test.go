@@ -91,8 +91,8 @@ func TestDrillEvacuatesRevokedHosts(t *testing.T) {
 
 func TestDrillSurvivesTargetCrashAtCutover(t *testing.T) {
 	result := runPassingDrill(t, "target-crash")
-	requireMigration(t, result, "an aborted migration of lobby-0", func(m checker.MigrationResult) bool { return m.VM == "lobby-0" && !m.Completed })
-	requireMigration(t, result, "a completed migration of lobby-0", func(m checker.MigrationResult) bool { return m.VM == "lobby-0" && m.Completed })
+	requireMigration(t, result, "an aborted migration of chat-0", func(m checker.MigrationResult) bool { return m.VM == "chat-0" && !m.Completed })
+	requireMigration(t, result, "a completed migration of chat-0", func(m checker.MigrationResult) bool { return m.VM == "chat-0" && m.Completed })
 }
 
 func TestDrillMovesHotGuestByPostcopy(t *testing.T) {

@@ -124,8 +124,8 @@ func (f *fixture) waitUntilStalePacketsRejected() {
 }
 
 func TestGatewayThatFailsWithOldOwnerPassesNoLowerEpoch(t *testing.T) {
-	for name, fault := range map[string]struct{ isFrozen, isRestarted bool }{
-		"Frozen": {isFrozen: true}, "Partitioned": {}, "RestartedInPartition": {isRestarted: true},
+	for name, fault := range map[string]struct{ isFrozen, resumesInPartition, isRestarted bool }{
+		"Frozen": {isFrozen: true}, "Partitioned": {}, "ResumedInPartition": {resumesInPartition: true}, "RestartedInPartition": {isRestarted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInSandbox(t, func(directory string) {
@@ -142,8 +142,13 @@ func TestGatewayThatFailsWithOldOwnerPassesNoLowerEpoch(t *testing.T) {
 				writer, finishCapture := startDiskWriter(t, original), startEpochCapture(t, original)
 				provokeRetransmissions(t, original)
 
-				var endFault func() error
+				var resumeGateway, endFault func() error
 				var err error
+				if fault.resumesInPartition {
+					// The old owner's packets collect in the socket of the frozen gateway.
+					resumeGateway, err = f.Pause(gateway)
+					requireNoError(t, err)
+				}
 				if fault.isFrozen {
 					endFault, err = f.Pause(gateway, original.Host)
 				} else {
@@ -153,6 +158,9 @@ func TestGatewayThatFailsWithOldOwnerPassesNoLowerEpoch(t *testing.T) {
 				go writer.stopWriting()
 				restarted := f.waitUntilRestarted(original, "host_failure")
 				waitUntil(t, "the new owner answers", func() error { return requestEpoch(restarted, netip.Addr{}) })
+				if fault.resumesInPartition {
+					requireNoError(t, resumeGateway())
+				}
 				if fault.isRestarted {
 					requireNoError(t, f.Crash(gateway))
 					f.startNodes(gateway)
