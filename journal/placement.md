@@ -30,3 +30,13 @@ VM needs.
 VM groups keep their voters, because moving them costs messages and gains nothing. The same rule for
 the catalog would leave all 16 shards on the first five hosts that joined. Shards follow a rendezvous
 hash of the fleet instead, at the price of about 5 ln(n/5) changes per shard while it grows to n hosts.
+
+## Concurrent searches herd
+
+With 32 creates in flight, all of them read the same loads and chose the same host. A reservation is
+now conditional on the host having filled no further since it was asked; a refusal carries the new
+load, and the search sorts again.
+
+The score first counted all memory alike. `missed-deadline` then put none of its 12 high-priority VMs
+on the two revoked hosts in one of two runs, which also means that other hosts had several, and would
+have saved fewer. VMs of a lower priority leave later, so they now count for a sixteenth.
