@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -15,12 +16,18 @@ import (
 
 	"evac/internal/agent"
 	"evac/internal/gateway"
+	"evac/internal/notice"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/pki"
 	"evac/internal/placement"
+	"evac/internal/standby"
 )
 
-const defaultDataDirectory = "/var/lib/evac"
+const (
+	defaultDataDirectory = "/var/lib/evac"
+	// minDrainTimeout leaves time to stop the guests and hand over the leaderships.
+	minDrainTimeout = 2 * time.Second
+)
 
 func newInitCommand() *cobra.Command {
 	var dataDirectory string
@@ -59,10 +66,12 @@ func (f *nodeFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", defaultDataDirectory, "data directory")
 	flags.StringVar(&f.name, "name", hostname, "name of this host, unique in the cluster")
+	flags.Lookup("name").DefValue = "hostname"
 	flags.TextVar(&f.address, "listen", netip.AddrPort{}, "`IP:PORT` at which other hosts reach this one; the next three ports are used too")
 	flags.StringSliceVar(&f.seeds, "join", nil, "`HOST:PORT` of hosts that are in the cluster")
 	flags.StringVar(&f.tokenFile, "token-file", "", "file with a join token, needed until the host has joined")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	addConfigFlag(command)
 }
 
 func (f *nodeFlags) validate() error {
@@ -80,14 +89,22 @@ func newAgentCommand() *cobra.Command {
 	var node nodeFlags
 	var config agent.Config
 	var lifecycle string
+	var notices noticeFlags
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run the agent of a host",
-		Long:  "Run the agent of a host.\n\nSIGTERM or SIGINT drains the host and then exits. A second signal exits at once, which kills the guests.",
-		Args:  cobra.NoArgs,
+		Long: `Run the agent of a host.
+
+SIGTERM drains the host and then exits. Guests that have not left within --drain-timeout are restarted
+elsewhere, and the exit status is then 1. A second signal exits at once, which kills the guests.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := completeAgentConfig(&config, node, lifecycle); err != nil {
-				return err
+			err := completeAgentConfig(&config, node, lifecycle)
+			if err == nil {
+				config.Notices, err = notices.buildConfig()
+			}
+			if err != nil {
+				return exitError{err, exitUsage}
 			}
 			config.Logger = node.newLogger(command)
 			ctx, cancel := context.WithCancel(command.Context())
@@ -102,12 +119,15 @@ func newAgentCommand() *cobra.Command {
 	flags.Var(newBytesFlag(&config.Member.MemoryBytes), "memory", "memory for guests, such as 180GiB")
 	flags.Var(newBytesFlag(&config.Member.DiskBytes), "disk", "space for disk replicas and standby files, such as 8TiB")
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
-	flags.StringVar(&lifecycle, "lifecycle", "spot", "spot or on-demand")
+	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
+	notices.register(command)
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
-	flags.DurationVar(&config.ExpectedNotice, "expected-notice", 2*time.Minute, "notice against which the host reports its slack")
+	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice against which the host reports its slack")
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
-	flags.DurationVar(&config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
-	flags.BoolVar(&config.DisableStandby, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
+	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
+	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
+	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for updating standby pages that were written again")
+	flags.BoolVar(&config.StandbyOptions.SameZone, "standby-same-zone", false, "keep standby pages in this host's zone, where traffic is free but a wave may take the holder too")
 	flags.BoolVar(&config.EnableFailpoints, "enable-failpoints", false, "let drills hold migrations; never use in production")
 	for _, name := range []string{"listen", "memory", "disk", "link"} {
 		_ = command.MarkFlagRequired(name)
@@ -122,21 +142,21 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 	if err := vmrecord.ValidateName("--zone", config.Member.Zone); err != nil {
 		return err
 	}
-	if lifecycle != "spot" && lifecycle != "on-demand" {
-		return fmt.Errorf("--lifecycle %q is neither spot nor on-demand", lifecycle)
+	if config.DrainTimeout < minDrainTimeout {
+		return fmt.Errorf("--drain-timeout %v is less than %v", config.DrainTimeout, minDrainTimeout)
 	}
 	if config.Member.MemoryBytes <= 0 || config.Member.DiskBytes <= 0 || config.Member.LinkBytesPerSecond <= 0 {
 		return fmt.Errorf("--memory, --disk and --link must be positive")
 	}
+	if budget := config.StandbyOptions.RefreshBudget; !(budget >= 0 && budget <= 1) {
+		return fmt.Errorf("--standby-refresh-budget %v is not between 0 and 1", budget)
+	}
 	if !(config.ReserveFraction >= 0 && config.ReserveFraction < 1) {
 		return fmt.Errorf("--evacuation-reserve %v is not at least 0 and less than 1", config.ReserveFraction)
 	}
-	if config.GuestPath == "" {
-		executable, err := os.Executable()
-		if err != nil {
-			return err
-		}
-		config.GuestPath = filepath.Join(filepath.Dir(executable), "evac-guest")
+	var err error
+	if config.GuestPath, err = resolveGuestPath(config.GuestPath); err != nil {
+		return err
 	}
 	if _, err := os.Stat(config.GuestPath); err != nil {
 		return fmt.Errorf("find evac-guest, or name it with --guest-path: %w", err)
@@ -144,6 +164,40 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 	config.DataDirectory, config.Seeds, config.TokenFile = node.dataDirectory, node.seeds, node.tokenFile
 	config.Member.Name, config.Member.Address, config.Member.OnDemand = node.name, node.address, lifecycle == "on-demand"
 	return nil
+}
+
+// resolveGuestPath returns path, or the evac-guest beside this binary if path is empty.
+func resolveGuestPath(path string) (string, error) {
+	if path != "" {
+		return filepath.Abs(path)
+	}
+	executable, err := os.Executable()
+	return filepath.Join(filepath.Dir(executable), "evac-guest"), err
+}
+
+type noticeFlags struct {
+	config          notice.Config
+	rebalanceAction string
+}
+
+func (f *noticeFlags) register(command *cobra.Command) {
+	addChoiceFlag(command, &f.config.Source, "notice-source", "", "cloud to poll for revocation notices", "none", notice.SourceAWS, notice.SourceGCP, notice.SourceAzure)
+	command.Flags().StringVar(&f.config.Endpoint, "notice-endpoint", "", "`URL` of the metadata service (default: "+notice.CloudEndpoint+")")
+	addDurationFlag(command, &f.config.PollInterval, "notice-interval", notice.DefaultPollInterval, "time between two polls")
+	addChoiceFlag(command, &f.rebalanceAction, "aws-rebalance", "", "response to a rebalance recommendation", string(notice.ActionCordon), string(notice.ActionDrain), string(notice.ActionIgnore))
+	addDurationFlag(command, &f.config.GCPNotice, "gcp-notice", notice.DefaultGCPNotice, "time that a preempted GCP instance has left")
+}
+
+// buildConfig returns nil unless a source is selected.
+func (f *noticeFlags) buildConfig() (*notice.Config, error) {
+	if f.config.Source == "none" {
+		if f.config.Endpoint != "" {
+			return nil, fmt.Errorf("--notice-endpoint %s has no effect without --notice-source", f.config.Endpoint)
+		}
+		return nil, nil
+	}
+	f.config.Endpoint, f.config.RebalanceAction = cmp.Or(f.config.Endpoint, notice.CloudEndpoint), notice.Action(f.rebalanceAction)
+	return &f.config, f.config.Validate()
 }
 
 // handleStopSignals closes the returned channel at the first signal and calls abort at the second.
@@ -169,13 +223,15 @@ func newGatewayCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := node.validate(); err != nil {
-				return err
+				return exitError{err, exitUsage}
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
 			defer stop()
 			logger := node.newLogger(command)
 			authority, err := agent.JoinCluster(ctx, node.dataDirectory, node.tokenFile, node.seeds, logger)
-			if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			return gateway.Run(ctx, gateway.Config{

@@ -1,6 +1,14 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
 	"evac/internal/units"
 )
 
@@ -32,4 +40,69 @@ func (f quantityFlag) String() string {
 		return "0"
 	}
 	return f.format(*f.value)
+}
+
+// choiceFlag is a flag with a fixed set of values.
+type choiceFlag struct {
+	value   *string
+	choices []string
+}
+
+// addChoiceFlag adds a flag whose default is the first of choices, which may be empty.
+func addChoiceFlag(command *cobra.Command, value *string, name, shorthand, usage string, choices ...string) {
+	if *value = choices[0]; *value == "" {
+		choices = choices[1:]
+	}
+	command.Flags().VarP(choiceFlag{value, choices}, name, shorthand, usage+": "+strings.Join(choices, ", "))
+	registerCompletion(command, name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func (f choiceFlag) Type() string { return "string" }
+
+func (f choiceFlag) String() string { return *f.value }
+
+func (f choiceFlag) Set(text string) error {
+	if !slices.Contains(f.choices, strings.ToLower(text)) {
+		return fmt.Errorf("%q is not one of %s", text, strings.Join(f.choices, ", "))
+	}
+	*f.value = strings.ToLower(text)
+	return nil
+}
+
+// durationFlag is a non-negative duration that may also be a whole number of days, such as 30d.
+type durationFlag struct{ value *time.Duration }
+
+const dayDuration = 24 * time.Hour
+
+func addDurationFlag(command *cobra.Command, value *time.Duration, name string, defaultValue time.Duration, usage string) {
+	*value = defaultValue
+	command.Flags().Var(durationFlag{value}, name, usage)
+}
+
+func (f durationFlag) Type() string { return "duration" }
+
+func (f durationFlag) String() string {
+	switch duration := *f.value; {
+	case duration == 0:
+		return "0"
+	case duration%dayDuration == 0:
+		return fmt.Sprintf("%dd", duration/dayDuration)
+	default:
+		return duration.String()
+	}
+}
+
+func (f durationFlag) Set(text string) error {
+	compact := strings.ToLower(strings.Join(strings.Fields(text), ""))
+	duration, err := time.ParseDuration(compact)
+	if days, hasDays := strings.CutSuffix(compact, "d"); hasDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(days, 10, 16)
+		duration = time.Duration(dayCount) * dayDuration
+	}
+	if err != nil || duration < 0 {
+		return fmt.Errorf("%q is not a duration such as 30s, 10m, 12h or 7d", text)
+	}
+	*f.value = duration
+	return nil
 }

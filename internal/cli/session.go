@@ -1,82 +1,103 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"os/signal"
 	"strings"
-	"text/tabwriter"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"evac/api/client"
 )
 
+// defaultAPIPort belongs to an agent that listens on port 7400.
+const defaultAPIPort = "7403"
+
 // session is what a client command works with.
 type session struct {
 	*client.Client
-	output io.Writer
-	asJSON bool
+	printer
+	input io.Reader
+	// messages receives progress and prompts, so that the output holds only the result.
+	messages io.Writer
 }
 
 // newClientCommand completes command with the connection flags, and runs run with a session.
 func newClientCommand(command *cobra.Command, run func(ctx context.Context, s *session, arguments []string) error) *cobra.Command {
-	var servers, credentialsPath, format string
+	s := &session{}
+	var timeout time.Duration
 	flags := command.Flags()
-	flags.StringVar(&servers, "server", "", "comma-separated `HOST:PORT` of agents' APIs (default $EVAC_SERVER)")
-	flags.StringVar(&credentialsPath, "credentials", "", "credentials `file` (default $EVAC_CREDENTIALS)")
-	flags.StringVarP(&format, "output", "o", "table", "table or json")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if format != "table" && format != "json" {
-			return fmt.Errorf("--output %q is neither table nor json", format)
-		}
-		servers, credentialsPath = cmp.Or(servers, os.Getenv("EVAC_SERVER")), cmp.Or(credentialsPath, os.Getenv("EVAC_CREDENTIALS"))
-		if servers == "" || credentialsPath == "" {
-			return errors.New("no cluster is selected; set --server and --credentials, or EVAC_SERVER and EVAC_CREDENTIALS, or use evac dev exec")
-		}
-		credentials, err := client.LoadCredentials(credentialsPath)
-		if err != nil {
+	flags.String("server", "", "comma-separated `HOST[:PORT]` of any agents' APIs (default $EVAC_SERVER; port "+defaultAPIPort+")")
+	flags.String("credentials", "", "credentials `file` (default $EVAC_CREDENTIALS)")
+	addDurationFlag(command, &timeout, "timeout", 0, "limit for the whole command (default: none)")
+	s.registerOutputFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if s.Client, err = openClient(command); err != nil {
 			return err
 		}
-		api, err := client.New(client.Config{Servers: strings.Split(servers, ","), Credentials: credentials})
-		if err != nil {
-			return err
+		defer s.Close()
+		s.input, s.output, s.messages = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+		defer stop()
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
 		}
-		defer api.Close()
-		return run(command.Context(), &session{Client: api, output: command.OutOrStdout(), asJSON: format == "json"}, arguments)
+		return run(ctx, s, arguments)
 	}
 	return command
 }
 
-// printResult prints response as JSON, or else the tab-separated rows that printRows writes.
-func (s *session) printResult(response proto.Message, printRows func(table io.Writer)) error {
-	if s.asJSON {
-		data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(response)
-		if err == nil {
-			_, err = fmt.Fprintf(s.output, "%s\n", data)
+// openClient reads the flags that newClientCommand has added to command.
+func openClient(command *cobra.Command) (*client.Client, error) {
+	serverList := cmp.Or(command.Flag("server").Value.String(), os.Getenv("EVAC_SERVER"))
+	credentialsPath := cmp.Or(command.Flag("credentials").Value.String(), os.Getenv("EVAC_CREDENTIALS"))
+	if serverList == "" || credentialsPath == "" {
+		return nil, newExitError(exitUsage, "no cluster is selected; set --server and --credentials, or EVAC_SERVER and EVAC_CREDENTIALS, or use evac dev exec")
+	}
+	credentials, err := client.LoadCredentials(credentialsPath)
+	if err != nil {
+		return nil, newExitError(exitDenied, "%w; evac init and evac credentials create write such a file", err)
+	}
+	config := client.Config{Credentials: credentials}
+	for _, server := range strings.Fields(strings.ReplaceAll(serverList, ",", " ")) {
+		server = strings.TrimSuffix(strings.TrimPrefix(server, "https://"), "/")
+		if _, _, err := net.SplitHostPort(server); err != nil {
+			server = net.JoinHostPort(strings.Trim(server, "[]"), defaultAPIPort)
 		}
-		return err
+		config.Servers = append(config.Servers, server)
 	}
-	table := tabwriter.NewWriter(s.output, 0, 0, 2, ' ', 0)
-	printRows(table)
-	return table.Flush()
+	api, err := client.New(config)
+	if err != nil {
+		return nil, exitError{err, exitUsage}
+	}
+	return api, nil
 }
 
-func printRow(table io.Writer, cells ...any) {
-	texts := make([]string, len(cells))
-	for index, cell := range cells {
-		texts[index] = cmp.Or(fmt.Sprint(cell), "-")
+// askConfirmation returns nil if the user types "yes".
+func (s *session) askConfirmation(ctx context.Context, warning string) error {
+	fmt.Fprintf(s.messages, "%s\nType yes to continue: ", warning)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(s.input).ReadString('\n') // The end of the input declines.
+		answers <- answer
+	}()
+	select {
+	case answer := <-answers:
+		if strings.EqualFold(strings.TrimSpace(answer), "yes") {
+			return nil
+		}
+		return newExitError(exitConflict, "not confirmed; nothing was changed")
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	fmt.Fprintln(table, strings.Join(texts, "\t"))
-}
-
-// formatState turns VM_STATE_DISK_LOST into disk_lost.
-func formatState(state fmt.Stringer) string {
-	_, name, _ := strings.Cut(state.String(), "_STATE_")
-	return strings.ToLower(name)
 }

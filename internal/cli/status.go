@@ -7,34 +7,68 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/units"
 )
 
 func newStatusCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "status", Short: "Summarize the cluster", Args: cobra.NoArgs},
+	var isCheck bool
+	command := newClientCommand(&cobra.Command{Use: "status", Short: "Summarize the cluster and name its problems", Args: cobra.NoArgs},
 		func(ctx context.Context, s *session, _ []string) error {
 			status, err := s.GetStatus(ctx, &evacv1.GetStatusRequest{})
 			if err != nil {
 				return err
 			}
-			return s.printResult(status, func(table io.Writer) {
-				printRow(table, "Cluster:", status.ClusterId)
-				printRow(table, "Hosts:", formatCounts(status.HostCounts))
-				printRow(table, "Gateways:", status.GatewayCount)
-				printRow(table, "VMs:", formatCounts(status.VmCounts))
-				printRow(table, "Memory:", units.FormatBytes(status.MemoryUsedBytes)+" of "+units.FormatBytes(status.MemoryBytes))
-				printRow(table, "Disk:", units.FormatBytes(status.DiskUsedBytes)+" of "+units.FormatBytes(status.DiskBytes))
-				printRow(table, "Disks short of copies:", len(status.DegradedDisks))
-				printRow(table, "Disks on spot hosts only:", status.SpotOnlyDiskCount)
-				printRow(table, "Groups short of voters:", len(status.DegradedGroups))
-				printRow(table, "Catalog shards:", fmt.Sprintf("%d of %d available", status.AvailableCatalogShardCount, status.CatalogShardCount))
-			})
+			problems := listProblems(status)
+			err = s.printResult(status, func(table io.Writer) { printStatus(table, status, problems) })
+			if err == nil && isCheck && len(problems) > 0 {
+				return newExitError(exitAtRisk, "%s", strings.Join(problems, "\n"))
+			}
+			return err
 		})
+	command.Flags().BoolVar(&isCheck, "check", false, "exit with status 8 if there is a problem")
+	return command
+}
+
+func printStatus(table io.Writer, status *evacv1.GetStatusResponse, problems []string) {
+	printRow(table, "Cluster:", status.ClusterId)
+	printRow(table, "Hosts:", formatCounts(status.HostCounts))
+	printRow(table, "Gateways:", status.GatewayCount)
+	printRow(table, "VMs:", formatCounts(status.VmCounts))
+	printRow(table, "Memory:", formatUsage(status.MemoryUsedBytes, status.MemoryBytes))
+	printRow(table, "Disk:", formatUsage(status.DiskUsedBytes, status.DiskBytes))
+	printRow(table, "Disks short of copies:", formatCountedNames(status.DegradedDisks))
+	printRow(table, "Disks on spot hosts only:", status.SpotOnlyDiskCount)
+	printRow(table, "Groups short of voters:", formatCountedNames(status.DegradedGroups))
+	printRow(table, "Catalog shards:", fmt.Sprintf("%d of %d available", status.AvailableCatalogShardCount, status.CatalogShardCount))
+	if len(problems) == 0 {
+		printRow(table, "Problems:", "none")
+	}
+	for _, problem := range problems {
+		printRow(table, "Problem:", problem)
+	}
+}
+
+// listProblems names the next step for each problem.
+func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
+	addProblem := func(count int32, description string) {
+		if count > 0 {
+			problems = append(problems, fmt.Sprintf(description, count))
+		}
+	}
+	addProblem(status.CatalogShardCount-status.AvailableCatalogShardCount,
+		"catalog shards without a majority: %d, so the VM figures are incomplete; restart their hosts, or see evac catalog recover --help")
+	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one; see evac vm list --state disk_lost")
+	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
+	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
+	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")
+	addProblem(int32(len(status.DegradedGroups))+status.DegradedCatalogShardCount, "groups short of voters: %d; they are repaired while they have a majority")
+	if status.GatewayCount == 0 {
+		problems = append(problems, "no gateway runs, so clients cannot reach VMs; start evac gateway")
+	}
+	return problems
 }
 
 func formatCounts(counts map[string]int32) string {
@@ -43,23 +77,4 @@ func formatCounts(counts map[string]int32) string {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[state], state))
 	}
 	return strings.Join(parts, ", ")
-}
-
-func newEventsCommand() *cobra.Command {
-	request := &evacv1.ListEventsRequest{}
-	command := newClientCommand(&cobra.Command{Use: "events", Short: "List events", Args: cobra.NoArgs},
-		func(ctx context.Context, s *session, _ []string) error {
-			response, err := s.ListEvents(ctx, request)
-			if err != nil {
-				return err
-			}
-			return s.printResult(response, func(table io.Writer) {
-				printRow(table, "TIME", "TYPE", "VM", "HOST", "FROM", "CAUSE", "MESSAGE")
-				for _, event := range response.Events {
-					printRow(table, event.Time.AsTime().Format(time.RFC3339), event.Type, event.Vm, event.Host, event.PreviousHost, event.Cause, event.Message)
-				}
-			})
-		})
-	command.Flags().StringVar(&request.Vm, "vm", "", "only the events of this VM")
-	return command
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"time"
 
@@ -11,57 +12,130 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/units"
+	"evac/internal/workqueue"
+)
+
+const (
+	defaultDriver = "process"
+	// bootTimeout is how long vm create waits for the guest to run.
+	bootTimeout      = time.Minute
+	bootPollInterval = 20 * time.Millisecond
 )
 
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
-	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMMigrateCommand(), newVMDeleteCommand(), newVMRecoverCommand())
+	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
+		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand())
 	return command
+}
+
+// newSingleVMCommand returns a client command whose argument is the name of an existing VM.
+func newSingleVMCommand(command *cobra.Command, run func(ctx context.Context, s *session, name string) error) *cobra.Command {
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), completeVMs
+	return newClientCommand(command, func(ctx context.Context, s *session, arguments []string) error { return run(ctx, s, arguments[0]) })
+}
+
+func addPlacementFlags(command *cobra.Command, spec *evacv1.VMSpec) {
+	flags := command.Flags()
+	flags.Int32Var(&spec.Priority, "priority", 0, "higher priorities are saved first when not every VM can be")
+	flags.StringToStringVarP(&spec.Labels, "label", "l", nil, "label as `key=value`; repeatable")
+	flags.StringVar(&spec.AntiAffinityGroup, "anti-affinity", "", "VMs of one `group` are kept on different hosts")
 }
 
 func newVMCreateCommand() *cobra.Command {
-	spec := &evacv1.VMSpec{}
-	command := newClientCommand(&cobra.Command{Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, s *session, arguments []string) error {
-			spec.Name = arguments[0]
-			response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: spec})
-			if err != nil {
-				return err
+	spec := &evacv1.VMSpec{MemoryBytes: 64 << 20, DiskBytes: 1 << 30}
+	command := newClientCommand(&cobra.Command{
+		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing.",
+		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby",
+	}, func(ctx context.Context, s *session, arguments []string) error {
+		spec.Name = arguments[0]
+		response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: spec})
+		if err != nil {
+			return err
+		}
+		if !response.Created {
+			printLine(s.messages, "VM %s already exists with these settings.", spec.Name)
+		}
+		for start := time.Now(); response.Vm.State == evacv1.VMState_VM_STATE_STARTING && time.Since(start) < bootTimeout; {
+			if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
+				return fmt.Errorf("VM %s exists but is still starting: %w", spec.Name, err)
 			}
-			return s.printResult(response, func(table io.Writer) { printVMs(table, response.Vm) })
-		})
-	spec.MemoryBytes, spec.DiskBytes = 64<<20, 1<<30
+			if current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: spec.Name}); err == nil {
+				response.Vm = current.Vm
+			}
+		}
+		if err := s.printVMs(response, response.Vm); err != nil || !response.Created {
+			return err
+		}
+		return checkRunning(response.Vm)
+	})
 	flags := command.Flags()
 	flags.Var(newBytesFlag(&spec.MemoryBytes), "memory", "memory size")
 	flags.Var(newBytesFlag(&spec.DiskBytes), "disk", "disk size")
-	flags.Int32Var(&spec.Priority, "priority", 0, "higher priorities are saved first when not every VM can be")
-	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`")
+	flags.StringVar(&spec.Driver, "driver", defaultDriver, "`name` of the driver that runs the guest")
+	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
+	addPlacementFlags(command, spec)
 	return command
 }
 
-func printVMs(table io.Writer, vms ...*evacv1.VM) {
-	printRow(table, "NAME", "STATE", "HOST", "ADDRESS", "MEMORY", "DISK", "EPOCH")
-	for _, vm := range vms {
-		printRow(table, vm.Spec.Name, formatState(vm.State), vm.Host, vm.Address,
-			units.FormatBytes(vm.Spec.MemoryBytes), units.FormatBytes(vm.Spec.DiskBytes), vm.Epoch)
+func isRunning(vm *evacv1.VM) bool {
+	return vm.State == evacv1.VMState_VM_STATE_RUNNING || vm.State == evacv1.VMState_VM_STATE_MIGRATING
+}
+
+func checkRunning(vm *evacv1.VM) error {
+	if isRunning(vm) {
+		return nil
 	}
+	return fmt.Errorf("VM %s is %s; see evac events --vm %[1]s", vm.Spec.Name, describeVMState(vm))
+}
+
+func describeVMState(vm *evacv1.VM) string {
+	switch {
+	case vm.MigrationTarget != "":
+		return formatEnum(vm.State) + " to " + vm.MigrationTarget
+	case vm.StateReason != "":
+		return formatEnum(vm.State) + " (" + vm.StateReason + ")"
+	}
+	return formatEnum(vm.State)
+}
+
+// printVMs prints response as JSON, or else vms as a table.
+func (s *session) printVMs(response any, vms ...*evacv1.VM) error {
+	return s.printResult(response, func(table io.Writer) {
+		printRow(table, "NAME", "STATE", "HOST", "ADDRESS", "MEMORY", "DISK", "PRIORITY", "LABELS")
+		for _, vm := range vms {
+			printRow(table, vm.Spec.Name, formatEnum(vm.State), vm.Host, vm.Address,
+				units.FormatBytes(vm.Spec.MemoryBytes), units.FormatBytes(vm.Spec.DiskBytes), vm.Spec.Priority, formatPairs(vm.Spec.Labels))
+		}
+	})
 }
 
 func newVMListCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "list", Short: "List VMs", Args: cobra.NoArgs},
-		func(ctx context.Context, s *session, _ []string) error {
-			response, err := s.ListVMs(ctx, &evacv1.ListVMsRequest{})
-			if err != nil {
-				return err
-			}
-			return s.printResult(response, func(table io.Writer) { printVMs(table, response.Vms...) })
-		})
+	request := &evacv1.ListVMsRequest{}
+	var state string
+	command := newClientCommand(&cobra.Command{
+		Use: "list", Aliases: []string{"ls"}, Short: "List VMs", Args: cobra.NoArgs,
+		Long: "List the VMs that match all filters. The list can lag by about a second; evac vm show is current.",
+	}, func(ctx context.Context, s *session, _ []string) error {
+		request.State = evacv1.VMState(evacv1.VMState_value["VM_STATE_"+strings.ToUpper(state)])
+		response, err := s.ListVMs(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printVMs(response, response.Vms...)
+	})
+	command.Flags().StringVar(&request.Host, "host", "", "only VMs on this `host`")
+	command.Flags().StringToStringVarP(&request.Labels, "label", "l", nil, "only VMs with this `key=value`; repeatable")
+	addChoiceFlag(command, &state, "state", "", "only VMs in this state", append([]string{""}, listEnumNames(evacv1.VMState_name)...)...)
+	registerCompletion(command, "host", completeHosts)
+	return command
 }
 
 func newVMShowCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "show NAME", Short: "Show a VM with its disk replicas and groups", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, s *session, arguments []string) error {
-			response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: arguments[0]})
+	return newSingleVMCommand(&cobra.Command{Use: "show NAME", Short: "Show a VM with its disk replicas and groups"},
+		func(ctx context.Context, s *session, name string) error {
+			response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
 			if err != nil {
 				return err
 			}
@@ -71,13 +145,19 @@ func newVMShowCommand() *cobra.Command {
 
 func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Name:", vm.Spec.Name)
-	printRow(table, "State:", strings.TrimSpace(formatState(vm.State)+" "+vm.StateReason))
+	printRow(table, "State:", describeVMState(vm))
 	printRow(table, "Host:", vm.Host)
 	printRow(table, "Address:", vm.Address)
 	printRow(table, "Memory:", units.FormatBytes(vm.Spec.MemoryBytes))
 	printRow(table, "Disk:", units.FormatBytes(vm.Spec.DiskBytes))
+	printRow(table, "Priority:", vm.Spec.Priority)
+	printRow(table, "Labels:", formatPairs(vm.Spec.Labels))
+	printRow(table, "Anti-affinity:", vm.Spec.AntiAffinityGroup)
+	printRow(table, "Driver:", strings.TrimSpace(vm.Spec.Driver+" "+formatPairs(vm.Spec.DriverOptions)))
+	printRow(table, "Created:", vm.CreateTime.AsTime().Format(time.RFC3339))
 	printRow(table, "Epoch:", vm.Epoch)
 	printRow(table, "Boot ID:", vm.BootId)
+	printRow(table, "Standby holder:", vm.StandbyHolder)
 	for _, replica := range vm.DiskReplicas {
 		state := "rebuilding"
 		if replica.Complete {
@@ -86,46 +166,95 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 		printRow(table, "Disk replica:", fmt.Sprintf("%s (zone %s, %s)", replica.Host, replica.Zone, state))
 	}
 	for _, group := range vm.Groups {
-		printRow(table, "Group "+group.Kind+":", fmt.Sprintf("leader %s, voters %s", group.Leader, strings.Join(group.Voters, " ")))
+		description := "no answer"
+		if group.Leader != "" {
+			description = fmt.Sprintf("leader %s; voters %s", group.Leader, formatNames(group.Voters))
+		}
+		if len(group.Learners) > 0 {
+			description += "; learners " + formatNames(group.Learners)
+		}
+		printRow(table, "Group "+group.Kind+":", description)
 	}
 }
 
-func newVMMigrateCommand() *cobra.Command {
-	request := &evacv1.MigrateVMRequest{}
-	command := newClientCommand(&cobra.Command{Use: "migrate NAME", Short: "Move a VM to another host, live", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, s *session, arguments []string) error {
-			request.Name = arguments[0]
-			response, err := s.MigrateVM(ctx, request)
+func newVMUpdateCommand() *cobra.Command {
+	changes := &evacv1.VMSpec{}
+	var removedLabels []string
+	command := &cobra.Command{
+		Use: "update NAME", Short: "Change the labels, priority or anti-affinity group of a VM",
+		Long: "Change the settings that the flags name. The VM keeps running where it is; a new anti-affinity group\napplies to its next move.",
+	}
+	flags := command.Flags()
+	addPlacementFlags(command, changes)
+	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
+	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label")
+	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
+		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		spec := current.Vm.Spec
+		if flags.Changed("priority") {
+			spec.Priority = changes.Priority
+		}
+		if flags.Changed("anti-affinity") {
+			spec.AntiAffinityGroup = changes.AntiAffinityGroup
+		}
+		if spec.Labels == nil {
+			spec.Labels = map[string]string{}
+		}
+		for _, key := range removedLabels {
+			delete(spec.Labels, key)
+		}
+		maps.Copy(spec.Labels, changes.Labels)
+		response, err := s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: spec})
+		if err != nil {
+			return err
+		}
+		return s.printVMs(response, response.Vm)
+	})
+}
+
+func newVMStopCommand() *cobra.Command {
+	return newSingleVMCommand(&cobra.Command{Use: "stop NAME", Short: "Power a VM off; it loses its memory and keeps its disk and address"},
+		func(ctx context.Context, s *session, name string) error {
+			response, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name})
 			if err != nil {
 				return err
 			}
-			return s.printResult(response, func(table io.Writer) {
-				fmt.Fprintf(table, "%s moved to %s: %s in %v, paused for %v\n", request.Name, response.Vm.Host, units.FormatBytes(response.SentBytes),
-					response.Duration.AsDuration().Round(time.Millisecond), response.Pause.AsDuration().Round(100*time.Microsecond))
-			})
+			return s.printVMs(response, response.Vm)
 		})
-	command.Flags().StringVar(&request.TargetHost, "to", "", "target `host` (default: the best one)")
-	return command
+}
+
+func newVMStartCommand() *cobra.Command {
+	return newSingleVMCommand(&cobra.Command{Use: "start NAME", Short: "Boot a stopped VM"},
+		func(ctx context.Context, s *session, name string) error {
+			response, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name})
+			if err != nil {
+				return err
+			}
+			if err := s.printVMs(response, response.Vm); err != nil {
+				return err
+			}
+			return checkRunning(response.Vm)
+		})
 }
 
 func newVMDeleteCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, s *session, arguments []string) error {
-			response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: arguments[0]})
+	var isConfirmed bool
+	command := newSingleVMCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk"},
+		func(ctx context.Context, s *session, name string) error {
+			if !isConfirmed && getTerminalSize(s.input) != nil {
+				if err := s.askConfirmation(ctx, fmt.Sprintf("This deletes VM %q and every copy of its disk.", name)); err != nil {
+					return err
+				}
+			}
+			response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name})
 			if err != nil {
 				return err
 			}
-			return s.printResult(response, func(table io.Writer) { fmt.Fprintf(table, "%s deleted\n", arguments[0]) })
+			return s.printResult(response, func(table io.Writer) { printLine(table, "%s deleted", name) })
 		})
-}
-
-func newVMRecoverCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "recover NAME", Short: "Rebuild a VM's groups after most of their hosts are gone for good", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, s *session, arguments []string) error {
-			response, err := s.RecoverGroups(ctx, &evacv1.RecoverGroupsRequest{Vm: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return s.printResult(response, func(table io.Writer) { fmt.Fprintf(table, "%d groups rebuilt\n", len(response.RecoveredGroups)) })
-		})
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation on a terminal")
+	return command
 }

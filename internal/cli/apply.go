@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/manifest"
+	"evac/internal/yamlfile"
+)
+
+const maxConcurrentChanges = 8
+
+type applyOptions struct {
+	path                                string
+	isDryRun, allowsStop, allowsReplace bool
+	pruneLabels                         map[string]string
+}
+
+// changeReport is one row of the result.
+type changeReport struct {
+	VM     string          `json:"vm"`
+	Action manifest.Action `json:"action"`
+	Detail string          `json:"detail"`
+	// Result is "planned", "refused", "done" or "failed".
+	Result string `json:"result"`
+	Error  string `json:"error,omitempty"`
+}
+
+func newApplyCommand() *cobra.Command {
+	var options applyOptions
+	command := newClientCommand(&cobra.Command{
+		Use: "apply -f FILE", Short: "Make the VMs match a YAML manifest", Args: cobra.NoArgs,
+		Long: `Create, update and start VMs until they match a manifest. Stopping, replacing and deleting each need a
+flag. If the manifest needs one that is missing, nothing is changed and the exit status is 4.
+
+  vms:
+    - name: lobby-1                # required
+      memory: 4GiB                 # required
+      disk: 100GiB                 # required
+      priority: 5                  # default 0
+      labels: {app: lobby}
+      anti_affinity_group: lobby
+      driver: process              # default
+      options: {dirty_rate: 10MiB/s}
+      state: running               # default; or stopped
+
+A change of memory, disk, driver or options replaces the VM.`,
+		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
+	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })
+	flags := command.Flags()
+	flags.StringVarP(&options.path, "file", "f", "", "manifest `file`, or - for standard input")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
+	flags.BoolVar(&options.allowsStop, "allow-stop", false, "stop running VMs, which lose their memory")
+	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "delete VMs with their disks, and create them again")
+	flags.StringToStringVar(&options.pruneLabels, "prune", nil, "delete the VMs that have this `key=value` label and are not in the manifest")
+	_ = command.MarkFlagRequired("file")
+	return command
+}
+
+func (s *session) readManifest(path string) ([]manifest.VM, error) {
+	var data []byte
+	var err error
+	if path == "-" {
+		path = "stdin"
+		data, err = yamlfile.Read(s.input)
+	} else {
+		data, err = yamlfile.ReadFile(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Parse(path, data)
+}
+
+// getMissingFlag returns the flag that change needs and that is not set.
+func (o applyOptions) getMissingFlag(change manifest.Change) string {
+	switch {
+	case change.Action == manifest.ActionReplace && !o.allowsReplace:
+		return "--allow-replace"
+	case change.Action == manifest.ActionStop && !o.allowsStop:
+		return "--allow-stop"
+	}
+	return ""
+}
+
+func (s *session) applyManifest(ctx context.Context, options applyOptions) error {
+	desired, err := s.readManifest(options.path)
+	if err != nil {
+		return exitError{err, exitUsage}
+	}
+	existing, err := s.ListVMs(ctx, &evacv1.ListVMsRequest{})
+	if err != nil {
+		return err
+	}
+	changes, unchangedCount := manifest.ListChanges(desired, existing.Vms, options.pruneLabels)
+	reports := make([]changeReport, len(changes))
+	var missingFlags []string
+	for index, change := range changes {
+		reports[index] = changeReport{VM: change.Spec.Name, Action: change.Action, Detail: change.Detail, Result: "planned"}
+		if flag := options.getMissingFlag(change); flag != "" {
+			reports[index].Result, reports[index].Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
+		}
+	}
+	var outcome error
+	if slices.Sort(missingFlags); len(missingFlags) > 0 {
+		outcome = newExitError(exitConflict, "nothing was changed, because the manifest would destroy data; to allow that, add %s", strings.Join(slices.Compact(missingFlags), " "))
+	} else if !options.isDryRun {
+		outcome = s.applyChanges(ctx, changes, reports)
+	}
+	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {
+		if len(reports) > 0 {
+			printRow(table, "VM", "ACTION", "RESULT", "DETAIL")
+		}
+		for _, report := range reports {
+			printRow(table, report.VM, report.Action, report.Result, strings.TrimSuffix(report.Detail+"; "+report.Error, "; "))
+		}
+		printLine(table, "Unchanged VMs: %d", unchangedCount)
+	}); err != nil {
+		return err
+	}
+	return outcome
+}
+
+// applyChanges prunes only after every other change has succeeded, so that a failed rename keeps the
+// old VM. It relies on the order of ListChanges.
+func (s *session) applyChanges(ctx context.Context, changes []manifest.Change, reports []changeReport) error {
+	start := 0
+	for _, end := range []int{countKeptChanges(changes), len(changes)} {
+		var firstErr error
+		failureCount := 0
+		for index, err := range mapConcurrently(changes[start:end], maxConcurrentChanges, func(change manifest.Change) error { return s.applyChange(ctx, change) }) {
+			report := &reports[start+index]
+			if report.Result = "done"; err != nil {
+				report.Result, report.Error = "failed", formatError(err)
+				if failureCount++; firstErr == nil {
+					firstErr = fmt.Errorf("VM %s: %w", report.VM, err)
+				}
+			}
+		}
+		if firstErr != nil {
+			return fmt.Errorf("%d of %d changes failed, and repeating the command retries them; %w", failureCount, len(changes), firstErr)
+		}
+		start = end
+	}
+	return nil
+}
+
+func countKeptChanges(changes []manifest.Change) int {
+	if index := slices.IndexFunc(changes, func(change manifest.Change) bool { return change.Action == manifest.ActionDelete }); index >= 0 {
+		return index
+	}
+	return len(changes)
+}
+
+func (s *session) applyChange(ctx context.Context, change manifest.Change) (err error) {
+	name, creation := change.Spec.Name, &evacv1.CreateVMRequest{Spec: change.Spec}
+	switch change.Action {
+	case manifest.ActionDelete:
+		_, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name})
+		return err
+	case manifest.ActionCreate:
+		_, err = s.CreateVM(ctx, creation)
+	case manifest.ActionReplace:
+		// The first attempt has the cluster validate the spec before anything is deleted.
+		if _, err = s.CreateVM(ctx, creation); connect.CodeOf(err) == connect.CodeAlreadyExists {
+			if _, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name}); err == nil {
+				_, err = s.CreateVM(ctx, creation)
+			}
+		}
+	default:
+		_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec})
+	}
+	switch {
+	case err != nil:
+	case change.IsStopped:
+		_, err = s.StopVM(ctx, &evacv1.StopVMRequest{Name: name})
+	case change.Action == manifest.ActionStart:
+		_, err = s.StartVM(ctx, &evacv1.StartVMRequest{Name: name})
+	}
+	return err
+}
