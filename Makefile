@@ -4,7 +4,7 @@ GOLANGCI_LINT := .tools/golangci-lint
 # Network namespaces, TUN devices and traffic control need root.
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI env "PATH=$$PATH")
 
-.PHONY: build demo test lint unit-test cluster-test test-packages generate clean
+.PHONY: build demo test lint unit-test cluster-test test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -38,6 +38,10 @@ generate:
 	GOBIN=$(CURDIR)/.tools go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
 	PATH="$(CURDIR)/.tools:$$PATH" protoc -I api --go_out=api --go_opt=paths=source_relative \
 		--connect-go_out=api --connect-go_opt=paths=source_relative,simple evac/v1/evac.proto
+
+# Writes an archive and a Debian package to dist/. Needs dpkg-deb. VERSION and GOARCH are optional.
+release:
+	packaging/build-release
 
 clean:
 	rm -rf bin dist drill-output

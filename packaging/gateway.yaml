@@ -1,0 +1,7 @@
+# Every flag of "evac gateway --help" is a key here, with _ for -.
+data_dir: /var/lib/evac-gateway
+
+# Required:
+#listen: 192.0.2.2:7400
+#join: [192.0.2.10:7400, 192.0.2.11:7400]
+#token_file: /etc/evac/join-token
