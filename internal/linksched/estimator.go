@@ -1,6 +1,9 @@
 package linksched
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// congestionDelay is the standing queue delay above which the link counts as congested.
@@ -22,6 +25,8 @@ const (
 	increaseHoldoff = 300 * time.Millisecond
 	// estimateLifetime is how long a reduced rate is kept when no traffic is limited by it.
 	estimateLifetime = 10 * time.Second
+	// averageTimeConstant spans several cycles of decrease and increase.
+	averageTimeConstant = time.Second
 )
 
 // observation summarizes one interval.
@@ -40,6 +45,9 @@ type estimator struct {
 	configuredRate float64
 	rate           float64
 	growth         float64
+	// averageRate is the exponential moving average of rate as of averageTime.
+	averageRate float64
+	averageTime time.Time
 
 	intervalStart  time.Time
 	byteCounts     [2]int // per direction, since intervalStart
@@ -52,7 +60,13 @@ type estimator struct {
 }
 
 func newEstimator(configuredRate float64) estimator {
-	return estimator{configuredRate: configuredRate, rate: configuredRate, growth: minGrowth}
+	return estimator{configuredRate: configuredRate, rate: configuredRate, averageRate: configuredRate, growth: minGrowth}
+}
+
+// updateAverage must precede every change of rate.
+func (e *estimator) updateAverage(now time.Time) {
+	e.averageRate = e.rate + (e.averageRate-e.rate)*math.Exp(-now.Sub(e.averageTime).Seconds()/averageTimeConstant.Seconds())
+	e.averageTime = now
 }
 
 func (e *estimator) startInterval(now time.Time) {
@@ -61,6 +75,7 @@ func (e *estimator) startInterval(now time.Time) {
 
 // updateRate evaluates the interval and returns the time for which grants must stop to drain the queue.
 func (e *estimator) updateRate(now time.Time, observed observation) (drainDuration time.Duration) {
+	e.updateAverage(now)
 	if observed.wasExhausted {
 		e.confirmedTime = now
 	}
@@ -89,6 +104,7 @@ func (e *estimator) expireRate(now time.Time) bool {
 	if e.rate == e.configuredRate || now.Sub(e.confirmedTime) < estimateLifetime {
 		return false
 	}
+	e.updateAverage(now)
 	e.rate = e.configuredRate
 	return true
 }

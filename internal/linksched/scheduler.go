@@ -52,6 +52,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 func (s *Scheduler) RecordSent(class Class, peer ids.HostID, wireBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.counters[Egress][class] += int64(wireBytes)
 	s.recordTransferLocked(Egress, class, peer, wireBytes, wireBytes)
 }
 
@@ -59,12 +60,13 @@ func (s *Scheduler) RecordSent(class Class, peer ids.HostID, wireBytes int) {
 func (s *Scheduler) RecordReceived(class Class, wireBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.counters[Ingress][class] += int64(wireBytes)
 	s.recordTransferLocked(Ingress, class, 0, wireBytes, wireBytes)
 }
 
-// recordTransferLocked counts wireBytes, of which ungrantedBytes have not been deducted yet.
+// recordTransferLocked charges the link with wireBytes, of which ungrantedBytes have not been
+// deducted yet. The caller updates the counter of the class.
 func (s *Scheduler) recordTransferLocked(direction Direction, class Class, peer ids.HostID, wireBytes, ungrantedBytes int) {
-	s.counters[direction][class] += int64(wireBytes)
 	if direction == Egress {
 		s.sentPerPeer[peer] += int64(wireBytes)
 	}
@@ -91,6 +93,17 @@ func (s *Scheduler) GetRate() int64 {
 	defer s.mu.Unlock()
 	s.expireEstimateLocked(time.Now())
 	return int64(s.estimator.rate)
+}
+
+// GetAverageRate returns a moving average of GetRate over about a second. Plans should use it,
+// because GetRate oscillates while it is below the configured rate.
+func (s *Scheduler) GetAverageRate() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	s.expireEstimateLocked(now)
+	s.estimator.updateAverage(now)
+	return int64(s.estimator.averageRate)
 }
 
 // GetSentBytes returns the wire bytes sent in the class.

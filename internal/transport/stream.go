@@ -140,6 +140,20 @@ func (s *Stream) SetClass(class linksched.Class) {
 	s.changePriorityLocked(min(class, linksched.ClassCount-1), s.rank)
 }
 
+// SetAccountingClass makes this host count the stream's later bytes under class. It does not
+// change the priority.
+func (s *Stream) SetAccountingClass(class linksched.Class) {
+	s.sendFlow.SetAccountingClass(class)
+	s.receiveFlow.SetAccountingClass(class)
+}
+
+// CountControlAs makes this host count the stream's bytes under class while the stream has
+// ClassControl, so that urgent bulk data does not appear as control traffic.
+func (s *Stream) CountControlAs(class linksched.Class) {
+	s.sendFlow.CountControlAs(class)
+	s.receiveFlow.CountControlAs(class)
+}
+
 // SetRank changes the rank of both directions, on both hosts. Among the streams of one class that
 // one host sends, a lower rank has strict priority. The initial rank is zero.
 func (s *Stream) SetRank(rank int) {
