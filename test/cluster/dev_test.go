@@ -76,6 +76,7 @@ func (c devCluster) waitUntilOutputContains(expected string, command ...string) 
 }
 
 func TestCommandLineLifeCycle(t *testing.T) {
+	const exitNotFound, exitConflict, exitNoCapacity = 3, 4, 5
 	c := startDevCluster(t)
 	requireSubstring(t, c.runEvac(1, "dev", "up"), "already running")
 	requireSubstring(t, c.runClient(0, "evac", "status"), "4 ready")
@@ -86,9 +87,9 @@ func TestCommandLineLifeCycle(t *testing.T) {
 	c.waitUntilOutputContains(created.Address, "evac", "vm", "list")
 	c.requireReply(created, "1", "INCR", "visits")
 	c.requireReply(created, "OK", "DISK.WRITE", "3", "durable")
-	requireSubstring(t, c.runClient(1, "evac", "vm", "create", "lobby", "--memory", "32MiB"), "lobby")
-	requireSubstring(t, c.runClient(1, "evac", "vm", "create", "oversized", "--memory", "1GiB"), "memory")
-	requireSubstring(t, c.runClient(1, "evac", "vm", "show", "oversized"), "oversized")
+	requireSubstring(t, c.runClient(exitConflict, "evac", "vm", "create", "lobby", "--memory", "32MiB"), "lobby")
+	requireSubstring(t, c.runClient(exitNoCapacity, "evac", "vm", "create", "oversized", "--memory", "1GiB"), "memory")
+	requireSubstring(t, c.runClient(exitNotFound, "evac", "vm", "show", "oversized"), "oversized")
 
 	c.runClient(0, "evac", "host", "revoke", created.Host, "--notice", "10m")
 	c.waitUntilOutputContains("host_released", "evac", "events")
