@@ -12,7 +12,8 @@ import (
 )
 
 // The timeouts of a round are counted in ticks, so that a freeze of the local process does not
-// expire them. They start when a complete replica has acknowledged the batch.
+// expire them. They start when a complete replica has acknowledged the batch, or when a replica is
+// added later than that.
 const (
 	roundTickInterval = 50 * time.Millisecond
 	// failingTickLimit applies to a replica whose last request returned an error.
@@ -37,6 +38,8 @@ type delivery struct {
 	err     error
 	// retryTick is the tick from which the request is repeated under the same version.
 	retryTick int
+	// firstLagTick is the round's lagTickCount when the replica joined the round.
+	firstLagTick int
 }
 
 type deliveryResult struct {
@@ -91,7 +94,7 @@ func (d *Device) replicateBatch(batch replicastore.Batch, needsRedundancy bool) 
 func (r *round) getDelivery(replica diskrecord.Replica) *delivery {
 	key := replicaKey{replica.Host, replica.JoinVersion}
 	if r.deliveries[key] == nil {
-		r.deliveries[key] = &delivery{}
+		r.deliveries[key] = &delivery{firstLagTick: r.lagTickCount}
 	}
 	return r.deliveries[key]
 }
@@ -181,8 +184,9 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 		if state.isAcknowledged {
 			continue
 		}
+		lagTickCount := r.lagTickCount - state.firstLagTick
 		if errors.Is(state.err, replicastore.ErrNotFound) || errors.Is(state.err, replicastore.ErrDiverged) ||
-			state.err != nil && r.lagTickCount >= failingTickLimit || r.lagTickCount >= silentTickLimit ||
+			state.err != nil && lagTickCount >= failingTickLimit || lagTickCount >= silentTickLimit ||
 			r.device.store.isSuspect(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
