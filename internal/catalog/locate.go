@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +22,15 @@ type locateRequest struct {
 	VM    ids.VMID
 }
 
-var locateMethod = transport.Method[locateRequest, []ids.HostID]{Name: "catalog.locate", Class: linksched.ClassControl}
+// Location is what a shard replica knows about a VM ID.
+type Location struct {
+	// Voters may be outdated.
+	Voters []ids.HostID `cbor:",omitempty"`
+	// IsRemoved proves that the VM has been deleted.
+	IsRemoved bool `cbor:",omitempty"`
+}
+
+var locateMethod = transport.Method[locateRequest, Location]{Name: "catalog.locate", Class: linksched.ClassControl}
 
 var peekMethod = transport.Method[string, Summary]{Name: "catalog.peek", Class: linksched.ClassControl}
 
@@ -49,22 +56,29 @@ func LocateGroup(ctx context.Context, t *transport.Transport, members membership
 	if group.Kind == ids.KindCatalog {
 		return listShardHosts(members, Shard(group.Key))
 	}
+	return LocateVM(ctx, t, members, ids.VMID(group.Key)).Voters
+}
+
+// LocateVM returns the zero Location if no shard replica that answers knows vm.
+func LocateVM(ctx context.Context, t *transport.Transport, members membership.Directory, vm ids.VMID) Location {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	var results [ShardCount][]ids.HostID
+	var found Location
+	var once sync.Once
 	var calls sync.WaitGroup
 	for shard := range Shard(ShardCount) {
 		if hosts := listShardHosts(members, shard); len(hosts) > 0 {
 			calls.Go(func() {
-				results[shard], _ = locateMethod.Call(ctx, t, hosts[rand.N(len(hosts))], locateRequest{Shard: shard, VM: ids.VMID(group.Key)})
-				if len(results[shard]) > 0 {
+				location, err := locateMethod.Call(ctx, t, hosts[rand.N(len(hosts))], locateRequest{Shard: shard, VM: vm})
+				if err == nil && (location.IsRemoved || len(location.Voters) > 0) {
+					once.Do(func() { found = location })
 					cancel()
 				}
 			})
 		}
 	}
 	calls.Wait()
-	return slices.Concat(results[:]...)
+	return found
 }
 
 func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {
@@ -86,11 +100,11 @@ func (c *Client) ServeLocations(t *transport.Transport) {
 		})
 		return entry.Summary, nil
 	})
-	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (hosts []ids.HostID, _ error) {
+	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (location Location, _ error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
 			entry, _ := shardState{state}.getEntry(string(state.Get(namePrefix + request.VM.String())))
-			hosts = entry.Voters
+			location = Location{Voters: entry.Voters, IsRemoved: state.Get(tombstonePrefix+request.VM.String()) != nil}
 		})
-		return hosts, nil
+		return location, nil
 	})
 }

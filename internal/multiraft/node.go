@@ -101,6 +101,7 @@ func Open(config Config) (*Node, error) {
 	config.Transport.HandleMessage(batchMessageName, n.receiveBatch)
 	requestMethod.Handle(config.Transport, n.serveRequest)
 	createMethod.Handle(config.Transport, n.serveCreate)
+	purgeMethod.Handle(config.Transport, n.servePurge)
 	recoverMethod.Handle(config.Transport, n.serveRecover)
 	n.goroutines.Go(n.runLoop)
 	n.goroutines.Go(n.runWriter)

@@ -166,6 +166,10 @@ func (r *replica) probeMembers() {
 	if r.verification != nil {
 		hosts = appendMissing(hosts, r.verification.requiredHosts...)
 	}
+	// All members may have been replaced, and their tombstones lost, while this host was down.
+	if r.leaderID == 0 && r.awakeTicks >= 2*probeIntervalTicks {
+		hosts = appendMissing(hosts, r.node.hints.listHosts(r.group)...)
+	}
 	for _, host := range hosts {
 		r.sendEnvelope(member{Host: host}, kind, nil)
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,11 @@ const (
 	// crashed leaves time for another attempt.
 	attemptTimeout = 3 * time.Second
 	cleanupTimeout = 1500 * time.Millisecond
-	pollInterval   = 50 * time.Millisecond
+	// destroyTimeout is how long a deletion waits for a group before it does without its majority.
+	destroyTimeout = 2 * time.Second
+	// purgeTimeout is how long a removal without consensus waits for each host.
+	purgeTimeout = 400 * time.Millisecond
+	pollInterval = 50 * time.Millisecond
 )
 
 // ErrExists means that the name belongs to a VM with another spec.
@@ -102,30 +107,40 @@ func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec) (
 		return entry, fmt.Errorf("%w: another creation took the name", errRetry)
 	}
 	entry.Record = vmrecord.NewRecord(vm, spec, entry.Record.Address, owner, time.Now())
-	if err = p.createResources(ctx, entry, diskHosts); err == nil {
-		return entry, nil
+	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	mayRun := false
+	if err = p.createDiskAndAddress(attemptCtx, entry, diskHosts); err == nil {
+		mayRun = true
+		if err = p.createAndActivateVM(attemptCtx, entry); err == nil {
+			return entry, nil
+		}
 	}
 	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	// If this fails, the leader of the catalog shard finishes it.
-	if errors.Is(p.AbandonCreation(cleanupCtx, entry), errActivated) {
+	if errors.Is(p.abandonCreation(cleanupCtx, entry, mayRun), errActivated) {
 		return entry, nil
 	}
 	return entry, fmt.Errorf("%w: %w", errRetry, err)
 }
 
-func (p *Provisioner) createResources(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+// createDiskAndAddress returns when ctx ends, although CreateDisk may then still be cleaning up.
+func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
 	record := entry.Record
-	var group errgroup.Group
-	group.Go(func() error { return p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts) })
-	group.Go(func() error {
-		return addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
-	})
-	if err := group.Wait(); err != nil {
-		return err
+	diskCreated := make(chan error, 1)
+	go func() { diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts) }()
+	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
+	select {
+	case diskErr := <-diskCreated:
+		return errors.Join(diskErr, err)
+	case <-ctx.Done():
+		return fmt.Errorf("create the disk on hosts %v: %w", diskHosts, ctx.Err())
 	}
+}
+
+func (p *Provisioner) createAndActivateVM(ctx context.Context, entry catalog.Entry) error {
+	record := entry.Record
 	if err := vmrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, record); err != nil {
 		return err
 	}
@@ -144,11 +159,12 @@ func (p *Provisioner) ResolveCreation(ctx context.Context, entry catalog.Entry) 
 	if entry.State == catalog.EntryCreating && entry.Record.Revision > 0 {
 		return p.Catalog.SetState(ctx, entry.Record.Spec.Name, entry.Record.ID, catalog.EntryActive)
 	}
-	return p.AbandonCreation(ctx, entry)
+	return p.abandonCreation(ctx, entry, true)
 }
 
-// AbandonCreation removes a VM whose creation was never acknowledged.
-func (p *Provisioner) AbandonCreation(ctx context.Context, entry catalog.Entry) error {
+// abandonCreation removes a VM whose creation was never acknowledged. mayRun is false if its VM
+// group is known not to exist.
+func (p *Provisioner) abandonCreation(ctx context.Context, entry catalog.Entry, mayRun bool) error {
 	name, vm := entry.Record.Spec.Name, entry.Record.ID
 	err := p.Catalog.SetState(ctx, name, vm, catalog.EntryAbandoned)
 	if errors.Is(err, vmrecord.ErrConflict) {
@@ -157,19 +173,58 @@ func (p *Provisioner) AbandonCreation(ctx context.Context, entry catalog.Entry) 
 	if err != nil {
 		return err
 	}
-	p.Groups.AddHints(vm.GetGroup(ids.KindVM), entry.Voters)
-	// If the VM group exists, its guest may be running. Its leader stops that and destroys the VM.
-	readCtx, cancel := context.WithTimeout(ctx, cleanupTimeout/3)
-	defer cancel()
-	if _, err := p.SetIntent(readCtx, vm, vmrecord.IntentDeleted); err == nil {
-		return nil
+	if mayRun {
+		// The leader of the VM group, if there is one, stops the guest and destroys the VM.
+		p.Groups.AddHints(vm.GetGroup(ids.KindVM), entry.Voters)
+		readCtx, cancel := context.WithTimeout(ctx, cleanupTimeout/3)
+		defer cancel()
+		if _, err := p.SetIntent(readCtx, vm, vmrecord.IntentDeleted); err == nil {
+			return nil
+		}
 	}
-	return p.DestroyVM(ctx, name, vm)
+	// Half-created groups may never have a majority.
+	if err := p.purgeGroups(ctx, listVMGroups(vm), entry.Voters); err != nil {
+		return err
+	}
+	return p.Catalog.Remove(ctx, name, vm)
 }
 
-// SetIntent returns the record with the new intent.
+// purgeGroups removes groups without consensus. Disk replicas delete themselves once their group is
+// gone. If unreachable hosts keep the VM group alive, its leader finds the catalog's tombstone.
+func (p *Provisioner) purgeGroups(ctx context.Context, groups []ids.GroupID, hosts []ids.HostID) error {
+	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
+	defer cancel()
+	var purges errgroup.Group
+	for _, group := range groups {
+		purges.Go(func() error { return p.Groups.PurgeGroup(ctx, group, hosts) })
+	}
+	return purges.Wait()
+}
+
+// SetIntent returns the record with the new intent. A VM that has lost every voter, and so cannot be
+// recovered, can still be deleted: its groups are purged, and the result is ErrGroupNotFound.
 func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecord.Intent) (vmrecord.Record, error) {
-	return p.ChangeRecord(ctx, vm, func(revision uint64) vmrecord.Command { return vmrecord.SetIntent(revision, intent) })
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+		record, err := p.ChangeRecord(attemptCtx, vm, func(revision uint64) vmrecord.Command { return vmrecord.SetIntent(revision, intent) })
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return record, err
+		}
+		if intent == vmrecord.IntentDeleted && p.hasLostAllVoters(ctx, vm) {
+			if err := p.purgeGroups(ctx, listVMGroups(vm), p.Groups.GetHints(vm.GetGroup(ids.KindVM))); err != nil {
+				return record, err
+			}
+		}
+	}
+}
+
+func (p *Provisioner) hasLostAllVoters(ctx context.Context, vm ids.VMID) bool {
+	voters := catalog.LocateGroup(ctx, p.Placer.Transport, p.Placer.Members, vm.GetGroup(ids.KindVM))
+	return len(voters) > 0 && !slices.ContainsFunc(voters, func(host ids.HostID) bool {
+		member, _ := p.Placer.Members.GetMember(host)
+		return member.Alive
+	})
 }
 
 // ChangeRecord proposes the command for the current revision, again if the revision has changed.
@@ -189,11 +244,18 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 // DestroyVM deletes the resources of a VM that has no owner and never will. It is idempotent. The
 // VM group goes last, because its leader is what repeats this call after a failure.
 func (p *Provisioner) DestroyVM(ctx context.Context, name string, vm ids.VMID) error {
+	destroyCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
+	defer cancel()
 	var group errgroup.Group
-	group.Go(func() error { return ignoreMissingGroup(p.Disks.DeleteDisk(ctx, vm)) })
-	group.Go(func() error { return ignoreMissingGroup(p.Groups.DestroyGroup(ctx, vm.GetGroup(ids.KindAddress))) })
-	if err := group.Wait(); err != nil {
-		return err
+	group.Go(func() error { return ignoreMissingGroup(p.Disks.DeleteDisk(destroyCtx, vm)) })
+	group.Go(func() error {
+		return ignoreMissingGroup(p.Groups.DestroyGroup(destroyCtx, vm.GetGroup(ids.KindAddress)))
+	})
+	if group.Wait() != nil {
+		groups := []ids.GroupID{vm.GetGroup(ids.KindDisk), vm.GetGroup(ids.KindAddress)}
+		if err := p.purgeGroups(ctx, groups, slices.Concat(p.Groups.GetHints(groups[0]), p.Groups.GetHints(groups[1]))); err != nil {
+			return err
+		}
 	}
 	if err := p.Catalog.Remove(ctx, name, vm); err != nil {
 		return err

@@ -140,6 +140,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 				state.syncedVoters, state.needsAudit = nil, true
 			}
 			r.mu.Unlock()
+			r.resolveOrphans(ctx)
 		case <-r.fleetChanged:
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 		case <-ctx.Done():

@@ -1,0 +1,56 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"evac/internal/ids"
+	"evac/internal/linksched"
+	"evac/internal/transport"
+	"evac/internal/wire"
+)
+
+var purgeMethod = transport.Method[ids.GroupID, struct{}]{Name: "multiraft.purge", Class: linksched.ClassControl}
+
+// PurgeGroup is DestroyGroup without consensus, for a group that may lack a majority or may never
+// have had one. The caller must have recorded elsewhere that the group is never needed again.
+//
+// It leaves a tombstone on this host and on each of hosts that answers before ctx ends. Any other
+// replica deletes itself on its first contact with one of those. It fails only if no host answers.
+func (n *Node) PurgeGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID) error {
+	hosts = appendMissing([]ids.HostID{n.host}, hosts...)
+	n.AddHints(group, hosts[:1])
+	errs := make([]error, len(hosts))
+	var calls sync.WaitGroup
+	for index, host := range hosts {
+		calls.Go(func() { _, errs[index] = purgeMethod.Call(ctx, n.config.Transport, host, group) })
+	}
+	calls.Wait()
+	for _, err := range errs {
+		if err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("purge group %s: %w", group, errors.Join(errs...))
+}
+
+func (n *Node) servePurge(ctx context.Context, _ ids.HostID, group ids.GroupID) (struct{}, error) {
+	if group.Kind == ids.KindCatalog || n.config.Machines[group.Kind] == nil {
+		return struct{}{}, fmt.Errorf("group %s cannot be purged: %w", group, ErrInvalidRequest)
+	}
+	return callOnLoop(ctx, n, func(respond func(struct{})) {
+		if r := n.replicas[group]; r != nil {
+			r.runGuarded(r.processReady)
+		}
+		if r := n.replicas[group]; r != nil {
+			r.removeReplica(r.storage.Config, true)
+		} else if removed := n.tombstones[group]; !removed.Destroyed {
+			removed.Destroyed = true
+			n.tombstones[group] = removed
+			n.pending.setValue(encodeGroupKey(prefixTombstone, group), wire.Encode(removed))
+		}
+		n.runAfterWrite(func() { respond(struct{}{}) })
+	})
+}
