@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	expectRunning
 	expectStopped
 )
+
+// errAlreadyCreated marks a successful create that found the VM, and so left its intent unchanged.
+var errAlreadyCreated = errors.New("the VM already exists")
 
 // CallAPI calls a method of the host's API server, such as (*apiserver.Server).GetVM. It fails if
 // the host crashes before the reply.
@@ -49,8 +53,11 @@ func (h *Host) changeVM(operation, name string, outcome expectation, call func()
 	c.Logf("%s %s returned %v", operation, name, err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err != nil {
-		outcome |= cmp.Or(c.expectations[name], expectAbsent)
+	switch previous := cmp.Or(c.expectations[name], expectAbsent); {
+	case errors.Is(err, errAlreadyCreated):
+		outcome, err = cmp.Or(previous&^expectAbsent, expectRunning), nil
+	case err != nil:
+		outcome |= previous
 	}
 	c.expectations[name] = outcome
 	return err
@@ -61,7 +68,10 @@ func (h *Host) CreateVM(spec *evacv1.VMSpec) error {
 	spec.Driver = driverName
 	spec.MemoryBytes, spec.DiskBytes = cmp.Or(spec.MemoryBytes, DefaultMemoryBytes), cmp.Or(spec.DiskBytes, DefaultDiskBytes)
 	return h.changeVM("create", spec.Name, expectRunning, func() error {
-		_, err := CallAPI(h, (*apiserver.Server).CreateVM, &evacv1.CreateVMRequest{Spec: spec})
+		response, err := CallAPI(h, (*apiserver.Server).CreateVM, &evacv1.CreateVMRequest{Spec: spec})
+		if err == nil && !response.Created {
+			return errAlreadyCreated
+		}
 		return err
 	})
 }

@@ -62,8 +62,9 @@ type Options struct {
 	Workload Workload
 	// LogLevel is the lowest level that the log keeps (debug).
 	LogLevel slog.Leveler
-	// ConfigureNode may change a host's configuration before each start.
-	ConfigureNode func(*Host, *agent.NodeConfig)
+	// ConfigureMember and ConfigureNode may change a host's configuration before each start.
+	ConfigureMember func(*membership.Member)
+	ConfigureNode   func(*Host, *agent.NodeConfig)
 }
 
 func (o Options) applyDefaults() Options {

@@ -168,7 +168,12 @@ func (s *clusterSnapshot) checkGroup(group ids.GroupID, voterCount int) error {
 	if leader == nil {
 		return fmt.Errorf("group %s has replicas on %v and no leader", group, holders)
 	}
-	if len(info.Learners)+len(info.OutgoingVoters)+len(info.Unverified) > 0 || !slices.Equal(holders, slices.Sorted(slices.Values(info.Voters))) {
+	voters := slices.Sorted(slices.Values(info.Voters))
+	// A fleet that is too small may keep one failed voter if that does not raise the quorum.
+	if len(s.staying) < voterCount && len(voters) == len(s.staying)|1 {
+		voters = slices.DeleteFunc(voters, func(host ids.HostID) bool { return s.processes[host] == nil })
+	}
+	if len(info.Learners)+len(info.OutgoingVoters)+len(info.Unverified) > 0 || !slices.Equal(holders, voters) {
 		return fmt.Errorf("group %s has replicas on %v, but its leader reports %+v", group, holders, info)
 	}
 	for host, replica := range s.replicas[group] {
@@ -176,7 +181,7 @@ func (s *clusterSnapshot) checkGroup(group ids.GroupID, voterCount int) error {
 			return fmt.Errorf("the replica of group %s on %s is behind: %+v", group, host, replica)
 		}
 	}
-	if err := s.checkPlacement(info.Voters, voterCount); err != nil {
+	if err := s.checkPlacement(voters, voterCount); err != nil {
 		return fmt.Errorf("group %s: %w", group, err)
 	}
 	return nil

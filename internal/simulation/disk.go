@@ -116,3 +116,9 @@ func (g *guest) verifyDisk() error {
 	}
 	return nil
 }
+
+// AllowLostWrites accepts any earlier content of the VM's disk from its next boot on, as a forced
+// recovery from a stale survivor may produce.
+func (c *Cluster) AllowLostWrites(name string) {
+	c.oracle.forEachVM(name, func(vm *vmModel) { clear(vm.disk.blocks) })
+}

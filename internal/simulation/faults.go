@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"evac/internal/ids"
+	"evac/internal/ownership/vmrecord"
 )
 
 // Isolate blocks all traffic of the host until Cluster.Heal. To the other hosts this is a freeze.
@@ -61,9 +62,27 @@ func (c *Cluster) Partition(hosts ...*Host) {
 		host.AllowRestarts()
 		side = append(side, host.GetID())
 	}
+	c.allowEvictionsBy(side)
 	others := c.listOtherIDs(side...)
 	c.blockTraffic(side, others)
 	c.blockTraffic(others, side)
+}
+
+// allowEvictionsBy permits the restart of the VMs that have a majority of their voters on side.
+func (c *Cluster) allowEvictionsBy(side []ids.HostID) {
+	for _, host := range c.ListHosts() {
+		p := host.process.Load()
+		if p == nil {
+			continue
+		}
+		for _, info := range p.node.Groups.ListLocalGroups() {
+			outside := slices.DeleteFunc(slices.Clone(info.Voters), func(voter ids.HostID) bool { return slices.Contains(side, voter) })
+			if info.Group.Kind == ids.KindVM && 2*len(outside) < len(info.Voters) {
+				record, _, _ := vmrecord.Type.GetLocal(p.node.Groups, ids.VMID(info.Group.Key))
+				c.AllowRestart(record.Spec.Name)
+			}
+		}
+	}
 }
 
 // Heal ends all network faults.

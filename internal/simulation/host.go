@@ -51,9 +51,9 @@ type process struct {
 	node       *agent.Node
 	failpoints failpoint.Set
 	// ctx ends at the crash. The node then shuts down without any effect on the cluster.
-	ctx           context.Context
-	crash         context.CancelFunc
-	isDiskStalled atomic.Bool
+	ctx                              context.Context
+	crash                            context.CancelFunc
+	isLogStalled, areReplicasStalled atomic.Bool
 	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
 	// keeps concurrent starts from exchanging their regions.
 	newRegions chan *memory.Region
@@ -128,10 +128,17 @@ func (h *Host) ReplaceData(data *vfs.MemFS) {
 // EraseData crashes the host and empties its data directory.
 func (h *Host) EraseData() { h.ReplaceData(vfs.NewCrashableMem()) }
 
-// SetDiskStalled blocks or unblocks the syncs of a running host's logs and disk replicas.
+// SetDiskStalled blocks or unblocks the syncs of a running host's Raft log and disk replicas.
 func (h *Host) SetDiskStalled(isStalled bool) {
-	h.cluster.Logf("disk of %s stalled: %t", h.Name, isStalled)
-	h.process.Load().isDiskStalled.Store(isStalled)
+	h.cluster.Logf("Raft log of %s stalled: %t", h.Name, isStalled)
+	h.process.Load().isLogStalled.Store(isStalled)
+	h.SetReplicasStalled(isStalled)
+}
+
+// SetReplicasStalled is SetDiskStalled for the disk replicas alone.
+func (h *Host) SetReplicasStalled(isStalled bool) {
+	h.cluster.Logf("disk replicas of %s stalled: %t", h.Name, isStalled)
+	h.process.Load().areReplicasStalled.Store(isStalled)
 }
 
 func (h *Host) crashLocked() {
@@ -183,10 +190,14 @@ func (h *Host) startProcessLocked() error {
 	p := &process{host: h, cluster: c, id: id, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
 	p.ctx, p.crash = context.WithCancel(context.Background())
 	c.oracle.recordStart(h)
-	directory := c.members.Join(membership.Member{
+	member := membership.Member{
 		ID: id, Name: h.Name, Zone: h.Zone,
 		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
-	})
+	}
+	if c.options.ConfigureMember != nil {
+		c.options.ConfigureMember(&member)
+	}
+	directory := c.members.Join(member)
 	config := agent.NodeConfig{
 		FS: errorfs.Wrap(h.fs, errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
@@ -251,7 +262,8 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 		p.recordStep("replica file change")
 	}
 	// Pebble holds a mutex during its other syncs, so a delay there would stop the clock.
-	for isSync && (isRaftLog || (!isRaft && operation.Kind == errorfs.OpFileSyncData)) && p.isDiskStalled.Load() && p.ctx.Err() == nil {
+	isReplicaSync := !isRaft && operation.Kind == errorfs.OpFileSyncData
+	for p.ctx.Err() == nil && (isSync && isRaftLog && p.isLogStalled.Load() || isReplicaSync && p.areReplicasStalled.Load()) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return nil
