@@ -41,6 +41,8 @@ type Config struct {
 	// SendPackets receives the guest's IPv4 packets. It must not retain or block on them.
 	SendPackets func(packets [][]byte)
 	Options     map[string]string
+	// IsMigrationTarget is true if the instance will be resumed, and false if it will be booted.
+	IsMigrationTarget bool
 }
 
 // BlockDevice is the guest's disk. Calls may be concurrent, and offsets and lengths are
@@ -85,4 +87,12 @@ type Instance interface {
 	Err() error
 	// Close kills the guest and returns when it can no longer send packets or disk requests.
 	Close() error
+}
+
+// Console is implemented by an Instance whose guest has a serial console.
+type Console interface {
+	// ReadConsole waits for output after the first offset bytes of this boot, and returns what
+	// is still stored of it, with the offset of its end. Offsets stay valid across a migration.
+	ReadConsole(ctx context.Context, offset int64) (output []byte, endOffset int64, err error)
+	WriteConsole(input []byte) error
 }
