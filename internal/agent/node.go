@@ -36,6 +36,7 @@ import (
 	"evac/internal/placement"
 	"evac/internal/provision"
 	"evac/internal/reconciler"
+	"evac/internal/standby"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
 	"evac/internal/workqueue"
@@ -43,8 +44,9 @@ import (
 
 // The subdirectories of a data directory.
 const (
-	raftDirectory = "raft"
-	diskDirectory = "disks"
+	raftDirectory    = "raft"
+	diskDirectory    = "disks"
+	standbyDirectory = "standby"
 )
 
 // Network is a host's end of the overlay.
@@ -70,6 +72,7 @@ type NodeConfig struct {
 	// JournalSegmentBytes overrides the default of blockstore.Config if it is not zero.
 	JournalSegmentBytes int64
 	MigrationOptions    migration.Options
+	StandbyOptions      standby.Options
 	Failpoints          *failpoint.Set
 	Logger              *slog.Logger
 }
@@ -78,6 +81,7 @@ type NodeConfig struct {
 type Node struct {
 	Groups     *multiraft.Node
 	Disks      *blockstore.Store
+	Standby    *standby.Manager
 	Supervisor *supervisor.Supervisor
 	Reconciler *reconciler.Reconciler
 	Controller *hostcontrol.Controller
@@ -170,9 +174,17 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushFallible(network.Close)
 
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
+	n.Standby, err = standby.Start(standby.Config{
+		Options: config.StandbyOptions, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, standbyDirectory),
+		Transport: t, Members: config.Members, Ledger: ledger, Disks: n.Disks, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.cleanup.push(n.Standby.Close)
 	instancesChanged := make(chan struct{}, 1)
 	n.Supervisor = supervisor.Start(supervisor.Config{
-		Local: local, Transport: t, Groups: n.Groups, Liveness: monitor, Ledger: ledger, Disks: n.Disks,
+		Local: local, Transport: t, Groups: n.Groups, Liveness: monitor, Ledger: ledger, Disks: n.Disks, Standby: n.Standby,
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
 		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
@@ -188,7 +200,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		FS: config.FS, DataDirectory: config.DataDirectory,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
-		Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,
+		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,
 	})
 	n.cleanup.push(n.Controller.Close)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)

@@ -26,6 +26,7 @@ import (
 	"evac/internal/notice"
 	"evac/internal/overlay"
 	"evac/internal/pki"
+	"evac/internal/standby"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
 )
@@ -46,7 +47,7 @@ type Config struct {
 	GuestPath        string
 	ReserveFraction  float64
 	ExpectedNotice   time.Duration
-	DisableStandby   bool
+	StandbyOptions   standby.Options
 	EnableFailpoints bool
 	MigrationOptions migration.Options
 	// Notices is nil unless the agent polls a cloud for revocation notices.
@@ -133,6 +134,7 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 			endpoint, err := overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
 			return overlayNetwork{endpoint}, err
 		},
+		StandbyOptions:  config.StandbyOptions,
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
 	}
 	if config.EnableFailpoints {

@@ -120,8 +120,8 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 	for _, instance := range instances {
 		transfer := Transfer{VM: instance.Key.VM, Priority: instance.Record.Spec.Priority}
 		switch outgoing := instance.Outgoing; {
-		case outgoing == nil || outgoing.Phase == supervisor.PhasePreparing:
-			transfer.Bytes = migration.EstimateBytes(instance.Profile, linkRate)
+		case outgoing == nil || outgoing.Phase == supervisor.PhasePreparing || outgoing.Queued:
+			transfer.Bytes = estimateTransferBytes(instance, linkRate)
 			if instance.Incoming != nil {
 				transfer.Bytes = max(transfer.Bytes, instance.Incoming.SentBytes+instance.Incoming.RemainingBytes)
 			}
@@ -129,9 +129,9 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 			// Past the cutover the VM is lost unless the transfer ends.
 			transfer.Bytes, transfer.Priority = outgoing.RemainingBytes, math.MaxInt32
 		default:
-			transfer.Bytes = outgoing.RemainingBytes
+			transfer.Bytes = outgoing.RemainingBytes - outgoing.DelegatedBytes
 		}
-		transfer.Started = instance.Outgoing != nil
+		transfer.Started = instance.Outgoing != nil && !isQueued(instance)
 		transfers = append(transfers, transfer)
 	}
 	return BuildPlan(transfers, linkRate, timeToDeadline)
@@ -166,7 +166,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Unlock()
 	if !leaving {
 		e.reservations.setWaiting(nil, nil)
-		return false
+		return e.cancelQueued()
 	}
 	timeToDeadline := time.Duration(math.MaxInt64)
 	if !deadline.IsZero() {
@@ -182,6 +182,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
+	saved = sortLoadedFirst(e.startLoads(saved, deadline))
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	if e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline) && !slices.ContainsFunc(instances, isTransferring) {
 		e.startNext(instances, atRisk, deadline)
@@ -195,7 +196,7 @@ func (e *Evacuator) selectWaiting(instances []supervisor.InstanceStatus, transfe
 	defer e.mu.Unlock()
 	for _, transfer := range transfers {
 		for _, instance := range instances {
-			if instance.Key.VM == transfer.VM && instance.Movable && !transfer.Started && !e.started[instance.Key] {
+			if instance.Key.VM == transfer.VM && !transfer.Started && (instance.Movable && !e.started[instance.Key] || isQueued(instance)) {
 				waiting = append(waiting, instance)
 			}
 		}
@@ -203,16 +204,18 @@ func (e *Evacuator) selectWaiting(instances []supervisor.InstanceStatus, transfe
 	return waiting
 }
 
-func listRecords(instances []supervisor.InstanceStatus) []vmrecord.Record {
-	records := make([]vmrecord.Record, len(instances))
-	for index, instance := range instances {
-		records[index] = instance.Record
+// listRecords omits queued instances, whose targets have allocated their memory.
+func listRecords(instances []supervisor.InstanceStatus) (records []vmrecord.Record) {
+	for _, instance := range instances {
+		if !isQueued(instance) {
+			records = append(records, instance.Record)
+		}
 	}
 	return records
 }
 
 func isTransferring(instance supervisor.InstanceStatus) bool {
-	return instance.Outgoing != nil && instance.Outgoing.Phase < supervisor.PhaseForwarding
+	return instance.Outgoing != nil && instance.Outgoing.Phase < supervisor.PhaseForwarding && !instance.Outgoing.Queued
 }
 
 // hasSpareLink reports whether another migration should start.
@@ -225,9 +228,9 @@ func (e *Evacuator) hasSpareLink(instances []supervisor.InstanceStatus) bool {
 	for _, instance := range instances {
 		switch {
 		case instance.Movable && e.started[instance.Key], isTransferring(instance) && instance.Outgoing.Phase == supervisor.PhasePreparing:
-			remainingBytes += migration.EstimateBytes(instance.Profile, linkRate)
-		case isTransferring(instance):
-			remainingBytes += instance.Outgoing.RemainingBytes
+			remainingBytes += estimateTransferBytes(instance, linkRate)
+		case isTransferring(instance) && !instance.Outgoing.IsReclaiming:
+			remainingBytes += instance.Outgoing.RemainingBytes - instance.Outgoing.DelegatedBytes
 		default:
 			continue
 		}
@@ -256,7 +259,7 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 	var request supervisor.MigrationRequest
 	var priority int32
 	for _, instance := range waiting {
-		target, ok := e.reservations.getTarget(instance.Key.VM)
+		target, ok := e.getTarget(instance)
 		if !ok {
 			continue
 		}
@@ -265,7 +268,7 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 			return isTransferring(other) && other.Outgoing.Target == target
 		})
 		if isFirst || (isTargetFree && instance.Record.Spec.Priority == priority) {
-			request.Key, request.Target, priority = instance.Key, target, instance.Record.Spec.Priority
+			request.Key, request.Target, request.Queued, priority = instance.Key, target, isQueued(instance), instance.Record.Spec.Priority
 		}
 		if isTargetFree {
 			break
@@ -277,12 +280,19 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 	e.nextRank++
 	request.Deadline, request.Rank = getTransferDeadline(deadline), e.nextRank
 	e.windowStart, e.windowSentBytes = time.Now(), e.sumSentBytes()
+	if request.Queued {
+		return e.Supervisor.DequeueMigration(request.Key, request.Rank) == nil
+	}
+	e.startMigration(request)
+	return true
+}
+
+func (e *Evacuator) startMigration(request supervisor.MigrationRequest) {
 	e.reservations.takeReservation(request.Key.VM)
 	e.mu.Lock()
 	e.started[request.Key] = true
 	e.mu.Unlock()
 	e.group.Go(func() { e.runMigration(request) })
-	return true
 }
 
 var errPreempted = errors.New("the link is needed for VMs that can still be saved")
@@ -302,7 +312,7 @@ func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
 func (e *Evacuator) reviewTransfers(instances []supervisor.InstanceStatus, plan Plan, timeToDeadline time.Duration) {
 	linkRate := e.Link.GetRate()
 	isSavedVMWaiting := slices.ContainsFunc(e.selectWaiting(instances, plan.Saved), func(instance supervisor.InstanceStatus) bool {
-		_, ok := e.reservations.getTarget(instance.Key.VM)
+		_, ok := e.getTarget(instance)
 		return ok
 	})
 	for _, instance := range instances {
@@ -325,7 +335,7 @@ func (e *Evacuator) reviewTransfers(instances []supervisor.InstanceStatus, plan 
 				reason = fmt.Errorf("host %s is leaving", outgoing.Target.Name)
 			}
 		}
-		if isSavedVMWaiting && slices.ContainsFunc(plan.AtRisk, func(transfer Transfer) bool { return transfer.VM == instance.Key.VM }) {
+		if isSavedVMWaiting && !outgoing.Queued && slices.ContainsFunc(plan.AtRisk, func(transfer Transfer) bool { return transfer.VM == instance.Key.VM }) {
 			reason = errPreempted
 		}
 		if reason != nil {

@@ -104,6 +104,7 @@ func (r *reservations) run(ctx context.Context) {
 		for _, record := range waiting {
 			renewals.Go(func() { r.renewReservation(ctx, record) })
 		}
+		r.reserveOnHolders(ctx, waiting)
 		for _, record := range waiting {
 			r.findRoom(ctx, record)
 		}
@@ -173,8 +174,12 @@ func (r *reservations) findRoom(ctx context.Context, record vmrecord.Record) {
 		r.evacuator.reportShortage(record, err)
 		return
 	}
+	r.addReservation(record.ID, target)
+}
+
+func (r *reservations) addReservation(vm ids.VMID, target vmrecord.Owner) {
 	r.mu.Lock()
-	r.held[record.ID] = reservation{target: target, renewTime: time.Now()}
+	r.held[vm] = reservation{target: target, renewTime: time.Now()}
 	r.mu.Unlock()
 	r.evacuator.Wake()
 }

@@ -24,6 +24,7 @@ import (
 	"evac/internal/multiraft"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
+	"evac/internal/standby"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
 	"evac/internal/workqueue"
@@ -53,6 +54,7 @@ type Config struct {
 	Ledger         *placement.Ledger
 	Placer         *placement.Placer
 	Disks          *blockstore.Store
+	Standby        *standby.Manager
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator
 	Logger         *slog.Logger
@@ -166,6 +168,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	deadline := selectEarlier(state.Deadline, inputs.exitDeadline)
 	c.Ledger.SetClosed(state.getClosedReason())
 	c.Evacuator.SetNotice(state.IsLeaving(), deadline)
+	c.Standby.SetLeaving(state.IsLeaving())
 	c.Liveness.SetLeaving(state.IsLeaving(), deadline)
 	c.Members.UpdateLocal(func(member *membership.Member) { member.Leaving, member.Cordoned = state.IsLeaving(), state.Cordoned })
 }

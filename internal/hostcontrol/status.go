@@ -62,6 +62,7 @@ type Instance struct {
 type Detail struct {
 	Instances           []Instance
 	DiskReplicas        []string
+	StandbyCopies       []string
 	SentBytes           [linksched.ClassCount]int64
 	CrossZoneBytes      int64
 	StaleWritesRejected int64
@@ -126,6 +127,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running,
 		})
 	}
+	detail.StandbyCopies = c.Standby.ListHeldCopies()
 	for _, disk := range usage.Replicas {
 		name := disk.String()
 		if record, _, ok := vmrecord.Type.GetLocal(c.Groups, disk); ok {

@@ -75,6 +75,8 @@ type Options struct {
 	DisableFaultFairness bool
 	// DisableHistoryTransfer does not send the write history to the target.
 	DisableHistoryTransfer bool
+	// DisableReclaiming waits for delegated pages even while the link is idle.
+	DisableReclaiming bool
 	// DisableUrgentClass opens the urgent flows in ClassMigration.
 	DisableUrgentClass bool
 }

@@ -249,7 +249,7 @@ func TestSenderRejectsUnsuitableTarget(t *testing.T) {
 
 func TestDelegatedPagesSkipTheLinkAndFallBackToTheSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		simulation := startSimulation(t, 1, simulatedLinkRate, Options{}, calmGuest)
+		simulation := startSimulation(t, 1, simulatedLinkRate, Options{DisableReclaiming: true}, calmGuest)
 		delegated := memory.NewBitmap(uint32(calmGuest.pageCount))
 		for page := range uint32(1800) {
 			delegated.Add(page)

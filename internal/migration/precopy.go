@@ -171,6 +171,8 @@ func (s *Sender) advanceRounds() action {
 	if s.session == nil {
 		return actionContinue
 	}
+	// Waste is judged against the pages that have to cross the link.
+	state.nonZeroCount -= s.pages.delegatedCount
 	isRoundSent := s.pages.countQueued() == 0
 	state.remainingCount = s.pages.countRemaining()
 	state.isDrained = isRoundSent && s.pages.inFlight.GetCount() == 0

@@ -48,6 +48,10 @@ type pageSets struct {
 	// delegated holds the pages that another component has yet to supply. Like inFlight, it is
 	// disjoint from the queues.
 	delegated *memory.Bitmap
+	// reclaimWord is at least the index of the highest word of delegated that is not zero.
+	reclaimWord uint32
+	// delegatedCount is the initial size of delegated.
+	delegatedCount int
 	// sent holds the pages that were taken from a queue at least once.
 	sent *memory.Bitmap
 }

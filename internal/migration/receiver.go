@@ -47,6 +47,8 @@ type Receiver struct {
 	// arrived holds the pages that were received or delegated, and delegatedInstalls those that
 	// InstallDelegated is writing.
 	arrived, delegatedInstalls *memory.Bitmap
+	// delegatedPages holds the pages whose latest copy came from InstallDelegated.
+	delegatedPages *memory.Bitmap
 
 	ending, handedOff, resumable, complete chan struct{}
 }
@@ -66,6 +68,7 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 		complete:  make(chan struct{}),
 	}
 	r.arrived, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
+	r.delegatedPages = memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	if nonZeroBytes := region.GetProfile().NonZeroBytes; nonZeroBytes != 0 {
 		r.cancel(fmt.Errorf("target region has %d non-zero bytes, expected 0", nonZeroBytes))

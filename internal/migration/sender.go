@@ -37,6 +37,10 @@ type Progress struct {
 	// RemainingBytes counts the pages that are not current on the target. A Receiver knows it
 	// only after the handoff.
 	RemainingBytes int64
+	// DelegatedBytes is the part of a Sender's RemainingBytes that is delegated and unresolved.
+	DelegatedBytes int64
+	// IsReclaiming is set while a Sender uses only the link time that other senders leave.
+	IsReclaiming bool
 	// Postcopy is set from the handoff of a post-copy migration.
 	Postcopy bool
 	// LastProgress is the time at which the target last processed a frame, or the start time.
@@ -127,6 +131,7 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 	if options.DelegatedPages != nil {
 		s.pages.delegated.AddAll(options.DelegatedPages)
 		s.pages.deferred.RemoveAll(options.DelegatedPages)
+		s.pages.reclaimWord, s.pages.delegatedCount = s.pages.delegated.GetWordCount()-1, s.pages.delegated.GetCount()
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	go s.runSessions()
@@ -248,7 +253,7 @@ func (s *Sender) SetRank(rank int) {
 	defer s.mu.Unlock()
 	s.options.Rank = rank
 	if s.session != nil {
-		s.session.setRank(rank)
+		s.session.setRank(s.getRankLocked())
 	}
 }
 
@@ -261,6 +266,7 @@ func (s *Sender) GetProgress() Progress {
 	case errors.Is(context.Cause(s.ctx), errComplete):
 	case s.handoff == nil:
 		progress.RemainingBytes = int64(s.pages.countRemaining()) * memory.PageSize
+		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()) * memory.PageSize
 	default:
 		progress.RemainingBytes = int64(s.pages.countQueued()+s.pages.inFlight.GetCount()) * memory.PageSize
 	}

@@ -93,17 +93,17 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 			return nil, isFinal, false
 		}
 	}
-	if !isFinal && !s.isPrecopying || queue.pages.GetCount() == 0 {
-		return nil, isFinal, false
-	}
-	pages = buffer
-	for range maxSelectionsPerFrame {
-		if pages = queue.takePages(s.region, pages); len(pages) == cap(pages) || queue.pages.GetCount() == 0 {
-			break
+	switch {
+	case flow.isBulk && s.updateReclaimingLocked():
+		pages = s.reclaimPagesLocked(buffer)
+	case isFinal || s.isPrecopying:
+		pages = buffer
+		for attempt := 0; attempt < maxSelectionsPerFrame && len(pages) < cap(pages) && queue.pages.GetCount() > 0; attempt++ {
+			pages, hasWork = queue.takePages(s.region, pages), true
 		}
 	}
 	if len(pages) == 0 {
-		return nil, isFinal, true
+		return nil, isFinal, hasWork
 	}
 	frame := sentFrame{pageCount: len(pages)}
 	for index, page := range pages {

@@ -97,7 +97,7 @@ func (s *Sender) runSession(generation uint64) error {
 		return fmt.Errorf("%w: target reports a handoff that was not sent", ErrRejected)
 	}
 	s.session = session
-	session.setRank(s.options.Rank)
+	session.setRank(s.getRankLocked())
 	if s.handoff != nil {
 		if session.isHandoffWritten = targetMissing != nil; targetMissing == nil {
 			targetMissing = s.handoff.missing

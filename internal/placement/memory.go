@@ -58,6 +58,18 @@ func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...i
 	return vmrecord.Owner{}, search.explainRefusal()
 }
 
+// ReserveMemoryIfSuitable is ReserveMemoryOn, but does not make anti-affinity yield.
+func (p *Placer) ReserveMemoryIfSuitable(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
+	if demand.AntiAffinityGroup != "" {
+		member, _ := p.Members.GetMember(host)
+		loads := p.FetchLoads(ctx, []membership.Member{member}, func(Candidate) bool { return true })
+		if len(loads) == 0 || loads[0].Load.Memory.AntiAffinityGroups[demand.AntiAffinityGroup] {
+			return vmrecord.Owner{}, fmt.Errorf("%w: host %s may run a VM of anti-affinity group %s", ErrNoCapacity, member.Name, demand.AntiAffinityGroup)
+		}
+	}
+	return p.ReserveMemoryOn(ctx, host, demand)
+}
+
 // ReserveMemoryOn creates or renews a reservation on host.
 func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
 	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand})

@@ -16,6 +16,7 @@ import (
 	"evac/internal/migration"
 	"evac/internal/ownership/addressrecord"
 	"evac/internal/ownership/vmrecord"
+	"evac/internal/standby"
 	"evac/internal/workqueue"
 )
 
@@ -80,6 +81,8 @@ type instance struct {
 	pid        int
 	incoming   *incomingMigration
 	outgoing   *outgoingMigration
+	// standbyCopy is set by the run goroutine when the guest runs.
+	standbyCopy *standby.Copy
 }
 
 func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, incoming *incomingMigration) *instance {
@@ -110,6 +113,9 @@ func (i *instance) run(releaseMemory func()) {
 		i.removeInstance(i.key)
 	}
 	i.closeGuest()
+	if i.standbyCopy != nil {
+		i.standbyCopy.Close(departed)
+	}
 	var freeing sync.WaitGroup
 	freeing.Go(func() {
 		if i.region != nil {
@@ -266,6 +272,7 @@ func (i *instance) bootGuest() error {
 		return err
 	}
 	i.startDelivery()
+	i.startStandby(nil)
 	i.logger.Info("guest booted", "boot_id", bootID)
 	return nil
 }

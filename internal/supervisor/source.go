@@ -35,6 +35,8 @@ type MigrationRequest struct {
 	Deadline time.Time
 	// Rank orders concurrent migrations on the link, lowest first.
 	Rank int
+	// Queued makes the target load the standby pages, and sends no others until DequeueMigration.
+	Queued bool
 }
 
 // MigrationResult describes a completed migration.
@@ -55,11 +57,15 @@ type outgoingMigration struct {
 	result MigrationResult
 	err    error
 
+	// dequeued receives the rank of a queued migration.
+	dequeued chan int
+
 	// The instance's mutex guards the rest.
-	epoch  ids.Epoch
-	phase  Phase
-	held   bool
-	sender *migration.Sender
+	isQueued bool
+	epoch    ids.Epoch
+	phase    Phase
+	held     bool
+	sender   *migration.Sender
 }
 
 // Migrate moves an instance and returns when this host is no longer needed for it. An error of
@@ -71,6 +77,7 @@ func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (Mig
 		return MigrationResult{}, err
 	}
 	outgoing := &outgoingMigration{MigrationRequest: request, phase: PhasePreparing, done: make(chan struct{})}
+	outgoing.isQueued, outgoing.dequeued = request.Queued, make(chan int, 1)
 	outgoing.ctx, outgoing.cancel = context.WithCancelCause(i.ctx)
 	defer outgoing.cancel(nil)
 	defer context.AfterFunc(ctx, func() { outgoing.cancel(context.Cause(ctx)) })()
@@ -139,15 +146,19 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	var deviceState []byte
 	err := i.prepareTarget(outgoing)
 	if err == nil {
+		delegation := i.standbyCopy.DelegatePages()
+		defer delegation.Close()
 		sender := i.Migrations.NewSender(key, outgoing.Target.Host, i.region, migration.SenderOptions{
-			Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank,
+			Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank, DelegatedPages: delegation.GetPages(),
 		})
 		defer sender.Close()
+		delegation.StartLoad(key, outgoing.Target.Host, sender)
 		i.mu.Lock()
 		outgoing.phase, outgoing.sender = PhasePrecopy, sender
 		i.mu.Unlock()
 		// The request for the outcome is sent ahead, so that the pause pays only for its reply.
 		committed := i.awaitCommit(outgoing, key)
+		outgoing.waitUntilDequeued()
 		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
 		if err = sender.Precopy(outgoing.ctx); err == nil {
 			pauseStart = time.Now()

@@ -5,6 +5,7 @@ import (
 	"evac/internal/memory"
 	"evac/internal/migration"
 	"evac/internal/ownership/vmrecord"
+	"evac/internal/standby"
 )
 
 // Phase is the progress of a migration. The values equal those of the API's MigrationPhase.
@@ -26,6 +27,8 @@ type MigrationStatus struct {
 	Phase          Phase
 	// Held is true while a failpoint holds the migration.
 	Held bool
+	// Queued is true on a source that waits for DequeueMigration.
+	Queued bool
 	migration.Progress
 }
 
@@ -41,6 +44,7 @@ type InstanceStatus struct {
 	Movable bool
 	// Profile is set while PID is.
 	Profile            memory.Profile
+	Standby            standby.Status
 	Incoming, Outgoing *MigrationStatus
 }
 
@@ -51,6 +55,9 @@ func (i *instance) getStatus() InstanceStatus {
 	if i.pid != 0 {
 		status.Profile = i.region.GetProfile()
 	}
+	if i.standbyCopy != nil {
+		status.Standby = i.standbyCopy.GetStatus()
+	}
 	if incoming := i.incoming; incoming != nil {
 		status.Incoming = &MigrationStatus{Epoch: i.key.Epoch, Source: incoming.source, Target: i.Local, Phase: incoming.phase}
 		if incoming.receiver != nil {
@@ -58,7 +65,7 @@ func (i *instance) getStatus() InstanceStatus {
 		}
 	}
 	if outgoing := i.outgoing; outgoing != nil {
-		status.Outgoing = &MigrationStatus{Epoch: outgoing.epoch, Source: i.Local, Target: outgoing.Target, Phase: outgoing.phase, Held: outgoing.held}
+		status.Outgoing = &MigrationStatus{Epoch: outgoing.epoch, Source: i.Local, Target: outgoing.Target, Phase: outgoing.phase, Held: outgoing.held, Queued: outgoing.isQueued}
 		if outgoing.sender != nil {
 			status.Outgoing.Progress = outgoing.sender.GetProgress()
 		}

@@ -34,6 +34,7 @@ import (
 	"evac/internal/multiraft"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
+	"evac/internal/standby"
 	"evac/internal/transport"
 	"evac/internal/wire"
 )
@@ -65,6 +66,7 @@ type Config struct {
 	Ledger     *placement.Ledger
 	Disks      *blockstore.Store
 	Migrations *migration.Engine
+	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
 	NewRegion  func(name string, sizeBytes int64) (*memory.Region, error)
 	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port

@@ -117,6 +117,8 @@ func (i *instance) receiveGuest(incoming *incomingMigration) error {
 	}
 	receiver := i.Migrations.Receive(i.key, i.region)
 	defer receiver.Close()
+	load := i.Standby.AcceptLoad(i.key, i.region, receiver)
+	defer load.Close()
 	i.mu.Lock()
 	incoming.phase, incoming.receiver = PhasePrecopy, receiver
 	i.mu.Unlock()
@@ -137,6 +139,7 @@ func (i *instance) receiveGuest(incoming *incomingMigration) error {
 	if err := i.commitAndResume(incoming, handoff); err != nil {
 		return err
 	}
+	i.startStandby(load)
 	if handoff.Postcopy {
 		if err := i.completePostcopy(ctx, incoming); err != nil {
 			return err

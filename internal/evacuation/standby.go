@@ -1,0 +1,115 @@
+package evacuation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/ids"
+	"evac/internal/migration"
+	"evac/internal/ownership/vmrecord"
+	"evac/internal/standby"
+	"evac/internal/supervisor"
+)
+
+// A VM's standby pages reach its target without this host's link, but take several times as long
+// as its other pages. All such VMs therefore begin their migrations at the notice, queued: the
+// targets load in parallel, and each VM gets the link in turn, those that are loaded first.
+
+// maxStartedCount bounds the running migrations at which another queued one begins.
+const maxStartedCount = 32
+
+var errNoticeEnded = errors.New("the host is no longer leaving")
+
+func isQueued(instance supervisor.InstanceStatus) bool {
+	return instance.Outgoing != nil && instance.Outgoing.Queued
+}
+
+func isLoading(instance supervisor.InstanceStatus) bool {
+	return isQueued(instance) && (instance.Outgoing.Phase == supervisor.PhasePreparing || instance.Outgoing.DelegatedBytes > 0)
+}
+
+// sortLoadedFirst keeps the order of waiting otherwise.
+func sortLoadedFirst(waiting []supervisor.InstanceStatus) []supervisor.InstanceStatus {
+	loading := slices.DeleteFunc(slices.Clone(waiting), func(instance supervisor.InstanceStatus) bool { return !isLoading(instance) })
+	return append(slices.DeleteFunc(slices.Clone(waiting), isLoading), loading...)
+}
+
+// estimateTransferBytes returns the wire bytes that an instance which has not used the link yet
+// will send over it.
+func estimateTransferBytes(instance supervisor.InstanceStatus, linkRate int64) int64 {
+	profile, loadedBytes := instance.Profile, instance.Standby.CurrentBytes
+	if outgoing := instance.Outgoing; outgoing != nil && outgoing.Phase == supervisor.PhasePrecopy {
+		loadedBytes = profile.NonZeroBytes - (outgoing.RemainingBytes - outgoing.DelegatedBytes)
+	}
+	loadedBytes = min(max(loadedBytes, 0), profile.NonZeroBytes)
+	profile.NonZeroBytes -= loadedBytes
+	return migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(loadedBytes)
+}
+
+// getTarget returns the host that a waiting instance will move to.
+func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owner, bool) {
+	if isQueued(instance) {
+		return instance.Outgoing.Target, true
+	}
+	return e.reservations.getTarget(instance.Key.VM)
+}
+
+// startLoads begins a queued migration for each of waiting that has standby pages and a target,
+// and returns the others.
+func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline time.Time) []supervisor.InstanceStatus {
+	return slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
+		target, ok := e.reservations.getTarget(instance.Key.VM)
+		if !ok || isQueued(instance) || instance.Standby.CurrentBytes == 0 || e.countStarted() >= maxStartedCount {
+			return false
+		}
+		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true})
+		return true
+	})
+}
+
+func (e *Evacuator) countStarted() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.started)
+}
+
+// cancelQueued follows the end of a notice. It reports whether any migration is still running.
+func (e *Evacuator) cancelQueued() bool {
+	if e.countStarted() == 0 {
+		return false
+	}
+	for _, instance := range e.Supervisor.ListInstances() {
+		if isQueued(instance) {
+			_ = e.Supervisor.CancelMigration(instance.Key, errNoticeEnded) // It fails if the migration has ended.
+		}
+	}
+	return true
+}
+
+// reserveOnHolders asks, in parallel, the standby holder of each VM that has no reservation. A
+// holder that is the target loads the pages from its disk, without any link.
+func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, record := range waiting {
+		status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch})
+		if err != nil || status.Standby.CurrentBytes == 0 || !r.shouldReserveOn(record.ID, status.Standby.Holder) {
+			continue
+		}
+		requests.Go(func() {
+			if target, err := r.evacuator.Placer.ReserveMemoryIfSuitable(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
+				r.addReservation(record.ID, target)
+			}
+		})
+	}
+}
+
+func (r *reservations) shouldReserveOn(vm ids.VMID, host ids.HostID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, isHeld := r.held[vm]
+	return !isHeld && r.isWaitingLocked(vm) && time.Now().After(r.avoided[host])
+}

@@ -1,0 +1,163 @@
+package standby
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"evac/internal/linksched"
+	"evac/internal/memory"
+	"evac/internal/workqueue"
+)
+
+const (
+	// maxUnconfirmedBlocks bounds the messages that a broken stream makes the uploader repeat.
+	maxUnconfirmedBlocks = 1024
+	// readerThread labels the page faults of this package in a region with missing pages.
+	readerThread = math.MaxUint32 - 2
+)
+
+// uploader sends the pages of a Copy to one location. It belongs to one goroutine.
+type uploader struct {
+	*Copy
+	destination location
+	// stream is opened on first use.
+	stream *blockStream
+	// unconfirmed holds the pages that count as current although the holder may not have them.
+	unconfirmed []selection
+	contents    []byte
+}
+
+// startUploader returns a function that stops the uploader and waits for it.
+func (c *Copy) startUploader(destination location) (stop func()) {
+	if destination.Holder == 0 {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		(&uploader{Copy: c, destination: destination}).runUploads(ctx)
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}
+
+func (u *uploader) runUploads(ctx context.Context) {
+	defer u.resetStream()
+	for {
+		err := u.uploadPages(ctx, u.unsent, refreshGrant{maxScore: maxColdScore, pageCount: math.MaxInt})
+		if err == nil {
+			err = u.uploadPages(ctx, u.stale, u.takeGrant())
+		}
+		if err == nil {
+			err = u.confirmPages()
+		}
+		if err != nil && ctx.Err() == nil {
+			u.manager.config.Logger.Debug("standby upload failed", "vm", u.guest.Name, "holder", u.destination.Holder, "error", err)
+			u.resetStream()
+			workqueue.Notify(u.uploadFailed)
+		}
+		select {
+		case <-u.granted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Copy) takeGrant() refreshGrant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	grant := c.grant
+	c.grant = refreshGrant{}
+	return grant
+}
+
+// uploadPages makes one pass over set. It ends early if the copy is suspended.
+func (u *uploader) uploadPages(ctx context.Context, set *memory.Bitmap, grant refreshGrant) error {
+	for first := uint32(0); first < set.GetWordCount() && grant.pageCount > 0; first += segmentBlocks {
+		var masks [segmentBlocks]uint64
+		u.visitColdPages(set, first, func(offset uint32, bit int, score uint8) {
+			if score <= grant.maxScore && grant.pageCount > 0 {
+				masks[offset] |= 1 << bit
+				grant.pageCount--
+			}
+		})
+		for offset, mask := range masks {
+			if mask == 0 {
+				continue
+			}
+			if u.isSuspended() {
+				return nil
+			}
+			if err := u.uploadBlock(ctx, set, selection{block: first + uint32(offset), mask: mask}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// uploadBlock marks the pages as current before it reads them, so that the next collection applies
+// any write that the read misses.
+func (u *uploader) uploadBlock(ctx context.Context, set *memory.Bitmap, selected selection) (err error) {
+	if u.stream == nil {
+		header, pageCount := streamHeader{Location: u.destination}, u.guest.Region.GetPageCount()
+		if u.stream, err = u.manager.openStream(ctx, u.destination.Holder, uploadStream, linksched.ClassStandby, header, pageCount); err != nil {
+			return err
+		}
+	}
+	pages := selected.appendPages(make([]uint32, 0, blockPages))
+	u.mu.Lock()
+	for _, page := range pages {
+		set.Remove(page)
+		u.current.Add(page)
+	}
+	u.mu.Unlock()
+	u.unconfirmed = append(u.unconfirmed, selected)
+	u.contents = slices.Grow(u.contents[:0], selected.getSizeBytes())[:selected.getSizeBytes()]
+	if err := u.guest.Region.ReadPages(ctx, pages, u.contents, readerThread); err != nil {
+		return err
+	}
+	if err := u.stream.writeMessage(selected, u.stream.compressContents(u.contents)); err != nil || len(u.unconfirmed) < maxUnconfirmedBlocks {
+		return err
+	}
+	return u.confirmPages()
+}
+
+// confirmPages returns when the holder has written every page that was sent. A holder that does
+// not reply fails its renewals too, which stops the uploader.
+func (u *uploader) confirmPages() error {
+	if len(u.unconfirmed) == 0 {
+		return nil
+	}
+	if err := u.stream.sendMessage(selection{}, nil); err != nil {
+		return err
+	}
+	if _, _, err := u.stream.readMessage(); err != nil {
+		return fmt.Errorf("wait for the confirmation of %d blocks: %w", len(u.unconfirmed), err)
+	}
+	u.unconfirmed = u.unconfirmed[:0]
+	return nil
+}
+
+// resetStream closes the stream and treats the unconfirmed pages as lost.
+func (u *uploader) resetStream() {
+	if u.stream != nil {
+		u.stream.close()
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, lost := range u.unconfirmed {
+		for _, page := range lost.appendPages(make([]uint32, 0, blockPages)) {
+			u.current.Remove(page)
+			u.stale.Remove(page)
+			u.unsent.Add(page)
+		}
+	}
+	u.stream, u.unconfirmed = nil, nil
+}
