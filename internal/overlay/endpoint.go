@@ -8,8 +8,9 @@
 //	source:            Hold ... pause ... commit ... Forward: flush to the target, redirect gateways
 //
 // A gateway acknowledges a redirect behind the last packet that it sent to the source, so Forward
-// ends after one round trip. Guest output is spread over the gateways by flow, with rendezvous
-// hashing over those whose heartbeats are arriving.
+// ends after one round trip. Guest output returns through the gateway from which its flow's input
+// last arrived, while that gateway's heartbeats are arriving. Other flows are spread over such
+// gateways by rendezvous hashing.
 package overlay
 
 import (
@@ -64,6 +65,7 @@ type Endpoint struct {
 	socket   *tunnel.Socket
 	voucher  *routelease.Voucher
 	gateways gatewaySet
+	flows    flowCache
 	receiver sync.WaitGroup
 	// packetRun is the receiver's buffer for consecutive packets of one port.
 	packetRun [][]byte
@@ -178,6 +180,7 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message) {
 	for i, message := range messages {
 		switch message.Kind {
 		case tunnel.KindToGuest:
+			e.flows.recordInput(message.From, message.Payload)
 			e.packetRun = append(e.packetRun, message.Payload)
 			if i+1 < len(messages) {
 				if next := &messages[i+1]; next.Kind == message.Kind && next.VM == message.VM && next.Epoch == message.Epoch {

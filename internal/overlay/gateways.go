@@ -2,10 +2,13 @@ package overlay
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/overlay/tunnel"
 	"evac/internal/routelease"
 )
 
@@ -79,17 +82,46 @@ func (s *gatewaySet) appendUsable(gateways []ids.HostID) []ids.HostID {
 	return gateways
 }
 
-// selectGateway picks a gateway for a valid IPv4 packet by rendezvous hashing, so the loss of one
-// gateway moves no flow of another.
-func selectGateway(gateways []ids.HostID, packet []byte) ids.HostID {
-	flow := binary.LittleEndian.Uint64(packet[12:])
+// hashFlow identifies the flow of a valid IPv4 packet. Both directions have the same hash.
+func hashFlow(packet []byte) uint64 {
+	source, destination := uint64(binary.LittleEndian.Uint32(packet[12:])), uint64(binary.LittleEndian.Uint32(packet[16:]))
 	headerLength := int(packet[0]&0x0f) * 4
 	isFragment := binary.BigEndian.Uint16(packet[6:])&0x3fff != 0
 	const protocolTCP, protocolUDP = 6, 17
 	if (packet[9] == protocolTCP || packet[9] == protocolUDP) && !isFragment && len(packet) >= headerLength+4 {
-		flow = mixBits(flow) + uint64(binary.LittleEndian.Uint32(packet[headerLength:]))
+		source |= uint64(binary.LittleEndian.Uint16(packet[headerLength:])) << 32
+		destination |= uint64(binary.LittleEndian.Uint16(packet[headerLength+2:])) << 32
 	}
-	flow = mixBits(flow)
+	return mixBits(mixBits(source) + mixBits(destination))
+}
+
+// flowCache remembers the sender of each flow's latest input, so that replies return through the
+// same gateway. It is direct-mapped. A slot holds the sender XOR the flow's hash, so the entry of
+// another flow decodes to an ID that is no gateway's. Its methods are safe for concurrent use.
+type flowCache [1 << 15]atomic.Uint64
+
+// recordInput ignores a packet that is not IPv4.
+func (c *flowCache) recordInput(sender ids.HostID, packet []byte) {
+	if _, _, ok := tunnel.ParseAddresses(packet); ok {
+		flow := hashFlow(packet)
+		c[flow%uint64(len(c))].Store(flow ^ uint64(sender))
+	}
+}
+
+// selectReturnGateway returns the flow's latest sender if it is one of gateways, and otherwise
+// the result of selectGateway.
+func (c *flowCache) selectReturnGateway(gateways []ids.HostID, packet []byte) ids.HostID {
+	flow := hashFlow(packet)
+	if sender := ids.HostID(c[flow%uint64(len(c))].Load() ^ flow); slices.Contains(gateways, sender) {
+		return sender
+	}
+	return selectGateway(gateways, packet)
+}
+
+// selectGateway picks a gateway for a valid IPv4 packet by rendezvous hashing, so the loss of one
+// gateway moves no flow of another.
+func selectGateway(gateways []ids.HostID, packet []byte) ids.HostID {
+	flow := hashFlow(packet)
 	var selected ids.HostID
 	var highestScore uint64
 	for _, gateway := range gateways {

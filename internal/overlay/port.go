@@ -71,7 +71,8 @@ func (p *Port) SendPackets(packets [][]byte) {
 			e.invalidPacketCount.Add(1)
 			continue
 		}
-		writer.Append(selectGateway(gateways, packet), tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
+		gateway := e.flows.selectReturnGateway(gateways, packet)
+		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
 	}
 }
 

@@ -98,3 +98,21 @@ func FuzzSelectGateway(f *testing.F) {
 		}
 	})
 }
+
+func TestRepliesReturnThroughTheGatewayOfTheirFlow(t *testing.T) {
+	gateways := []ids.HostID{1, 2, 3}
+	var flows flowCache
+	for port := range uint16(100) {
+		reply := buildTCPPacket(port)
+		request := slices.Concat(reply[:12], reply[16:20], reply[12:16], reply[22:24], reply[20:22], reply[24:])
+		for _, sender := range gateways {
+			flows.recordInput(sender, request)
+			if selected := flows.selectReturnGateway(gateways, reply); selected != sender {
+				t.Fatalf("port %d: selected gateway %d, expected the sender %d", port, selected, sender)
+			}
+		}
+		if selected := flows.selectReturnGateway(gateways[:2], reply); selected != selectGateway(gateways[:2], reply) {
+			t.Fatalf("port %d: selected gateway %d after the loss of gateway 3, expected the hashed one", port, selected)
+		}
+	}
+}
