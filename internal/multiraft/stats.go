@@ -21,6 +21,25 @@ type Stats struct {
 	DisabledCount int64
 	// CommitLatency is the time from the arrival of a proposal at the leader until it is applied.
 	CommitLatency Histogram
+	// CommitLatencyCounts is CommitLatency by bucket, not cumulative and without trailing zeros.
+	CommitLatencyCounts LatencyCounts
+}
+
+// LatencyCounts counts latencies. Element i covers those up to 250 µs << i that no earlier one covers.
+type LatencyCounts []int64
+
+// GetQuantileBound returns the upper bound of the bucket that holds the quantile, or 0 without latencies.
+func (c LatencyCounts) GetQuantileBound(quantile float64) time.Duration {
+	var totalCount, cumulativeCount int64
+	for _, count := range c {
+		totalCount += count
+	}
+	for bucket, count := range c {
+		if cumulativeCount += count; totalCount > 0 && float64(cumulativeCount) >= quantile*float64(totalCount) {
+			return firstLatencyBound << bucket
+		}
+	}
+	return 0
 }
 
 // Histogram has the form of a Prometheus histogram.
@@ -49,14 +68,19 @@ func (s *statCounters) recordCommitLatency(latency time.Duration) {
 // GetStats returns the current counters.
 func (n *Node) GetStats() Stats {
 	latency := Histogram{SumSeconds: time.Duration(n.stats.latencySum.Load()).Seconds(), Buckets: map[float64]uint64{}}
+	var counts LatencyCounts
 	for bucket := range n.stats.latencyCounts {
-		if latency.Count += n.stats.latencyCounts[bucket].Load(); bucket < latencyBucketCount {
+		count := n.stats.latencyCounts[bucket].Load()
+		if count > 0 {
+			counts = append(append(counts, make([]int64, bucket-len(counts))...), int64(count))
+		}
+		if latency.Count += count; bucket < latencyBucketCount {
 			latency.Buckets[(firstLatencyBound << bucket).Seconds()] = latency.Count
 		}
 	}
 	stats := Stats{
 		MessagesSent: n.stats.messagesSent.Load(), ElectionCount: n.stats.electionCount.Load(),
-		DisabledCount: n.stats.disabledCount.Load(), CommitLatency: latency,
+		DisabledCount: n.stats.disabledCount.Load(), CommitLatency: latency, CommitLatencyCounts: counts,
 	}
 	n.views.mu.RLock()
 	defer n.views.mu.RUnlock()

@@ -937,10 +937,16 @@ type HostDetail struct {
 	StaleWritesRejected  int64 `protobuf:"varint,10,opt,name=stale_writes_rejected,json=staleWritesRejected,proto3" json:"stale_writes_rejected,omitempty"`
 	StalePacketsRejected int64 `protobuf:"varint,11,opt,name=stale_packets_rejected,json=stalePacketsRejected,proto3" json:"stale_packets_rejected,omitempty"`
 	RaftMessagesSent     int64 `protobuf:"varint,12,opt,name=raft_messages_sent,json=raftMessagesSent,proto3" json:"raft_messages_sent,omitempty"`
-	// The latency of proposals made on this host since the last notice that it heard of.
+	// An upper bound for the 99th percentile of commit_latency_counts.
 	CommitLatencyP99 *durationpb.Duration `protobuf:"bytes,13,opt,name=commit_latency_p99,json=commitLatencyP99,proto3" json:"commit_latency_p99,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Proposals that this host committed as a leader, by their time from arrival to application.
+	// Element i counts those above the bound of element i-1 and at most 250 microseconds * 2^i.
+	// Trailing zeros are left out.
+	CommitLatencyCounts []int64 `protobuf:"varint,14,rep,packed,name=commit_latency_counts,json=commitLatencyCounts,proto3" json:"commit_latency_counts,omitempty"`
+	// Raft elections that this host won.
+	ElectionCount int64 `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostDetail) Reset() {
@@ -1062,6 +1068,20 @@ func (x *HostDetail) GetCommitLatencyP99() *durationpb.Duration {
 		return x.CommitLatencyP99
 	}
 	return nil
+}
+
+func (x *HostDetail) GetCommitLatencyCounts() []int64 {
+	if x != nil {
+		return x.CommitLatencyCounts
+	}
+	return nil
+}
+
+func (x *HostDetail) GetElectionCount() int64 {
+	if x != nil {
+		return x.ElectionCount
+	}
+	return 0
 }
 
 type Instance struct {
@@ -3357,7 +3377,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x03R\tsentBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\a \x01(\x03R\x0eremainingBytes\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\xd9\x04\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\xb4\x05\n" +
 	"\n" +
 	"HostDetail\x12/\n" +
 	"\tinstances\x18\x01 \x03(\v2\x11.evac.v1.InstanceR\tinstances\x12#\n" +
@@ -3373,7 +3393,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	" \x01(\x03R\x13staleWritesRejected\x124\n" +
 	"\x16stale_packets_rejected\x18\v \x01(\x03R\x14stalePacketsRejected\x12,\n" +
 	"\x12raft_messages_sent\x18\f \x01(\x03R\x10raftMessagesSent\x12G\n" +
-	"\x12commit_latency_p99\x18\r \x01(\v2\x19.google.protobuf.DurationR\x10commitLatencyP99\"\x7f\n" +
+	"\x12commit_latency_p99\x18\r \x01(\v2\x19.google.protobuf.DurationR\x10commitLatencyP99\x122\n" +
+	"\x15commit_latency_counts\x18\x0e \x03(\x03R\x13commitLatencyCounts\x12%\n" +
+	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\"\x7f\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
