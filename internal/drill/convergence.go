@@ -56,7 +56,7 @@ func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
 	var state history.FinalState
 	var mu sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(r.getCallLimit())
 	// startQuery runs query, and then the function that it returns with mu held.
 	startQuery := func(description string, query func() (store func(), err error)) {
 		group.Go(func() error {
@@ -71,7 +71,11 @@ func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
 			return nil
 		})
 	}
-	listing, listErr := callCluster(ctx, r, callTimeout, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
+	startTime := history.Now()
+	listing, listErr := callObserver(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
+	if listErr == nil {
+		r.history.Append(history.Call{Name: history.CallListVMs, Start: startTime, End: history.Now()})
+	}
 	startQuery("list VMs", func() (func(), error) { return func() {}, listErr })
 	for _, vm := range listing.GetVms() {
 		startQuery("get VM "+vm.Spec.GetName(), func() (func(), error) {

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -166,4 +167,27 @@ func callCluster[Request, Response any](
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return method(r.cluster.GetClient(hosts[0].name), ctx, request)
+}
+
+// callObserver is callCluster for periodic calls. It keeps to one host while that host is
+// preferred, so that the drill does not make every host connect to every other.
+func callObserver[Request, Response any](
+	ctx context.Context, r *runner, method func(*client.Client, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	hosts := r.listPreferredHosts()
+	if len(hosts) == 0 {
+		return nil, errNoReachableHost
+	}
+	observer := r.observer.Load()
+	if !slices.Contains(hosts, observer) {
+		observer = hosts[0]
+		r.observer.Store(observer)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := method(r.cluster.GetClient(observer.name), ctx, request)
+	if err != nil {
+		r.observer.CompareAndSwap(observer, nil)
+	}
+	return response, err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"evac/api/client"
@@ -21,10 +20,10 @@ const (
 	phasePollInterval = 10 * time.Millisecond
 	// evacuationUsageInterval is the resolution of the link use of a host under notice.
 	evacuationUsageInterval = 250 * time.Millisecond
+	// statusIntervalPerHost spaces the calls of GetStatus in a large cluster, because each asks
+	// every host and reads the whole catalog.
+	statusIntervalPerHost = 10 * time.Millisecond
 )
-
-// capacityDirectories are the directories of an agent whose files count against its disk capacity.
-var capacityDirectories = []string{"disks", "standby"}
 
 func (r *runner) startObservers(ctx context.Context) {
 	repeat := func(interval time.Duration, observe func()) {
@@ -36,7 +35,7 @@ func (r *runner) startObservers(ctx context.Context) {
 		})
 	}
 	// A poll that fails is skipped: hosts are expected to be unreachable at times.
-	repeat(slowPollInterval, func() { _, _ = r.recordClusterStatus(ctx) })
+	repeat(max(slowPollInterval, statusIntervalPerHost*time.Duration(len(r.plan.Hosts))), func() { _, _ = r.recordClusterStatus(ctx) })
 	repeat(slowPollInterval, func() { _, _ = r.recordUsages(r.listNodes(func(n *node) bool { return n.isRunning && !n.isGateway })) })
 	repeat(evacuationUsageInterval, func() { _, _ = r.recordUsages(r.listNodes((*node).isEvacuating)) })
 	var cursor string
@@ -93,7 +92,7 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 	case !isAnswering:
 		err = fmt.Errorf("node %s is stopped or paused", n.name)
 	case n.isGateway:
-		status, err = callCluster(ctx, r, callTimeout, (*client.Client).GetHost, &evacv1.GetHostRequest{Name: n.name})
+		status, err = callObserver(ctx, r, (*client.Client).GetHost, &evacv1.GetHostRequest{Name: n.name})
 	default:
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -132,12 +131,14 @@ func (r *runner) refreshStatuses(ctx context.Context, nodes []*node, timeout tim
 }
 
 func (r *runner) recordClusterStatus(ctx context.Context) (history.ClusterStatus, error) {
-	response, err := callCluster(ctx, r, callTimeout, (*client.Client).GetStatus, &evacv1.GetStatusRequest{})
+	startTime := history.Now()
+	response, err := callObserver(ctx, r, (*client.Client).GetStatus, &evacv1.GetStatusRequest{})
 	if err != nil {
 		return history.ClusterStatus{}, err
 	}
 	status := history.NewClusterStatus(history.Now(), response)
 	r.history.Append(status)
+	r.history.Append(history.Call{Name: history.CallGetStatus, Start: startTime, End: status.Time})
 	r.progress.setClusterStatus(response)
 	return status, nil
 }
@@ -146,7 +147,7 @@ func (r *runner) recordClusterStatus(ctx context.Context) (history.ClusterStatus
 func (r *runner) recordEvents(ctx context.Context, cursor string) ([]*evacv1.Event, string, error) {
 	var events []*evacv1.Event
 	for {
-		response, err := callCluster(ctx, r, callTimeout, (*client.Client).ListEvents, &evacv1.ListEventsRequest{Cursor: cursor})
+		response, err := callObserver(ctx, r, (*client.Client).ListEvents, &evacv1.ListEventsRequest{Cursor: cursor})
 		if err != nil {
 			return nil, "", fmt.Errorf("list events: %w", err)
 		}
@@ -166,37 +167,11 @@ func (r *runner) recordUsages(hosts []*node) ([]history.HostUsage, error) {
 	if len(hosts) == 0 {
 		return nil, nil
 	}
-	guests, err := r.testbed.ListGuests()
-	if err != nil {
-		return nil, err
-	}
-	guestsByHost := map[string][]history.GuestProcess{}
-	for _, guest := range guests {
-		guestsByHost[guest.Node] = append(guestsByHost[guest.Node], history.GuestProcess{PID: guest.PID, MemoryBytes: guest.MemoryBytes})
-	}
-	var usages []history.HostUsage
-	for _, host := range hosts {
-		files, err := r.testbed.ListFiles(host.name)
-		if err != nil {
-			return nil, err
-		}
-		counters, err := r.testbed.GetLinkCounters(host.name)
-		if err != nil {
-			return nil, err
-		}
-		usage := history.HostUsage{
-			Time: history.Now(), Host: host.name, Guests: guestsByHost[host.name],
-			SentBytes: counters.SentBytes, ReceivedBytes: counters.ReceivedBytes,
-		}
-		for _, file := range files {
-			if slices.ContainsFunc(strings.Split(file.Path, "/"), func(name string) bool { return slices.Contains(capacityDirectories, name) }) {
-				usage.FileBytes += file.AllocatedBytes
-			}
-		}
+	usages, err := r.testbed.GetUsages(getNames(hosts))
+	for _, usage := range usages {
 		r.history.Append(usage)
-		usages = append(usages, usage)
 	}
-	return usages, nil
+	return usages, err
 }
 
 // updateProbes probes the VMs that are migrating or on a host under notice, stops the other probes

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	"evac/internal/drill/history"
 	"evac/internal/drill/load"
+	"evac/internal/drill/machines"
 	"evac/internal/drill/scenario"
 	"evac/internal/drill/testbed"
 )
@@ -41,16 +41,18 @@ type Config struct {
 	LogLevel string
 	// Progress receives the progress display.
 	Progress io.Writer
+	// Machines is nil for a drill on one machine.
+	Machines *machines.Peers
 }
 
 type runner struct {
+	environment
 	config    Config
 	plan      *scenario.Plan
 	history   *history.Writer
 	progress  *progressDisplay
-	testbed   testbed.Testbed
 	cluster   *testbed.Cluster
-	generator *load.Generator
+	generator load.Driver
 	abort     context.CancelCauseFunc
 
 	// observers are the polling loops. tasks are the parts of events that outlast their start, such
@@ -61,6 +63,8 @@ type runner struct {
 	ended chan struct{}
 	// nextHostIndex spreads API calls over the hosts.
 	nextHostIndex atomic.Uint64
+	// observer answers the periodic calls. It is nil until one is chosen.
+	observer atomic.Pointer[node]
 
 	// mu guards the fields below and the mutable fields of nodes and waiters.
 	mu    sync.Mutex
@@ -73,7 +77,11 @@ type runner struct {
 
 // Run runs the plan and writes its history. It must be called inside a sandbox of package testbed.
 // An error means that the drill could not run; broken promises are in the history only.
+// Of several machines, only machine 0 writes a history; the others serve it until it has finished.
 func Run(ctx context.Context, config Config) (err error) {
+	if config.Machines != nil && config.Machines.Index != 0 {
+		return serveCoordinator(ctx, config)
+	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	writer, err := history.NewWriter(filepath.Join(config.OutputDirectory, history.FileName))
@@ -86,14 +94,14 @@ func Run(ctx context.Context, config Config) (err error) {
 		abort: abort, ended: make(chan struct{}), vms: map[string]*vmState{},
 	}
 	defer r.progress.showStatus(nil)
-	r.testbed, err = testbed.NewLocal(testbed.Config{
-		DataDirectory: config.DataDirectory, LogDirectory: filepath.Join(config.OutputDirectory, LogDirectoryName),
-		ZoneRTT: r.plan.ZoneRTT, OnExit: r.handleNodeExit,
-	})
-	if err != nil {
+	startEnvironment := r.startLocalEnvironment
+	if config.Machines != nil {
+		startEnvironment = r.startDistributedEnvironment
+	}
+	if r.environment, err = startEnvironment(ctx); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.testbed.Close()) }()
+	defer func() { err = errors.Join(err, r.closeEnvironment()) }()
 	writer.Append(history.Scenario{
 		Name: r.plan.Name, Seed: r.plan.Seed, Scale: r.plan.Scale, Standby: r.plan.Standby, GroupSize: r.plan.GroupSize,
 		ZoneRTT: r.plan.ZoneRTT, ZoneRTTApplied: r.testbed.IsZoneRTTApplied(), Expect: history.Expectations(r.plan.Expect),
@@ -110,41 +118,12 @@ func Run(ctx context.Context, config Config) (err error) {
 func (r *runner) startCluster(ctx context.Context) (err error) {
 	r.progress.printLine("drill %s: seed %d, scale 1/%d; starting %d hosts and %d gateways",
 		r.plan.Name, r.plan.Seed, r.plan.Scale, len(r.plan.Hosts), len(r.plan.Gateways))
-	if err := testbed.TouchMemory(ctx, estimateMemoryBytes(r.plan)); err != nil {
-		return fmt.Errorf("touch memory: %w", err)
-	}
-	r.cluster, err = testbed.StartCluster(ctx, r.testbed, testbed.ClusterConfig{
-		Executable: r.config.Executable, SecretDirectory: r.config.DataDirectory, GroupSize: r.plan.GroupSize,
-		Standby: r.plan.Standby, EnableFailpoints: true, LogLevel: r.config.LogLevel,
-	}, r.plan.Hosts, r.plan.Gateways)
+	r.cluster, err = testbed.LaunchCluster(ctx, r.launcher, r.plan.Hosts, r.plan.Gateways)
 	return err
 }
 
-// estimateMemoryBytes estimates the memory that a run uses: each VM's pages on its owner and again
-// on a target or in a standby file, the page cache of three disk replicas, and the processes.
-func estimateMemoryBytes(plan *scenario.Plan) int64 {
-	const agentBytes, guestBytes = 64 << 20, 8 << 20
-	totalBytes := int64(len(plan.Hosts)) * agentBytes
-	for _, vm := range plan.VMs {
-		totalBytes += 2*vm.MemoryBytes + 3*vm.DiskUsedBytes + guestBytes
-	}
-	return totalBytes
-}
-
-func (r *runner) runUnderLoad(ctx context.Context) error {
-	workerLog, err := os.OpenFile(filepath.Join(r.config.OutputDirectory, LogDirectoryName, "clients.log"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer workerLog.Close()
-	probeInterval := 10 * time.Millisecond
-	if r.plan.Scale == 1 {
-		probeInterval = time.Millisecond
-	}
-	r.generator, err = load.Start(ctx, load.Config{
-		History: r.history, Seed: r.plan.Seed, ProbeInterval: probeInterval, WorkerCommand: r.config.WorkerCommand, WorkerLog: workerLog,
-	})
-	if err != nil {
+func (r *runner) runUnderLoad(ctx context.Context) (err error) {
+	if r.generator, err = r.startLoad(ctx); err != nil {
 		return fmt.Errorf("start the load generator: %w", err)
 	}
 	defer r.generator.Close()

@@ -18,11 +18,11 @@ import (
 	"evac/internal/drill/scenario"
 )
 
-const (
-	// createTimeout exceeds the promised 10 s, so that a late answer is seen as one.
-	createTimeout        = 20 * time.Second
-	maxConcurrentCreates = 32
-)
+// createTimeout exceeds the promised 10 s, so that a late answer is seen as one.
+const createTimeout = 20 * time.Second
+
+// getCallLimit bounds the concurrent API calls of one pass over the VMs.
+func (r *runner) getCallLimit() int { return max(32, len(r.plan.Hosts)/4) }
 
 // vmState is the client load of one VM. It exists from the VM's create call or first set_load.
 type vmState struct {
@@ -59,10 +59,10 @@ func (r *runner) createInitialVMs(ctx context.Context) error {
 		if err != nil && len(accepted) == 0 {
 			return err
 		}
-		// The timeout allows for a machine that writes only 20 MB/s.
+		// The timeout allows for machines that write only 20 MB/s.
 		timeout := time.Minute
 		for _, vm := range r.plan.VMs {
-			timeout += time.Duration(float64(3*vm.DiskUsedBytes+vm.MemoryBytes/16) / 20e6 * float64(time.Second))
+			timeout += time.Duration(float64(3*vm.DiskUsedBytes+vm.MemoryBytes/16) / 20e6 / float64(r.hostMachineCount) * float64(time.Second))
 		}
 		r.progress.printLine("filling memory, seeding disks and opening connections")
 		r.progress.setPhase("seeding", time.Time{})
@@ -79,7 +79,7 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 	var accepted []load.VM
 	refusedCount := 0
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentCreates)
+	group.SetLimit(r.getCallLimit())
 	for _, vm := range vms {
 		group.Go(func() error {
 			address, err := r.createVM(ctx, vm)

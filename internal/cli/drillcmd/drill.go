@@ -47,6 +47,7 @@ type runOptions struct {
 	seed                                           uint64
 	scale                                          int64
 	disableStandby, isDryRun                       bool
+	machines                                       machineOptions
 }
 
 func newRunCommand() *cobra.Command {
@@ -57,6 +58,10 @@ func newRunCommand() *cobra.Command {
 		Long: `Start a cluster in private network namespaces, put it under client load, apply the scenario's
 events, and check the promises from outside. The output directory receives report.json,
 report.html, the history, the resolved plan and the logs.
+
+On several machines, run the same command as root on each, with --peers, --secret-file and its own
+--machine-index. The first machines run the gateways and the clients, the others the hosts.
+Machine 0 writes the history and the report; each machine keeps the logs of its own nodes.
 
 Exit status: 0 passed; 1 a promise or expectation failed, or an event was not applied; 2 could not run.`,
 		Example: "  sudo evac drill run scenarios/smoke.yaml --output-dir /tmp/smoke --seed 7",
@@ -84,6 +89,7 @@ Exit status: 0 passed; 1 a promise or expectation failed, or an event was not ap
 	flags.Int64Var(&options.scale, "scale", 0, "override the scenario's scale")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the scenario and print the resolved plan as JSON")
+	options.machines.addFlags(command)
 	flags.StringVar(&options.logLevel, "agent-log-level", "", "log level of the agents, such as debug")
 	return command
 }
@@ -131,6 +137,10 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	if err := recordHistory(command, planJSON, options); err != nil {
 		return markCouldNotRun(err)
 	}
+	if options.machines.index != 0 {
+		fmt.Fprintln(command.OutOrStdout(), "The drill has ended. Machine 0 has the report.")
+		return nil
+	}
 	result, err := checkHistory(options.outputDirectory)
 	if err != nil {
 		return err
@@ -170,11 +180,15 @@ func recordHistory(command *cobra.Command, planJSON []byte, options runOptions) 
 		return err
 	}
 	defer os.RemoveAll(dataDirectory)
+	hasPeers, err := options.machines.savePeers(command.Context(), dataDirectory)
+	if err != nil {
+		return err
+	}
 	ctx, stop := watchSignals(command)
 	defer stop()
 	status, err := testbed.RunSandbox(ctx, testbed.Sandbox{
 		InitArguments: formatInitArguments(dataDirectory, true, "drill", "execute", outputDirectory, dataDirectory, options.logLevel),
-		Stdout:        command.OutOrStdout(), Stderr: command.ErrOrStderr(),
+		Stdout:        command.OutOrStdout(), Stderr: command.ErrOrStderr(), PassesMachineNetwork: hasPeers,
 	})
 	logDirectory := filepath.Join(options.outputDirectory, drill.LogDirectoryName)
 	switch {
@@ -197,6 +211,9 @@ func newExecuteCommand() *cobra.Command {
 			}
 			executable, err := os.Executable()
 			if err != nil {
+				return markCouldNotRun(err)
+			}
+			if config.Machines, err = loadPeers(config.DataDirectory); err != nil {
 				return markCouldNotRun(err)
 			}
 			config.Executable, config.WorkerCommand = executable, []string{executable, "drill", "worker"}

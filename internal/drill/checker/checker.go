@@ -70,6 +70,7 @@ func Check(h *history.History) *Result {
 	c.checkConvergence()
 	c.measureBytes()
 	c.measureRedundancy()
+	c.measureControlPlane()
 	c.summarizeMeasures()
 	c.checkExpectations()
 	c.summarizePromises()

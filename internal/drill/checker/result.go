@@ -38,6 +38,7 @@ type Result struct {
 	RefusedPlacements  int                `json:"refused_placements"`
 	Bytes              Bytes              `json:"bytes"`
 	GuestWriteFraction *float64           `json:"guest_write_fraction"`
+	ControlPlane       ControlPlane       `json:"control_plane"`
 
 	Scenario       string  `json:"scenario"`
 	Seed           uint64  `json:"seed"`
@@ -60,6 +61,26 @@ type Distribution struct {
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
 	Count int     `json:"count"`
+}
+
+// ControlPlane measures the control plane. All but the times come from the agents' own counters.
+type ControlPlane struct {
+	// CreateSeconds spans the creates before the warm-up.
+	CreateSeconds *float64 `json:"create_seconds"`
+	// StatusMS and ListVMsMS time the API calls behind `evac status` and `evac vm list`.
+	StatusMS  Distribution `json:"status_ms"`
+	ListVMsMS Distribution `json:"list_vms_ms"`
+	// ReplicasAtDeadline counts the Raft replicas, voters or not, that revoked hosts last reported.
+	ReplicasAtDeadline int `json:"replicas_at_deadline"`
+	// ControlLinkFraction is the share of its link that a revoked host used for control traffic,
+	// from its notice until its release. Worst host.
+	ControlLinkFraction *float64 `json:"control_link_fraction"`
+	// CommitLatencyP99MS covers the CommitCount commits of all hosts from the first notice until the
+	// last release. It is interpolated within a bucket whose bounds differ by a factor of 2.
+	CommitLatencyP99MS *float64 `json:"commit_latency_p99_ms"`
+	CommitCount        int64    `json:"commit_count"`
+	// ElectionCount counts the elections won from time 0 on, transfers of leadership included.
+	ElectionCount int64 `json:"election_count"`
 }
 
 // Bytes are the wire bytes that all agents report to have sent.

@@ -7,6 +7,9 @@ import (
 	evacv1 "evac/api/evac/v1"
 )
 
+// FirstCommitLatencyBound is the upper bound of HostStatus.CommitLatencyCounts[0].
+const FirstCommitLatencyBound = 250 * time.Microsecond
+
 // HostStatus is a reply to GetHost. Time is when the reply arrived.
 type HostStatus struct {
 	Time               Time        `json:"time"`
@@ -28,7 +31,9 @@ type HostStatus struct {
 	Counters           Counters    `json:"counters"`
 
 	ProjectedEvacuationTime time.Duration `json:"projected_evacuation_time,omitempty"`
-	CommitLatencyP99        time.Duration `json:"commit_latency_p99,omitempty"`
+	// CommitLatencyCounts[i] counts the commits of at most FirstCommitLatencyBound << i that no
+	// earlier element counts.
+	CommitLatencyCounts []int64 `json:"commit_latency_counts,omitempty"`
 }
 
 // Counters are a host's totals since its process started.
@@ -41,6 +46,7 @@ type Counters struct {
 	CrossZoneBytes       int64 `json:"cross_zone_bytes"`
 	StaleWritesRejected  int64 `json:"stale_writes_rejected"`
 	StalePacketsRejected int64 `json:"stale_packets_rejected"`
+	Elections            int64 `json:"elections"`
 }
 
 // Migration is a migration in progress. Epoch is the epoch of the target.
@@ -85,10 +91,10 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 			DiskRepairBytes: detail.GetDiskRepairBytes(), ControlBytes: detail.GetControlBytes(),
 			GuestIOBytes: detail.GetGuestIoBytes(), CrossZoneBytes: detail.GetCrossZoneBytes(),
 			StaleWritesRejected:  detail.GetStaleWritesRejected(),
-			StalePacketsRejected: detail.GetStalePacketsRejected(),
+			StalePacketsRejected: detail.GetStalePacketsRejected(), Elections: detail.GetElectionCount(),
 		},
 		ProjectedEvacuationTime: host.GetProjectedEvacuationTime().AsDuration(),
-		CommitLatencyP99:        detail.GetCommitLatencyP99().AsDuration(),
+		CommitLatencyCounts:     detail.GetCommitLatencyCounts(),
 	}
 	for _, migration := range host.GetMigrations() {
 		status.Migrations = append(status.Migrations, Migration{

@@ -127,6 +127,19 @@ type GuestProcess struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 }
 
+// Names of timed API calls.
+const (
+	CallGetStatus = "GetStatus"
+	CallListVMs   = "ListVMs"
+)
+
+// Call is a successful API call whose duration is measured.
+type Call struct {
+	Name  string `json:"name"`
+	Start Time   `json:"start"`
+	End   Time   `json:"end"`
+}
+
 // Untested describes an event of the scenario that was not applied.
 type Untested struct {
 	Description string `json:"description"`

@@ -54,7 +54,7 @@ func NewWriter(path string) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history: %w", err)
 	}
-	encoder, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	encoder, err := newEncoder(file)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create history: %w", err), file.Close())
 	}
@@ -110,46 +110,58 @@ func ReadFile(path string) (*History, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path += string(os.PathSeparator) + FileName
 	}
+	h := &History{}
+	if err := h.readFile(path, h.addRecord); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *History) addRecord(record Record) error {
+	h.Add(record)
+	return nil
+}
+
+// readFile calls scanLines for the file at path.
+func (h *History) readFile(path string, handleRecord func(Record) error) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("read history: %w", err)
+		return fmt.Errorf("read history: %w", err)
 	}
 	defer file.Close()
 	decoder, err := zstd.NewReader(file, zstd.WithDecoderMaxWindow(64<<20))
-	if err != nil {
-		return nil, fmt.Errorf("read history %s: %w", path, err)
+	if err == nil {
+		defer decoder.Close()
+		err = h.scanLines(decoder, handleRecord)
 	}
-	defer decoder.Close()
-	h, err := decodeLines(decoder)
 	if err != nil {
-		return nil, fmt.Errorf("read history %s: %w", path, err)
+		return fmt.Errorf("read history %s: %w", path, err)
 	}
-	return h, nil
+	return nil
 }
 
-// decodeLines reads uncompressed lines. Input that ends between two lines without a trailer gives
-// a History that is not Complete.
-func decodeLines(reader io.Reader) (*History, error) {
+// scanLines reads uncompressed lines, sets Header and Complete, and passes the records to
+// handleRecord. Input that ends between two lines without a trailer is not Complete.
+func (h *History) scanLines(reader io.Reader, handleRecord func(Record) error) error {
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(make([]byte, 1<<16), MaxLineBytes)
-	h := &History{}
 	var lineCount int64
 	for scanner.Scan() {
 		lineCount++
-		if err := h.decodeLine(scanner.Bytes(), lineCount); err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineCount, errors.Join(scanner.Err(), err))
+		if err := h.decodeLine(scanner.Bytes(), lineCount, handleRecord); err != nil {
+			return fmt.Errorf("line %d: %w", lineCount, errors.Join(scanner.Err(), err))
 		}
 	}
 	if err := scanner.Err(); err != nil {
-		return nil, fmt.Errorf("after line %d: %w", lineCount, err)
+		return fmt.Errorf("after line %d: %w", lineCount, err)
 	}
 	if lineCount == 0 {
-		return nil, errors.New("the file is empty")
+		return errors.New("the file is empty")
 	}
-	return h, nil
+	return nil
 }
 
-func (h *History) decodeLine(line []byte, lineNumber int64) error {
+func (h *History) decodeLine(line []byte, lineNumber int64, handleRecord func(Record) error) error {
 	var entry envelope[json.RawMessage]
 	if err := json.Unmarshal(line, &entry); err != nil {
 		return err
@@ -187,6 +199,5 @@ func (h *History) decodeLine(line []byte, lineNumber int64) error {
 	if err != nil {
 		return fmt.Errorf("record of type %q: %w", entry.Type, err)
 	}
-	h.Add(record)
-	return nil
+	return handleRecord(record)
 }

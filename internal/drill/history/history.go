@@ -8,7 +8,8 @@
 //
 // All times in a file are readings of one machine's CLOCK_MONOTONIC, which every process and
 // network namespace of that machine shares. All clients of a VM run on one machine, so the checks
-// of a VM's client history never compare two clocks.
+// of a VM's client history never compare two clocks. The records of other machines are converted
+// to the file's clock when they are merged: see Clock.
 package history
 
 import (
@@ -71,6 +72,7 @@ type History struct {
 	Complete bool
 
 	Scenario        *Scenario
+	Clocks          []Clock
 	Phases          []Phase
 	Hosts           []Host
 	Creates         []Create
@@ -79,6 +81,7 @@ type History struct {
 	HostStatuses    []HostStatus
 	HostUsages      []HostUsage
 	ClusterStatuses []ClusterStatus
+	Calls           []Call
 	Events          []Event
 	Untested        []Untested
 	Final           *FinalState

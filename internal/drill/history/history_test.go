@@ -1,6 +1,7 @@
 package history
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -128,4 +129,9 @@ func FuzzAppendRequests(f *testing.F) {
 			t.Fatalf("repacking %+v gave %+v, %v", requests, repeated, err)
 		}
 	})
+}
+
+func decodeLines(reader io.Reader) (*History, error) {
+	h := &History{}
+	return h, h.scanLines(reader, h.addRecord)
 }

@@ -11,6 +11,7 @@ type Record interface {
 // decoders maps the "type" of a line to the function that decodes its "data".
 var decoders = map[string]func(data []byte) (Record, error){
 	Scenario{}.getType():      decodeRecord[Scenario],
+	Clock{}.getType():         decodeRecord[Clock],
 	Phase{}.getType():         decodeRecord[Phase],
 	Host{}.getType():          decodeRecord[Host],
 	Create{}.getType():        decodeRecord[Create],
@@ -19,6 +20,7 @@ var decoders = map[string]func(data []byte) (Record, error){
 	HostStatus{}.getType():    decodeRecord[HostStatus],
 	HostUsage{}.getType():     decodeRecord[HostUsage],
 	ClusterStatus{}.getType(): decodeRecord[ClusterStatus],
+	Call{}.getType():          decodeRecord[Call],
 	Event{}.getType():         decodeRecord[Event],
 	Untested{}.getType():      decodeRecord[Untested],
 	FinalState{}.getType():    decodeRecord[FinalState],
@@ -40,6 +42,7 @@ func decodeRecord[R Record](data []byte) (Record, error) {
 }
 
 func (Scenario) getType() string      { return "scenario" }
+func (Clock) getType() string         { return "clock" }
 func (Phase) getType() string         { return "phase" }
 func (Host) getType() string          { return "host" }
 func (Create) getType() string        { return "create" }
@@ -48,6 +51,7 @@ func (HostGone) getType() string      { return "host_gone" }
 func (HostStatus) getType() string    { return "host_status" }
 func (HostUsage) getType() string     { return "host_usage" }
 func (ClusterStatus) getType() string { return "cluster_status" }
+func (Call) getType() string          { return "call" }
 func (Event) getType() string         { return "event" }
 func (Untested) getType() string      { return "untested" }
 func (FinalState) getType() string    { return "final_state" }
@@ -62,6 +66,7 @@ func (Capture) getType() string       { return "capture" }
 func (LoadError) getType() string     { return "load_error" }
 
 func (r Scenario) addTo(h *History)      { h.Scenario = &r }
+func (r Clock) addTo(h *History)         { h.Clocks = append(h.Clocks, r) }
 func (r Phase) addTo(h *History)         { h.Phases = append(h.Phases, r) }
 func (r Host) addTo(h *History)          { h.Hosts = append(h.Hosts, r) }
 func (r Create) addTo(h *History)        { h.Creates = append(h.Creates, r) }
@@ -70,6 +75,7 @@ func (r HostGone) addTo(h *History)      { h.HostsGone = append(h.HostsGone, r) 
 func (r HostStatus) addTo(h *History)    { h.HostStatuses = append(h.HostStatuses, r) }
 func (r HostUsage) addTo(h *History)     { h.HostUsages = append(h.HostUsages, r) }
 func (r ClusterStatus) addTo(h *History) { h.ClusterStatuses = append(h.ClusterStatuses, r) }
+func (r Call) addTo(h *History)          { h.Calls = append(h.Calls, r) }
 func (r Event) addTo(h *History)         { h.Events = append(h.Events, r) }
 func (r Untested) addTo(h *History)      { h.Untested = append(h.Untested, r) }
 func (r FinalState) addTo(h *History)    { h.Final = &r }

@@ -24,6 +24,16 @@ const (
 
 var errFinished = errors.New("the load generator has finished")
 
+// Driver puts VMs under load. Generator documents its methods.
+type Driver interface {
+	AddVM(ctx context.Context, vm VM) error
+	SetLoad(ctx context.Context, name string, load Load) error
+	StartProbes(ctx context.Context, names ...string) error
+	StopProbes(names ...string)
+	Finish(ctx context.Context) error
+	Close()
+}
+
 // Generator controls the workers. Its methods are safe for concurrent use.
 type Generator struct {
 	config Config

@@ -42,6 +42,7 @@ func describeRun(r *checker.Result) string {
 }
 
 func listMeasures(r *checker.Result) []measure {
+	control := r.ControlPlane
 	return []measure{
 		{"Live fraction", formatOptional("%.3f", r.LiveFraction), fmt.Sprintf("%d of %d VMs on revoked hosts", r.Counts.LiveVMs, r.Counts.EvacuatedVMs)},
 		{"Evacuation time", formatOptional("%.2f s", r.EvacuationSeconds), fmt.Sprintf("worst of %d hosts", len(r.Evacuations))},
@@ -55,6 +56,11 @@ func listMeasures(r *checker.Result) []measure {
 		{"Refused placements", fmt.Sprint(r.RefusedPlacements), fmt.Sprintf("of %d creates", r.Counts.Creates)},
 		{"Migration traffic", units.FormatBytes(r.Bytes.Migration), fmt.Sprintf("standby %s, disk repair %s, control %s",
 			units.FormatBytes(r.Bytes.Standby), units.FormatBytes(r.Bytes.DiskRepair), units.FormatBytes(r.Bytes.Control))},
+		{"Control link share", formatOptional("%.4f", control.ControlLinkFraction), fmt.Sprintf("worst revoked host; %d Raft replicas left on them", control.ReplicasAtDeadline)},
+		{"Commit latency p99", formatOptional("%.1f ms", control.CommitLatencyP99MS), fmt.Sprintf("%d commits while evacuating; %d elections from time 0", control.CommitCount, control.ElectionCount)},
+		{"Create time", formatOptional("%.1f s", control.CreateSeconds), "all initial VMs"},
+		describeDistribution("Status call p99", control.StatusMS, "calls"),
+		describeDistribution("VM list call p99", control.ListVMsMS, "calls"),
 	}
 }
 

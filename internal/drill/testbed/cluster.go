@@ -4,12 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,36 +15,17 @@ import (
 )
 
 const (
-	nodePort = 7400
-	apiPort  = nodePort + 3
-	// CredentialsFileName is the name of the admin credentials in ClusterConfig.SecretDirectory.
-	CredentialsFileName = "admin-credentials.json"
-	tokenFileName       = "join-token"
-	// maxSeedCount is the number of addresses in a node's --join list.
-	maxSeedCount = 5
 	// maxConcurrentStarts bounds the nodes that are starting at one time.
 	maxConcurrentStarts = 64
+	// maxReadinessSamples bounds the hosts that are asked whether the cluster is ready.
+	maxReadinessSamples = 16
 	startTimeout        = time.Minute
 	readyTimeout        = 2 * time.Minute
 )
 
-// ClusterConfig configures the evac processes of a Cluster.
-type ClusterConfig struct {
-	// Executable is the evac binary. evac-guest must be beside it.
-	Executable string
-	// SecretDirectory receives the join token and the credentials, which must outlive the first host.
-	SecretDirectory  string
-	GroupSize        int
-	Standby          bool
-	EnableFailpoints bool
-	// LogLevel is passed to the agents unless it is empty.
-	LogLevel string
-}
-
-// Cluster runs evac agents and gateways on a Testbed. It is safe for concurrent use.
+// Cluster runs evac agents and gateways through a Launcher. It is safe for concurrent use.
 type Cluster struct {
-	testbed     Testbed
-	config      ClusterConfig
+	launcher    Launcher
 	credentials client.Credentials
 
 	mu      sync.Mutex
@@ -60,29 +35,29 @@ type Cluster struct {
 
 type member struct {
 	Node
-	// arguments are those that stay the same across restarts.
-	arguments []string
-	client    *client.Client // nil for gateways
+	client *client.Client // nil for gateways
 }
 
-func formatAddress(address netip.Addr, port uint16) string {
-	return netip.AddrPortFrom(address, port).String()
-}
-
-// StartCluster creates a cluster and returns when it is ready for VMs. hosts must not be empty.
+// StartCluster is LaunchCluster with a LocalLauncher.
 func StartCluster(ctx context.Context, testbed Testbed, config ClusterConfig, hosts []scenario.Host, gateways []string) (*Cluster, error) {
-	if _, err := os.Stat(filepath.Join(filepath.Dir(config.Executable), "evac-guest")); err != nil {
-		return nil, fmt.Errorf("evac-guest must be beside the evac binary (go build -o DIR ./cmd/...): %w", err)
-	}
-	c := &Cluster{testbed: testbed, config: config, members: map[string]*member{}}
-	first, err := c.addHostNode(hosts[0])
+	launcher, err := NewLocalLauncher(testbed, config)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.initializeCluster(ctx, first); err != nil {
+	return LaunchCluster(ctx, launcher, hosts, gateways)
+}
+
+// LaunchCluster creates a cluster and returns when it is ready for VMs. hosts must not be empty.
+func LaunchCluster(ctx context.Context, launcher Launcher, hosts []scenario.Host, gateways []string) (*Cluster, error) {
+	c := &Cluster{launcher: launcher, members: map[string]*member{}}
+	first, err := launcher.AddHost(hosts[0])
+	if err != nil {
 		return nil, err
 	}
-	if err := c.registerHost(first, hosts[0]); err != nil {
+	if c.credentials, err = launcher.InitializeCluster(ctx, first.Name); err != nil {
+		return nil, err
+	}
+	if err := c.registerHost(first); err != nil {
 		return nil, err
 	}
 	if err := c.StartNode(ctx, first.Name, nil); err != nil {
@@ -93,12 +68,12 @@ func StartCluster(ctx context.Context, testbed Testbed, config ClusterConfig, ho
 	group.Go(func() error { return c.AddHosts(groupCtx, hosts[1:], seeds) })
 	for _, name := range gateways {
 		group.Go(func() error {
-			node, err := testbed.AddNode(NodeSpec{Name: name, IsGateway: true})
+			node, err := launcher.AddGateway(name)
 			if err != nil {
 				return err
 			}
 			c.mu.Lock()
-			c.members[name] = &member{Node: node, arguments: []string{"gateway"}}
+			c.members[name] = &member{Node: node}
 			c.mu.Unlock()
 			return c.StartNode(groupCtx, name, seeds)
 		})
@@ -109,63 +84,26 @@ func StartCluster(ctx context.Context, testbed Testbed, config ClusterConfig, ho
 	return c, c.waitUntilReady(ctx, hosts, len(gateways))
 }
 
-func (c *Cluster) initializeCluster(ctx context.Context, first Node) error {
-	output, err := exec.CommandContext(ctx, c.config.Executable, "init", "--data-dir", first.DataDirectory,
-		"--vm-network", VMNetwork.String(), "--group-size", strconv.Itoa(c.config.GroupSize)).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("evac init: %w: %s", err, strings.TrimSpace(string(output)))
-	}
-	for _, name := range []string{tokenFileName, CredentialsFileName} {
-		if err := copySparseFile(filepath.Join(first.DataDirectory, name), filepath.Join(c.config.SecretDirectory, name)); err != nil {
-			return err
-		}
-	}
-	c.credentials, err = client.LoadCredentials(filepath.Join(c.config.SecretDirectory, CredentialsFileName))
-	return err
-}
-
-func (c *Cluster) addHostNode(host scenario.Host) (Node, error) {
-	return c.testbed.AddNode(NodeSpec{Name: host.Name, Zone: host.Zone, LinkBytesPerSecond: host.LinkBytesPerSecond})
-}
-
-func (c *Cluster) registerHost(node Node, host scenario.Host) error {
+func (c *Cluster) registerHost(node Node) error {
 	apiClient, err := client.New(client.Config{Servers: []string{formatAddress(node.Address, apiPort)}, Credentials: c.credentials})
 	if err != nil {
 		return err
 	}
-	arguments := []string{
-		"agent", "--zone", host.Zone,
-		"--memory", strconv.FormatInt(host.MemoryBytes, 10),
-		"--disk", strconv.FormatInt(host.DiskBytes, 10),
-		"--link", fmt.Sprintf("%dbit", host.LinkBytesPerSecond*8),
-	}
-	if host.OnDemand {
-		arguments = append(arguments, "--lifecycle", "on-demand")
-	}
-	if !c.config.Standby {
-		arguments = append(arguments, "--no-standby")
-	}
-	if c.config.EnableFailpoints {
-		arguments = append(arguments, "--enable-failpoints")
-	}
-	if c.config.LogLevel != "" {
-		arguments = append(arguments, "--log-level", c.config.LogLevel)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.members[host.Name] = &member{Node: node, arguments: arguments, client: apiClient}
-	c.agents = append(c.agents, c.members[host.Name])
+	c.members[node.Name] = &member{Node: node, client: apiClient}
+	c.agents = append(c.agents, c.members[node.Name])
 	return nil
 }
 
 // AddHosts starts new hosts that join through seeds, and returns when their APIs answer.
 func (c *Cluster) AddHosts(ctx context.Context, hosts []scenario.Host, seeds []string) error {
 	for _, host := range hosts {
-		node, err := c.addHostNode(host)
+		node, err := c.launcher.AddHost(host)
 		if err != nil {
 			return err
 		}
-		if err := c.registerHost(node, host); err != nil {
+		if err := c.registerHost(node); err != nil {
 			return err
 		}
 	}
@@ -189,18 +127,7 @@ func (c *Cluster) StartNode(ctx context.Context, name string, seeds []string) er
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	node := c.getMember(name)
-	command := append([]string{c.config.Executable}, node.arguments...)
-	command = append(command, "--name", name, "--data-dir", node.DataDirectory, "--listen", formatAddress(node.Address, nodePort))
-	var seedAddresses []string
-	for _, seed := range seeds {
-		if seed != name && len(seedAddresses) < maxSeedCount {
-			seedAddresses = append(seedAddresses, formatAddress(c.getMember(seed).Address, nodePort))
-		}
-	}
-	if len(seedAddresses) > 0 {
-		command = append(command, "--join", strings.Join(seedAddresses, ","), "--token-file", filepath.Join(c.config.SecretDirectory, tokenFileName))
-	}
-	if err := c.testbed.Start(ctx, name, command); err != nil || node.IsGateway {
+	if err := c.launcher.LaunchNode(ctx, name, seeds); err != nil || node.IsGateway {
 		return err
 	}
 	err := retryUntilSuccess(ctx, func(ctx context.Context) error {
@@ -234,14 +161,16 @@ func retryUntilSuccess(ctx context.Context, attempt func(context.Context) error)
 	}
 }
 
-// waitUntilReady waits until every host sees the whole cluster, because any of them may be asked
-// to place a VM.
+// waitUntilReady waits until the hosts see the whole cluster, because any of them may be asked to
+// place a VM. A large cluster is sampled: each question makes its host connect to all others.
 func (c *Cluster) waitUntilReady(ctx context.Context, hosts []scenario.Host, gatewayCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(8)
-	for _, host := range hosts {
+	sampleCount := min(len(hosts), maxReadinessSamples)
+	for sample := range sampleCount {
+		host := hosts[(sample+1)*len(hosts)/sampleCount-1]
 		group.Go(func() error {
 			return retryUntilSuccess(ctx, func(ctx context.Context) error {
 				status, err := c.GetClient(host.Name).GetStatus(ctx, &evacv1.GetStatusRequest{})

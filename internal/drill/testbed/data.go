@@ -74,7 +74,7 @@ func (l *Local) EraseData(name string) error {
 	return os.Mkdir(node.DataDirectory, 0o700)
 }
 
-// ListFiles implements Testbed.
+// ListFiles returns the files in the node's data directory.
 func (l *Local) ListFiles(name string) ([]File, error) {
 	node, err := l.getNode(name)
 	if err != nil {

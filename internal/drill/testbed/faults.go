@@ -123,7 +123,8 @@ func (l *Local) applyRateLocked(node *localNode) error {
 }
 
 // updateClientRouteLocked routes clients to the gateways that a load balancer would find healthy.
-// Like a load balancer, it uses every running gateway if none is healthy.
+// Like a load balancer, it uses every running gateway if none is healthy. If other machines have
+// gateways, it passes the packets to the next of them instead, which applies the same rule.
 func (l *Local) updateClientRouteLocked() error {
 	var running, healthy []*netlink.NexthopInfo
 	for _, gateway := range l.gateways {
@@ -136,8 +137,12 @@ func (l *Local) updateClientRouteLocked() error {
 			healthy = append(healthy, nextHop)
 		}
 	}
-	if len(healthy) == 0 {
-		return routeVMNetwork(running)
+	switch {
+	case len(healthy) > 0:
+		return routeVMNetwork(healthy, l.clientAddress)
+	case l.tunnels != nil && l.tunnels.nextGatewayMachine != nil:
+		return routeVMNetwork([]*netlink.NexthopInfo{l.tunnels.nextGatewayMachine}, l.clientAddress)
+	default:
+		return routeVMNetwork(running, l.clientAddress)
 	}
-	return routeVMNetwork(healthy)
 }

@@ -26,6 +26,8 @@ type Config struct {
 	// OnExit, if set, is called when the main process of a node has ended by itself. The node has
 	// then been crashed.
 	OnExit func(name string, err error)
+	// Span, if set, joins this testbed with those of other machines. ZoneRTT must then be 0.
+	Span *Span
 }
 
 // Local is the Testbed that runs all nodes on this machine.
@@ -33,6 +35,12 @@ type Local struct {
 	config Config
 	fabric *namespace
 	delay  *zoneDelay // nil without ZoneRTT
+	// tunnels is nil without Config.Span.
+	tunnels *spanTunnels
+	// clientAddress is the first address of the client namespace.
+	clientAddress netip.Addr
+	// fabricMTU is the MTU of the nodes' links to the fabric; 0 selects the kernel's default.
+	fabricMTU int
 
 	// mu guards the fields below and the mutable fields of nodes and process trees.
 	mu                 sync.Mutex
@@ -47,6 +55,8 @@ var _ Testbed = (*Local)(nil)
 
 type localNode struct {
 	Node
+	// isRemote is true for a node of another machine. It never runs here.
+	isRemote bool
 	// lifecycleMu serializes starts and crashes. It is acquired before Local.mu, in name order.
 	lifecycleMu sync.Mutex
 	// attachment and tree are nil while the node is not running.
@@ -63,7 +73,11 @@ type localNode struct {
 
 // NewLocal creates a testbed without nodes. It must be called once, inside a sandbox.
 func NewLocal(config Config) (*Local, error) {
-	if err := configureClientNamespace(); err != nil {
+	clientAddresses := ListClientAddresses()
+	if config.Span != nil {
+		clientAddresses = listClientAddresses(config.Span.Index)
+	}
+	if err := configureClientNamespace(config.Span != nil, clientAddresses); err != nil {
 		return nil, fmt.Errorf("configure client namespace: %w", err)
 	}
 	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o700)); err != nil {
@@ -74,8 +88,15 @@ func NewLocal(config Config) (*Local, error) {
 		return nil, err
 	}
 	l := &Local{
-		config: config, fabric: fabric, nodes: map[string]*localNode{},
+		config: config, fabric: fabric, nodes: map[string]*localNode{}, clientAddress: clientAddresses[0],
 		lastHostAddress: nodeNetwork.Addr(), lastGatewayAddress: gatewayNetwork.Addr(),
+	}
+	if config.Span != nil {
+		if l.tunnels, err = createTunnels(config.Span, fabric); err != nil {
+			fabric.close()
+			return nil, err
+		}
+		l.fabricMTU = l.tunnels.mtu
 	}
 	if config.ZoneRTT > 0 {
 		l.delay = &zoneDelay{fabric: fabric, oneWay: config.ZoneRTT / 2, tables: map[string]int{}}
@@ -110,6 +131,11 @@ func (l *Local) AddNode(spec NodeSpec) (Node, error) {
 		DataDirectory: filepath.Join(l.config.DataDirectory, spec.Name),
 		LogPath:       filepath.Join(l.config.LogDirectory, spec.Name+".log"),
 	}}
+	if span := l.config.Span; span != nil && span.NodeMachines[spec.Name] != span.Index {
+		node.isRemote = true
+		l.nodes[spec.Name] = node
+		return node.Node, l.tunnels.routeNode(address, span.NodeMachines[spec.Name])
+	}
 	if err := errors.Join(os.Mkdir(node.DataDirectory, 0o700), os.WriteFile(node.LogPath, nil, 0o600)); err != nil {
 		return Node{}, err
 	}
@@ -182,10 +208,13 @@ func (l *Local) Start(ctx context.Context, name string, command []string) error 
 func (l *Local) startNode(node *localNode, command []string) (*processTree, error) {
 	node.lifecycleMu.Lock()
 	defer node.lifecycleMu.Unlock()
+	if node.isRemote {
+		return nil, errors.New("it belongs to another machine")
+	}
 	if node.tree != nil {
 		return nil, errors.New("it is already running")
 	}
-	attachment, err := attachNode(l.fabric, node.Node, formatPeerLinkName(node.Address))
+	attachment, err := l.attachNode(node.Node)
 	if err != nil {
 		return nil, err
 	}
@@ -273,7 +302,7 @@ func (l *Local) crashLockedNodes(nodes []*localNode) error {
 	return errors.Join(errs...)
 }
 
-// GetLinkCounters implements Testbed.
+// GetLinkCounters returns the totals of the node's link.
 func (l *Local) GetLinkCounters(name string) (LinkCounters, error) {
 	node, err := l.getNode(name)
 	if err != nil {
@@ -288,7 +317,7 @@ func (l *Local) GetLinkCounters(name string) (LinkCounters, error) {
 	return node.pastCounters.addCounters(counters), err
 }
 
-// ListGuests implements Testbed.
+// ListGuests returns the guest processes of all nodes, from the operating system.
 func (l *Local) ListGuests() ([]Guest, error) {
 	processes, err := listProcesses()
 	if err != nil {
@@ -317,7 +346,8 @@ func (l *Local) getProcessTrees() map[string]*processTree {
 // IsZoneRTTApplied implements Testbed.
 func (l *Local) IsZoneRTTApplied() bool { return l.delay != nil }
 
-// Close implements Testbed. It leaves the links to the kernel, which deletes them in one batch.
+// Close kills all nodes and removes their data. Logs stay. It leaves the links to the kernel, which
+// deletes them in one batch.
 func (l *Local) Close() error {
 	var names []string
 	for name := range l.getProcessTrees() {

@@ -63,7 +63,7 @@ func configureNamespace(forwarding bool, localAddresses ...netip.Addr) error {
 
 // configureClientNamespace prepares the sandbox's own namespace. It refuses a namespace that is in
 // use, so that it can never change the machine's network.
-func configureClientNamespace() error {
+func configureClientNamespace(forwarding bool, clientAddresses []netip.Addr) error {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func configureClientNamespace() error {
 		return fmt.Errorf("the current network namespace already has the address %s; a testbed needs a new sandbox", addresses[0].IP)
 	}
 	return errors.Join(
-		configureNamespace(false, ListClientAddresses()...),
+		configureNamespace(forwarding, clientAddresses...),
 		writeNetworkSettings(map[string]string{
 			"ipv4/ip_local_port_range":       "1024 65535",
 			"ipv4/tcp_tw_reuse":              "1",
@@ -116,32 +116,32 @@ type attachment struct {
 	hasQueue bool
 }
 
-func attachNode(fabric *namespace, node Node, peerLinkName string) (*attachment, error) {
+func (l *Local) attachNode(node Node) (*attachment, error) {
 	nodeNamespace, err := createNamespace()
 	if err != nil {
 		return nil, err
 	}
 	a := &attachment{namespace: nodeNamespace}
-	if err := a.configureLinks(fabric, node, peerLinkName); err != nil {
-		return nil, errors.Join(fmt.Errorf("connect node %s: %w", node.Name, err), a.deleteLinks(fabric))
+	if err := a.configureLinks(l.fabric, node, l.clientAddress, l.fabricMTU); err != nil {
+		return nil, errors.Join(fmt.Errorf("connect node %s: %w", node.Name, err), a.deleteLinks(l.fabric))
 	}
 	return a, nil
 }
 
-func (a *attachment) configureLinks(fabric *namespace, node Node, peerLinkName string) error {
+func (a *attachment) configureLinks(fabric *namespace, node Node, clientAddress netip.Addr, fabricMTU int) error {
+	peerLinkName := formatPeerLinkName(node.Address)
 	err := a.namespace.runInside(func() error { return configureNamespace(node.IsGateway) })
 	if err != nil {
 		return err
 	}
 	err = fabric.runInside(func() (err error) {
-		a.fabricLink, err = a.createPeerLink(peerLinkName, fabricLinkName, node.Address, nil)
+		a.fabricLink, err = a.createPeerLink(peerLinkName, fabricLinkName, node.Address, nil, fabricMTU)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	clientAddress := ListClientAddresses()[0]
-	if a.clientLink, err = a.createPeerLink(peerLinkName, managementLinkName, node.Address, clientAddress.AsSlice()); err != nil {
+	if a.clientLink, err = a.createPeerLink(peerLinkName, managementLinkName, node.Address, clientAddress.AsSlice(), 0); err != nil {
 		return err
 	}
 	return a.namespace.runInside(func() (err error) {
@@ -163,10 +163,10 @@ func (a *attachment) configureLinks(fabric *namespace, node Node, peerLinkName s
 
 // createPeerLink creates a veth pair between the calling thread's namespace and the node, and
 // routes nodeAddress over it.
-func (a *attachment) createPeerLink(name, nodeLinkName string, nodeAddress netip.Addr, source net.IP) (netlink.Link, error) {
+func (a *attachment) createPeerLink(name, nodeLinkName string, nodeAddress netip.Addr, source net.IP, mtu int) (netlink.Link, error) {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.HardwareAddr, attributes.Flags = name, peerHardwareAddress, net.FlagUp
-	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
+	attributes.NumTxQueues, attributes.NumRxQueues, attributes.MTU = 1, 1, mtu
 	link := netlink.NewVeth(attributes)
 	link.PeerName, link.PeerHardwareAddr = nodeLinkName, nodeHardwareAddress
 	link.PeerNamespace = netlink.NsFd(a.namespace.getDescriptor())
@@ -225,12 +225,12 @@ func (a *attachment) isVMNetworkRouted() bool {
 }
 
 // routeVMNetwork spreads the client namespace's connections over nextHops.
-func routeVMNetwork(nextHops []*netlink.NexthopInfo) error {
+func routeVMNetwork(nextHops []*netlink.NexthopInfo, source netip.Addr) error {
 	route := &netlink.Route{Dst: convertPrefix(VMNetwork)}
 	if len(nextHops) == 0 {
 		route.Type = unix.RTN_UNREACHABLE
 	} else {
-		route.MultiPath, route.Src = nextHops, ListClientAddresses()[0].AsSlice()
+		route.MultiPath, route.Src = nextHops, source.AsSlice()
 	}
 	if err := netlink.RouteReplace(route); err != nil {
 		return fmt.Errorf("route %s over %d gateways: %w", VMNetwork, len(nextHops), err)

@@ -17,6 +17,10 @@ import (
 // lifelineDescriptor is a pipe on which the sandbox's init process sees the end of its parent.
 const lifelineDescriptor = 3
 
+// machineNetworkDescriptor is the network namespace of the process that started the sandbox. The
+// worker inherits it through init.
+const machineNetworkDescriptor = 4
+
 // Sandbox describes a new PID, mount and network namespace in which this executable runs again.
 // Its init process starts one worker process. When the worker ends, or the process that started an
 // attached sandbox dies, init kills every process in the sandbox and removes the data directory.
@@ -24,6 +28,8 @@ type Sandbox struct {
 	// InitArguments make this executable call RunSandboxInit.
 	InitArguments  []string
 	Stdout, Stderr io.Writer
+	// PassesMachineNetwork lets the worker of an attached sandbox call OpenMachineNetwork.
+	PassesMachineNetwork bool
 }
 
 // CheckPrivileges returns an error that names the fix if this user cannot run a testbed.
@@ -72,7 +78,16 @@ func RunSandbox(ctx context.Context, sandbox Sandbox) (int, error) {
 	}
 	defer lifelineWriter.Close()
 	defer lifelineReader.Close()
-	process, err := sandbox.startInit(lifelineReader)
+	files := []*os.File{lifelineReader}
+	if sandbox.PassesMachineNetwork {
+		machineNetwork, err := openNamespace(threadNamespacePath)
+		if err != nil {
+			return 0, err
+		}
+		defer machineNetwork.close()
+		files = append(files, machineNetwork.file)
+	}
+	process, err := sandbox.startInit(files...)
 	if err != nil {
 		return 0, err
 	}
@@ -81,6 +96,13 @@ func RunSandbox(ctx context.Context, sandbox Sandbox) (int, error) {
 		return 0, fmt.Errorf("sandbox: %w", err)
 	}
 	return process.ProcessState.ExitCode(), nil
+}
+
+// OpenMachineNetwork returns the network namespace from which the sandbox was started. It must be
+// called once, before the worker starts a process, and only with Sandbox.PassesMachineNetwork.
+func OpenMachineNetwork() *os.File {
+	syscall.CloseOnExec(machineNetworkDescriptor)
+	return os.NewFile(machineNetworkDescriptor, "machine network")
 }
 
 // StartDetachedSandbox starts a sandbox that outlives the caller and returns its init process,

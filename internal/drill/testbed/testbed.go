@@ -17,11 +17,15 @@
 // The fabric is a router, not a bridge: a bridge has at most 1,023 ports, and n hosts on it need n²
 // entries in the machine-wide neighbour table. Partitions and zone delays act in the fabric only.
 // API calls use mgmt0, so they reach a partitioned host and do not count against its link.
+//
+// The testbeds of several machines can be joined into one: see Span.
 package testbed
 
 import (
 	"context"
 	"net/netip"
+
+	"evac/internal/drill/history"
 )
 
 // Networks of a testbed. They exist only inside its namespaces.
@@ -31,16 +35,25 @@ var (
 	nodeNetwork = netip.MustParsePrefix("10.100.0.0/16")
 	// gatewayNetwork is the part of nodeNetwork that gateways use.
 	gatewayNetwork = netip.MustParsePrefix("10.100.254.0/24")
-	clientNetwork  = netip.MustParsePrefix("10.101.0.0/24")
+	clientNetwork  = netip.MustParsePrefix("10.101.0.0/16")
 	// routerAddress is the next hop of every node in the fabric.
 	routerAddress = netip.MustParseAddr("10.100.255.254")
 )
 
 // ListClientAddresses returns the source addresses of the client namespace. Each allows about
 // 64,000 connections to one VM. Unbound sockets use the first.
-func ListClientAddresses() []netip.Addr {
+func ListClientAddresses() []netip.Addr { return listClientAddresses(0) }
+
+// getClientBlock returns the part of clientNetwork that belongs to a machine.
+func getClientBlock(machineIndex int) netip.Prefix {
+	octets := clientNetwork.Addr().As4()
+	octets[2], octets[3] = byte(machineIndex>>4), byte(machineIndex<<4)
+	return netip.PrefixFrom(netip.AddrFrom4(octets), 28)
+}
+
+func listClientAddresses(machineIndex int) []netip.Addr {
 	addresses := make([]netip.Addr, 8)
-	address := clientNetwork.Addr()
+	address := getClientBlock(machineIndex).Addr()
 	for index := range addresses {
 		address = address.Next()
 		addresses[index] = address
@@ -93,16 +106,10 @@ type File struct {
 	AllocatedBytes int64
 }
 
-// Testbed runs nodes and injects faults. Every method names the nodes on which it acts and uses no
-// state of other nodes, so an implementation may run only the nodes of its own machine. Methods are
-// safe for concurrent use. A fault's undo function does nothing to a node that has since crashed,
-// except that partitions and link rates belong to the network and outlast a restart.
-type Testbed interface {
-	// AddNode assigns an address and an empty data directory. The node is not started.
-	AddNode(spec NodeSpec) (Node, error)
-	// Start connects the node and runs command on it. For a gateway, it returns once clients are
-	// routed to it.
-	Start(ctx context.Context, name string, command []string) error
+// Controller injects faults and observes nodes from outside. Its methods are safe for concurrent
+// use. A fault's undo function does nothing to a node that has since crashed, except that
+// partitions and link rates belong to the network and outlast a restart.
+type Controller interface {
 	// Crash disconnects the nodes and then kills their process trees, so peers receive no reset.
 	Crash(names ...string) error
 	// Pause freezes the nodes' process trees. Their kernels still acknowledge packets.
@@ -121,12 +128,18 @@ type Testbed interface {
 	// EraseData empties the data directory of a stopped node.
 	EraseData(name string) error
 
-	GetLinkCounters(name string) (LinkCounters, error)
-	// ListGuests returns the guest processes of all nodes, from the operating system.
-	ListGuests() ([]Guest, error)
-	ListFiles(name string) ([]File, error)
+	// GetUsages returns what the operating system shows of the nodes.
+	GetUsages(names []string) ([]history.HostUsage, error)
 	// IsZoneRTTApplied reports whether packets between zones are delayed.
 	IsZoneRTTApplied() bool
-	// Close kills all nodes and removes their data. Logs stay.
-	Close() error
+}
+
+// Testbed is a Controller that also runs the nodes.
+type Testbed interface {
+	Controller
+	// AddNode assigns an address and an empty data directory. The node is not started.
+	AddNode(spec NodeSpec) (Node, error)
+	// Start connects the node and runs command on it. For a gateway, it returns once clients are
+	// routed to it.
+	Start(ctx context.Context, name string, command []string) error
 }

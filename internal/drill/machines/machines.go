@@ -1,0 +1,116 @@
+// Package machines runs one drill on several machines.
+//
+// Every machine resolves the same plan, derives from it which nodes are its own, and runs them on
+// its own testbed. The testbeds are joined by a testbed.Span. Machine 0 is also the coordinator: it
+// keeps the scenario's time, selects the hosts of each event, and tells their machines to apply it.
+//
+// The first machines carry the gateways and the clients, the others the hosts. All clients of one
+// VM run on one machine and record a history on that machine's clock. At the end each such history
+// is converted to the coordinator's clock (see history.Clock) and merged into the coordinator's.
+//
+// # Protocol
+//
+// The coordinator opens one TLS 1.3 connection to each machine, inside the span. Both ends prove a
+// key that is derived from the shared secret. The messages are the methods of Service, in the gob
+// encoding of package net/rpc. They name nodes and VMs of the plan and carry no command and no
+// path: each machine builds the command lines of its own nodes. The first message compares the
+// protocol version, the plan and the peer list. A machine ends its nodes when the connection ends,
+// and the coordinator aborts the drill when any connection does.
+package machines
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	"evac/internal/drill/load"
+	"evac/internal/drill/scenario"
+	"evac/internal/drill/testbed"
+)
+
+const (
+	protocolVersion = 1
+	minSecretBytes  = 16
+)
+
+// Peers describes the machines of a drill.
+type Peers struct {
+	// Index is the index of this machine in Addresses.
+	Index     int
+	Addresses []netip.Addr
+	// Port is the UDP port that carries all traffic between the machines.
+	Port   uint16
+	Secret []byte
+	// Network is the machine's own network namespace: see testbed.OpenMachineNetwork.
+	Network *os.File `json:"-"`
+}
+
+// Validate checks every field but Network.
+func (p *Peers) Validate() error {
+	switch count := len(p.Addresses); {
+	case count < 2 || count > testbed.MaxMachineCount:
+		return fmt.Errorf("the peer list has %d machines, expected 2 to %d", count, testbed.MaxMachineCount)
+	case p.Index < 0 || p.Index >= count:
+		return fmt.Errorf("machine index %d must be between 0 and %d", p.Index, count-1)
+	case p.Port == 0:
+		return fmt.Errorf("peer port %d must be positive", p.Port)
+	case len(p.Secret) < minSecretBytes:
+		return fmt.Errorf("the secret has %d bytes, expected at least %d; create one with: head -c 32 /dev/urandom | base64", len(p.Secret), minSecretBytes)
+	}
+	for index, address := range p.Addresses {
+		if first := slices.Index(p.Addresses, address); first != index {
+			return fmt.Errorf("machines %d and %d have the same address %s", first, index, address)
+		}
+	}
+	return nil
+}
+
+// Config describes one machine's part of a drill.
+type Config struct {
+	Plan  *scenario.Plan
+	Peers *Peers
+	// MemoryBytes is the memory that all hosts together will use. Each machine touches its share.
+	MemoryBytes int64
+	// Testbed must leave OnExit, Span and ZoneRTT unset: the delay between zones is that of the
+	// machines' own network.
+	Testbed testbed.Config
+	Cluster testbed.ClusterConfig
+	// Load must leave History unset.
+	Load load.Config
+}
+
+// computeDigest covers everything on which the machines must agree.
+func (c Config) computeDigest() ([sha256.Size]byte, error) {
+	data, err := json.Marshal([]any{protocolVersion, c.Plan, c.Peers.Addresses})
+	return sha256.Sum256(data), err
+}
+
+// layout assigns the nodes of a plan to machines.
+type layout struct {
+	// hosts includes those of add_hosts.
+	hosts        []scenario.Host
+	nodeMachines map[string]int
+	// The first gatewayMachineCount machines have gateways, and the next hostMachineCount have hosts.
+	gatewayMachineCount, hostMachineCount int
+}
+
+// computeLayout gives each host a machine of its own if there are enough, and spreads the gateways
+// over the remaining machines, of which there is at least one. machineCount must be at least 2.
+func computeLayout(plan *scenario.Plan, machineCount int) layout {
+	l := layout{hosts: slices.Clone(plan.Hosts), nodeMachines: map[string]int{}}
+	for _, step := range plan.Steps {
+		l.hosts = append(l.hosts, step.NewHosts...)
+	}
+	l.gatewayMachineCount = max(1, min(len(plan.Gateways), machineCount-len(l.hosts)))
+	l.hostMachineCount = min(len(l.hosts), machineCount-l.gatewayMachineCount)
+	for index, name := range plan.Gateways {
+		l.nodeMachines[name] = index % l.gatewayMachineCount
+	}
+	for index, host := range l.hosts {
+		l.nodeMachines[host.Name] = l.gatewayMachineCount + index%l.hostMachineCount
+	}
+	return l
+}
