@@ -29,8 +29,6 @@ type Flow struct {
 	granted   chan struct{}
 
 	priority priority
-	// controlCounter is the class under which bytes of ClassControl are counted.
-	controlCounter Class
 	// accountingClass replaces priority.class in the byte counters, unless it is nil.
 	accountingClass *Class
 	// The fields of the pending request. level is nil if there is none.
@@ -129,13 +127,6 @@ func (f *Flow) SetAccountingClass(class Class) {
 	f.accountingClass = &class
 }
 
-// CountControlAs counts the flow's bytes under class while its priority is ClassControl.
-func (f *Flow) CountControlAs(class Class) {
-	f.scheduler.mu.Lock()
-	defer f.scheduler.mu.Unlock()
-	f.controlCounter = class
-}
-
 // RecordTransfer counts wireBytes that crossed the link, of which grantedBytes had been requested.
 func (f *Flow) RecordTransfer(wireBytes, grantedBytes int) {
 	f.scheduler.mu.Lock()
@@ -144,9 +135,5 @@ func (f *Flow) RecordTransfer(wireBytes, grantedBytes int) {
 		grantedBytes = 0
 	}
 	f.scheduler.counters[f.direction][*cmp.Or(f.accountingClass, &f.priority.class)] += int64(wireBytes)
-	class := f.priority.class
-	if class == ClassControl {
-		class = f.controlCounter
-	}
-	f.scheduler.recordTransferLocked(f.direction, class, f.peer, wireBytes, max(wireBytes-grantedBytes, 0))
+	f.scheduler.recordTransferLocked(f.direction, f.priority.class, f.peer, wireBytes, max(wireBytes-grantedBytes, 0))
 }

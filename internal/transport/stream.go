@@ -147,13 +147,6 @@ func (s *Stream) SetAccountingClass(class linksched.Class) {
 	s.receiveFlow.SetAccountingClass(class)
 }
 
-// CountControlAs makes this host count the stream's bytes under class while the stream has
-// ClassControl, so that urgent bulk data does not appear as control traffic.
-func (s *Stream) CountControlAs(class linksched.Class) {
-	s.sendFlow.CountControlAs(class)
-	s.receiveFlow.CountControlAs(class)
-}
-
 // SetRank changes the rank of both directions, on both hosts. Among the streams of one class that
 // one host sends, a lower rank has strict priority. The initial rank is zero.
 func (s *Stream) SetRank(rank int) {
