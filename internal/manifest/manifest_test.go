@@ -1,0 +1,110 @@
+package manifest
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	evacv1 "evac/api/evac/v1"
+)
+
+const sample = `vms:
+  - name: lobby
+    memory: 4GiB
+    disk: 1GB
+    labels: {app: lobby, version: 1.10}
+    options: {dirty_rate: 1MiB/s}
+`
+
+func parseSample(t *testing.T, replacements ...string) []VM {
+	t.Helper()
+	vms, err := Parse("vms.yaml", []byte(strings.NewReplacer(replacements...).Replace(sample)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return vms
+}
+
+func TestSpellingsGiveEqualSpec(t *testing.T) {
+	expected := &evacv1.VMSpec{
+		Name: "lobby", MemoryBytes: 4 << 30, DiskBytes: 1000001536, Driver: "process",
+		Labels: map[string]string{"app": "lobby", "version": "1.10"}, DriverOptions: map[string]string{"dirty_rate": "1MiB/s"},
+	}
+	for _, replacement := range [][]string{
+		{}, {"\n", "\r\n"}, {"vms:", "\ufeff---\nvms:"}, {"4GiB", "4 gib"}, {"4GiB", "4096MiB"}, {"4GiB", "4294967296"}, {"1GB", `"1000 MB"`},
+	} {
+		if spec := parseSample(t, replacement...)[0].Spec; !proto.Equal(spec, expected) {
+			t.Errorf("replacement %q gives %v, expected %v", replacement, spec, expected)
+		}
+	}
+}
+
+func TestMistakesNameLineAndCause(t *testing.T) {
+	for _, test := range [][3]string{
+		{"4GiB", "4G", `:3: memory: size "4G": unit "G" is ambiguous`},
+		{"4GiB", "512", `:3: memory "512" must be between 1 MiB`},
+		{"disk:", "disks:", `:4: unknown key "disks"`},
+		{"    disk: 1GB\n", "", `:2: an entry of vms needs the key "disk"`},
+		{"    disk", "\tdisk", ":4: indent with spaces"},
+		{"name: lobby", "name: ../x", `:2: name "../x" must have`},
+		{"1.10", "[1]", `:5: "version" in labels needs a single value`},
+		{"dirty_rate", "rate", ":6: options:"},
+		{"vms:\n", "vms:\n  - {name: lobby, memory: 1GiB, disk: 1GiB}\n", `:3: VM "lobby" is repeated; it first appears on line 2`},
+		{sample, sample + "---\n" + sample, ":7: a second YAML document"},
+		{sample, "vms:\n", ":1: vms has no value"},
+		{sample, "", `:1: the manifest needs the key "vms"`},
+	} {
+		if _, err := Parse("vms.yaml", []byte(strings.Replace(sample, test[0], test[1], 1))); err == nil || !strings.HasPrefix(err.Error(), "vms.yaml"+test[2]) {
+			t.Errorf("%q gives error %v, expected vms.yaml%s", test[1], err, test[2])
+		}
+	}
+}
+
+func TestListChangesChoosesLeastDestructiveAction(t *testing.T) {
+	existing := []*evacv1.VM{{Spec: parseSample(t)[0].Spec, State: evacv1.VMState_VM_STATE_RUNNING}}
+	for _, test := range []struct {
+		replacement []string
+		pruneLabels map[string]string
+		expected    string
+	}{
+		{[]string{"1MiB/s", "1024 KiB/s"}, map[string]string{"app": "lobby"}, ""},
+		{[]string{"1.10", "1.11"}, nil, "update "},
+		{[]string{"1MiB/s", "2MiB/s"}, nil, "replace "},
+		{[]string{"1GB", "1GiB"}, nil, "replace "},
+		{[]string{"1GB", "1GB\n    state: stopped"}, nil, "stop "},
+		{[]string{"name: lobby", "name: chat"}, nil, "create "},
+		{[]string{"name: lobby", "name: chat"}, map[string]string{"app": "lobby", "other": ""}, "create "},
+		{[]string{"name: lobby", "name: chat"}, map[string]string{"app": "lobby"}, "create delete "},
+	} {
+		changes, _ := ListChanges(parseSample(t, test.replacement...), existing, test.pruneLabels)
+		actions := ""
+		for _, change := range changes {
+			actions += string(change.Action) + " "
+		}
+		if actions != test.expected {
+			t.Errorf("replacement %q with prune labels %v gives %q, expected %q", test.replacement, test.pruneLabels, actions, test.expected)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(sample))
+	f.Add([]byte("vms: [&a {name: a, memory: 1MiB, disk: 1MiB}, {<<: *a, name: b}]"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		vms, err := Parse("fuzz.yaml", data)
+		if err != nil && !strings.HasPrefix(err.Error(), "fuzz.yaml:") {
+			t.Fatalf("error %q does not name the file", err)
+		}
+		var existing []*evacv1.VM
+		for _, vm := range vms {
+			existing = append(existing, &evacv1.VM{Spec: vm.Spec})
+			if vm.IsStopped {
+				existing[len(existing)-1].State = evacv1.VMState_VM_STATE_STOPPED
+			}
+		}
+		if changes, _ := ListChanges(vms, existing, nil); len(changes) > 0 {
+			t.Fatalf("an applied manifest still has the changes %v", changes)
+		}
+	})
+}
