@@ -185,7 +185,6 @@ func TestHeldPacketOfSupersededEpochIsDropped(t *testing.T) {
 func TestFlowsAndForwardOutlastDeadGateway(t *testing.T) {
 	c := startCluster(t)
 	stopFirst := c.startGateway(0)
-	c.startGateway(1)
 	source := c.agents[0].openPort(1, 1)
 	startEchoGuest(source)
 	c.createAddress(1)
@@ -194,7 +193,7 @@ func TestFlowsAndForwardOutlastDeadGateway(t *testing.T) {
 		connections = append(connections, c.dialGuest(1))
 		c.requireSuccess(exchangePackets(connections[len(connections)-1], 0, 1, 16, testTimeout))
 	}
-	c.waitUntilStats("some replies use the first gateway", 0, func(stats Stats) bool { return stats.ForwardedPackets > 0 })
+	c.startGateway(1) // Its route replaces that of the first gateway.
 	stopFirst()
 	target := c.agents[1].openPort(1, 2)
 	c.requireSuccess(source.Forward(t.Context(), c.agents[1].id, 2))
