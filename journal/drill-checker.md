@@ -55,3 +55,7 @@ restarts. Capacity and convergence faults are planted in synthetic histories. On
 that the first checker counted the host of the *new* boot as serving the old one, so the crash of a
 pre-copy target excused a restart on it. Serving intervals must now have a positive length within
 the life of the failed boot.
+
+One `repeated-waves` run failed the byte cross-check with 34.9 GB reported against 24.9 GB counted. Polls
+of one host that were 0.03 to 7 ms apart had been recorded in the wrong order, and each small decrease
+was taken for a restart of the counter. The limits are unchanged; only a fall by half is a restart now.

@@ -111,6 +111,11 @@ type counterSeries struct {
 }
 
 func (s *counterSeries) addSample(t history.Time, value int64, restarted bool) {
+	// Two concurrent polls can be answered in one order and recorded in the other. A counter that
+	// has started again, as after a rollback, falls much further.
+	if !restarted && value >= s.lastValue/2 {
+		value = max(value, s.lastValue)
+	}
 	total := s.getTotal(endOfTime) + value
 	if !restarted && value >= s.lastValue {
 		total -= s.lastValue

@@ -179,3 +179,13 @@ func TestRegisterCheckAgreesWithPorcupine(t *testing.T) {
 		}
 	})
 }
+
+func TestReorderedPollsAreNotCountedTwice(t *testing.T) {
+	var series counterSeries
+	for index, value := range []int64{1000, 1010, 1009, 1020} {
+		series.addSample(history.Time(index), value, false)
+	}
+	if total := series.getTotal(endOfTime); total != 1020 {
+		t.Errorf("total is %d, expected 1020", total)
+	}
+}
