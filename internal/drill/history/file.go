@@ -2,11 +2,13 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +20,9 @@ const FileName = "history.jsonl.zst"
 
 // MaxLineBytes limits the size of one encoded record.
 const MaxLineBytes = 64 << 20
+
+// batchBytes is the amount of input that is decoded in parallel.
+const batchBytes = 4 << 20
 
 const (
 	headerType  = "header"
@@ -146,10 +151,12 @@ func (h *History) scanLines(reader io.Reader, handleRecord func(Record) error) e
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(make([]byte, 1<<16), MaxLineBytes)
 	var lineCount int64
-	for scanner.Scan() {
-		lineCount++
-		if err := h.decodeLine(scanner.Bytes(), lineCount, handleRecord); err != nil {
-			return fmt.Errorf("line %d: %w", lineCount, errors.Join(scanner.Err(), err))
+	for lines := scanBatch(scanner); len(lines) > 0; lines = scanBatch(scanner) {
+		for _, line := range decodeBatch(lines) {
+			lineCount++
+			if err := h.applyLine(line, lineCount, handleRecord); err != nil {
+				return fmt.Errorf("line %d: %w", lineCount, errors.Join(scanner.Err(), err))
+			}
 		}
 	}
 	if err := scanner.Err(); err != nil {
@@ -161,10 +168,47 @@ func (h *History) scanLines(reader io.Reader, handleRecord func(Record) error) e
 	return nil
 }
 
-func (h *History) decodeLine(line []byte, lineNumber int64, handleRecord func(Record) error) error {
-	var entry envelope[json.RawMessage]
-	if err := json.Unmarshal(line, &entry); err != nil {
-		return err
+// scanBatch returns copies of the next lines, up to about batchBytes.
+func scanBatch(scanner *bufio.Scanner) (lines [][]byte) {
+	for byteCount := 0; byteCount < batchBytes && scanner.Err() == nil && scanner.Scan(); {
+		lines = append(lines, bytes.Clone(scanner.Bytes()))
+		byteCount += len(scanner.Bytes()) + 1
+	}
+	return lines
+}
+
+type decodedLine struct {
+	envelope[json.RawMessage]
+	// record is nil unless the type is that of a Record.
+	record Record
+	err    error
+}
+
+// decodeBatch uses all processors, because JSON decoding dominates the check of a large drill.
+func decodeBatch(lines [][]byte) []decodedLine {
+	decoded := make([]decodedLine, len(lines))
+	workerCount := runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(lines); index += workerCount {
+				line := &decoded[index]
+				line.err = json.Unmarshal(lines[index], &line.envelope)
+				if decode, known := decoders[line.Type]; known && line.err == nil {
+					if line.record, line.err = decode(line.Data); line.err != nil {
+						line.err = fmt.Errorf("record of type %q: %w", line.Type, line.err)
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return decoded
+}
+
+func (h *History) applyLine(entry decodedLine, lineNumber int64, handleRecord func(Record) error) error {
+	if entry.err != nil {
+		return entry.err
 	}
 	switch {
 	case h.Complete:
@@ -191,13 +235,8 @@ func (h *History) decodeLine(line []byte, lineNumber int64, handleRecord func(Re
 		h.Complete = true
 		return nil
 	}
-	decode, known := decoders[entry.Type]
-	if !known {
+	if entry.record == nil {
 		return fmt.Errorf("unknown record type %q", entry.Type)
 	}
-	record, err := decode(entry.Data)
-	if err != nil {
-		return fmt.Errorf("record of type %q: %w", entry.Type, err)
-	}
-	return handleRecord(record)
+	return handleRecord(entry.record)
 }
