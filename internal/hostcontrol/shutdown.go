@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/evacuation"
 	"evac/internal/ids"
 	"evac/internal/membership"
 	"evac/internal/multiraft"
@@ -46,10 +47,16 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	defer cancel()
 	c.waitUntilAdmitted(ctx, timeout/2)
 	c.ApplyChange(Change{exitDeadline: deadline})
-	releasedDisks, lastLog := map[ids.VMID]bool{}, time.Now()
+	releasedDisks, lastLog, lateGuestCount := map[ids.VMID]bool{}, time.Now(), 0
 	for {
-		guestCount, voterCount, diskCount := len(c.Supervisor.ListInstances()), c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
-		if guestCount+voterCount+diskCount == 0 {
+		guestCount := len(c.Supervisor.ListInstances())
+		if time.Until(deadline) > evacuation.StopMargin {
+			lateGuestCount = guestCount
+		}
+		voterCount, diskCount := c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
+		if guestCount+voterCount+diskCount == 0 && lateGuestCount > 0 {
+			return fmt.Errorf("%d guests had not left within the drain timeout of %v; those that were stopped restart elsewhere", lateGuestCount, timeout)
+		} else if guestCount+voterCount+diskCount == 0 {
 			return nil
 		}
 		if time.Since(lastLog) >= shutdownLogInterval {
@@ -76,12 +83,12 @@ func (c *Controller) waitUntilAdmitted(ctx context.Context, timeout time.Duratio
 	defer cancel()
 	for attempt := 0; !c.GetState().IsLeaving(); attempt++ {
 		c.isRequestingExit.Store(true)
-		if c.countStayingAgents(ctx) >= c.countRequiredAgents() {
+		if requiredCount := c.countRequiredAgents(); c.countStayingAgents(ctx) >= requiredCount && c.hasRedundancy(requiredCount) {
 			return
 		}
 		c.isRequestingExit.Store(false)
 		if attempt == 0 {
-			c.Logger.Info("delaying the drain until enough other agents stay", "required", c.countRequiredAgents(), "timeout", timeout)
+			c.Logger.Info("delaying the drain until enough other agents stay and hold complete disk copies", "required", c.countRequiredAgents(), "timeout", timeout)
 		}
 		if workqueue.Sleep(ctx, rand.N(2*admissionRetryDelay)) != nil {
 			return
@@ -98,6 +105,27 @@ func (c *Controller) countRequiredAgents() int {
 		requiredCount = max(requiredCount, len(record.Replicas)+len(record.FormerHosts)-1)
 	}
 	return min(requiredCount, minStayingHostCount)
+}
+
+// hasRedundancy reports whether every local disk and group already has requiredCount members on other
+// hosts. It is not enough that a restarted host answers: until the leaders have added it again, they
+// take the cluster for a smaller one and would settle for one copy.
+func (c *Controller) hasRedundancy(requiredCount int) bool {
+	local := c.Transport.GetHost()
+	isShort := func(hosts []ids.HostID) bool {
+		return slices.Contains(hosts, local) && requiredCount > len(slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
+			status := c.Liveness.GetStatus(host)
+			return host == local || status.Leaving || status.Suspect
+		}))
+	}
+	return !slices.ContainsFunc(c.Groups.ListLocalGroups(), func(info multiraft.GroupInfo) bool {
+		if info.Group.Kind == ids.KindDisk {
+			if record, _, _ := diskrecord.Type.GetLocal(c.Groups, ids.VMID(info.Group.Key)); !record.Deleted && isShort(record.ListCompleteHosts()) {
+				return true
+			}
+		}
+		return isShort(info.Voters)
+	})
 }
 
 func (c *Controller) countStayingAgents(ctx context.Context) int {
