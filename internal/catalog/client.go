@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -74,9 +75,9 @@ func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID) error {
 	return err
 }
 
-// AppendHostEvent adds an event about event.Host to the history.
-func (c *Client) AppendHostEvent(ctx context.Context, event vmrecord.Event) error {
-	_, err := c.proposeCommand(ctx, event.Host, command{HostEvent: &event})
+// AppendEvent adds an event that no VM record holds: one about a host or a refused creation.
+func (c *Client) AppendEvent(ctx context.Context, event Event) error {
+	_, err := c.proposeCommand(ctx, cmp.Or(event.VM, event.Host), command{HostEvent: &event})
 	return err
 }
 

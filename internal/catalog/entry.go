@@ -95,6 +95,16 @@ type DiskReplica struct {
 type Event struct {
 	VM string `cbor:",omitempty"`
 	vmrecord.Event
+	// Demand is set for capacity_needed and host_revoked.
+	Demand *Demand `cbor:",omitempty"`
+}
+
+func newVMEvent(spec vmrecord.Spec, event vmrecord.Event) Event {
+	converted := Event{VM: spec.Name, Event: event}
+	if event.Type == vmrecord.EventCapacityNeeded {
+		converted.Demand = &Demand{MemoryBytes: spec.MemoryBytes}
+	}
+	return converted
 }
 
 // getAddress returns the shard's address with the given index, or false past the end of network.

@@ -36,7 +36,9 @@ type command struct {
 	SetState  *stateCommand    `cbor:",omitempty"`
 	Publish   *Summary         `cbor:",omitempty"`
 	Remove    *entryKey        `cbor:",omitempty"`
-	HostEvent *vmrecord.Event  `cbor:",omitempty"`
+	HostEvent *Event           `cbor:",omitempty"`
+	// DeliveryCursor is the index of the first event that the webhook has not acknowledged.
+	DeliveryCursor *uint64 `cbor:",omitempty"`
 }
 
 type entryKey struct {
@@ -59,6 +61,8 @@ type query struct {
 	Name        string      `cbor:",omitempty"`
 	ListEntries bool        `cbor:",omitempty"`
 	Events      *eventQuery `cbor:",omitempty"`
+	// UndeliveredCount is the maximum length of the Batch to return.
+	UndeliveredCount uint64 `cbor:",omitempty"`
 }
 
 type eventQuery struct {
@@ -91,6 +95,9 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return nil, shard.publishSummary(*request.Publish)
 	case request.Remove != nil:
 		return nil, shard.removeEntry(*request.Remove)
+	case request.DeliveryCursor != nil:
+		shard.advanceDeliveryCursor(*request.DeliveryCursor)
+		return nil, nil
 	case request.HostEvent != nil:
 		shard.appendHostEvent(*request.HostEvent)
 		return nil, nil
@@ -114,6 +121,8 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 			return true
 		})
 		result = entries
+	case request.UndeliveredCount > 0:
+		result, err = shard.readUndeliveredEvents(request.UndeliveredCount)
 	case request.Events != nil:
 		result, err = shard.listEvents(*request.Events)
 	default:
@@ -225,7 +234,7 @@ func (s shardState) publishSummary(summary Summary) error {
 	if cmp.Or(cmp.Compare(record.LastEpoch, stored.LastEpoch), cmp.Compare(record.Revision, stored.Revision)) > 0 {
 		for _, event := range record.Events {
 			if event.Sequence > entry.EventSequence || event.Epoch > stored.LastEpoch {
-				s.appendEvent(Event{VM: record.Spec.Name, Event: event})
+				s.appendEvent(newVMEvent(record.Spec, event))
 				entry.EventSequence = event.Sequence
 			}
 		}
@@ -263,10 +272,10 @@ func (s shardState) appendEvent(event Event) {
 }
 
 // appendHostEvent drops an immediate repetition, as a retried proposal is.
-func (s shardState) appendHostEvent(event vmrecord.Event) {
+func (s shardState) appendHostEvent(event Event) {
 	if encoded := wire.Encode(event); string(encoded) != string(s.Get(lastHostEventKey)) {
 		s.Put(lastHostEventKey, encoded)
-		s.appendEvent(Event{Event: event})
+		s.appendEvent(event)
 	}
 }
 

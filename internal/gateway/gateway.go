@@ -42,7 +42,9 @@ type Config struct {
 	Seeds         []string
 	Authority     *pki.Authority
 	TUNName       string
-	Logger        *slog.Logger
+	// OnStart, unless it is nil, is called when the gateway starts to forward.
+	OnStart func(getStats func() Stats)
+	Logger  *slog.Logger
 }
 
 // Stats counts events since the start of the process.
@@ -63,6 +65,8 @@ type Stats struct {
 	SendFailures     int64
 	// RouteCount is the current number of routes with an owner and a valid lease.
 	RouteCount int
+	// AgentCount is the current number of agents that gossip reports alive.
+	AgentCount int
 }
 
 // StatsMethod returns the Stats of a gateway.
@@ -106,7 +110,19 @@ func Run(ctx context.Context, config Config) error {
 	defer members.Subscribe(leases.DiscoverAgent)()
 
 	f := newForwarder(device, socket, leases, vmNetwork)
-	StatsMethod.Handle(peers, func(context.Context, ids.HostID, struct{}) (Stats, error) { return f.getStats(), nil })
+	getStats := func() Stats {
+		stats := f.getStats()
+		for _, member := range members.ListMembers() {
+			if member.Role == membership.RoleAgent {
+				stats.AgentCount++
+			}
+		}
+		return stats
+	}
+	StatsMethod.Handle(peers, func(context.Context, ids.HostID, struct{}) (Stats, error) { return getStats(), nil })
+	if config.OnStart != nil {
+		config.OnStart(getStats)
+	}
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return device.receive(f.handleDeviceBatch) })

@@ -176,7 +176,13 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 func (c *Controller) reportEvent(eventType vmrecord.EventType, message string) {
 	ctx, cancel := context.WithTimeout(c.ctx, eventTimeout)
 	defer cancel()
-	if err := c.Catalog.AppendHostEvent(ctx, vmrecord.Event{Time: time.Now(), Type: eventType, Host: c.Name, Message: message}); err != nil {
+	event := catalog.Event{Event: vmrecord.Event{Time: time.Now(), Type: eventType, Host: c.Name, Message: message}}
+	if eventType == vmrecord.EventHostRevoked {
+		load := c.GetLoad()
+		member, _ := c.Members.GetMember(c.Transport.GetHost())
+		event.Demand = &catalog.Demand{MemoryBytes: load.Memory.UsedBytes, DiskBytes: load.DiskUsedBytes, Zone: member.Zone}
+	}
+	if err := c.Catalog.AppendEvent(ctx, event); err != nil {
 		c.Logger.Warn("host event was not recorded", "type", eventType, "error", err)
 	}
 }

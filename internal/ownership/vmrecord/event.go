@@ -46,6 +46,8 @@ const (
 	CauseStartFailure    Cause = "start_failure"
 	CauseDiskFailure     Cause = "disk_failure"
 	CauseRecovery        Cause = "recovery"
+	// CauseCreateRefused marks the capacity_needed event of a VM that was not created.
+	CauseCreateRefused Cause = "create_refused"
 )
 
 // Event is a durable report of a change.

@@ -1,0 +1,88 @@
+// Package dashboard serves a read-only web page of a cluster.
+//
+// The browser gets four JSON documents and no credentials. No request parameter reaches the API,
+// and the Cluster interface has no call that changes anything. The documents are cached, so the
+// load on the cluster does not grow with the number of viewers, and is zero without one. They are
+// independent, so deadlines stay visible while the catalog is unavailable.
+package dashboard
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+)
+
+// DefaultAddress is reachable from the local machine only.
+const DefaultAddress = "127.0.0.1:7480"
+
+// The Trusted Types directives make the browser refuse every API that parses a string as markup.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+//go:embed assets
+var assets embed.FS
+
+// Cluster is the part of the API that the dashboard uses.
+type Cluster interface {
+	ListHosts(context.Context, *evacv1.ListHostsRequest) (*evacv1.ListHostsResponse, error)
+	GetStatus(context.Context, *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error)
+	ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error)
+	ListEvents(context.Context, *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error)
+}
+
+// NewHandler returns the page and its data. It answers requests whose Host header is an IP address,
+// localhost or one of allowedHosts. Any other name could be that of a foreign page whose DNS record
+// has been rebound to this server.
+func NewHandler(cluster Cluster, allowedHosts []string) http.Handler {
+	files, _ := fs.Sub(assets, "assets") // The directory name is valid.
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	reader := &clusterReader{cluster: cluster}
+	mux.Handle("GET /data/hosts", newDocument(reader.fetchHosts))
+	mux.Handle("GET /data/status", newDocument(reader.fetchStatus))
+	mux.Handle("GET /data/vms", newDocument(reader.fetchVMs))
+	mux.Handle("GET /data/events", newDocument(reader.fetchEvents))
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		header := w.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("Cross-Origin-Resource-Policy", "same-origin")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-store")
+		switch name, site := (&url.URL{Host: request.Host}).Hostname(), request.Header.Get("Sec-Fetch-Site"); {
+		case !isHostAllowed(name, allowedHosts):
+			http.Error(w, fmt.Sprintf("host name %.100q is not allowed; add it with --allow-host", name), http.StatusForbidden)
+		case request.URL.Path != "/" && (site == "cross-site" || site == "same-site"):
+			http.Error(w, "cross-origin requests are not allowed", http.StatusForbidden)
+		default:
+			mux.ServeHTTP(w, request)
+		}
+	})
+}
+
+func isHostAllowed(name string, allowedHosts []string) bool {
+	_, err := netip.ParseAddr(name)
+	isEqual := func(allowed string) bool { return strings.EqualFold(name, allowed) }
+	return err == nil || isEqual("localhost") || slices.ContainsFunc(allowedHosts, isEqual)
+}
+
+// Serve serves listener until ctx ends, after which it returns nil.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package dashboard
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	fetchTimeout = 8 * time.Second
+	// A document is cached for cacheTimeFactor times the duration of its fetch, within these
+	// bounds, so that the listings of a large catalog keep an agent busy for a tenth of the time.
+	cacheTimeFactor = 10
+	minCacheTime    = 500 * time.Millisecond
+	maxCacheTime    = 5 * time.Second
+	// ageHeader lets the page correct its countdowns for the time spent in the cache.
+	ageHeader = "Evac-Age-Milliseconds"
+)
+
+type snapshot struct {
+	body, compressedBody []byte
+	err                  error
+	fetchTime, expiry    time.Time
+}
+
+// document serves the cached result of fetch, which never runs concurrently with itself.
+type document struct {
+	fetch func(context.Context) ([]byte, error)
+	// slot holds the latest snapshot, except while a request reads or replaces it.
+	slot chan snapshot
+}
+
+func newDocument(fetch func(context.Context) ([]byte, error)) *document {
+	d := &document{fetch: fetch, slot: make(chan snapshot, 1)}
+	d.slot <- snapshot{}
+	return d
+}
+
+func (d *document) getSnapshot(ctx context.Context) (current snapshot) {
+	select {
+	case current = <-d.slot:
+		defer func() { d.slot <- current }()
+	case <-ctx.Done():
+		return snapshot{err: ctx.Err()}
+	}
+	start := time.Now()
+	if start.Before(current.expiry) {
+		return current
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout) // Other viewers share the result.
+	defer cancel()
+	body, err := d.fetch(ctx)
+	now := time.Now()
+	if err != nil {
+		return snapshot{err: err, expiry: now.Add(minCacheTime)}
+	}
+	cacheTime := min(max(cacheTimeFactor*now.Sub(start), minCacheTime), maxCacheTime)
+	return snapshot{body: body, compressedBody: compressBody(body), fetchTime: now, expiry: now.Add(cacheTime)}
+}
+
+func compressBody(body []byte) []byte {
+	var buffer bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&buffer, gzip.BestSpeed) // The level is valid, and a bytes.Buffer returns no errors.
+	_, _ = writer.Write(body)
+	_ = writer.Close()
+	return buffer.Bytes()
+}
+
+func (d *document) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	current := d.getSnapshot(request.Context())
+	if current.err != nil {
+		http.Error(w, current.err.Error(), http.StatusBadGateway)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set(ageHeader, strconv.FormatInt(time.Since(current.fetchTime).Milliseconds(), 10))
+	body := current.body
+	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
+		w.Header().Set("Content-Encoding", "gzip")
+		body = current.compressedBody
+	}
+	_, _ = w.Write(body) // The viewer may have left.
+}
