@@ -25,6 +25,8 @@ only: scenarios allow 30 s pauses and 60 s restarts, and every wait is for a sta
   the default now.
 - The checker accepted an unjustified refusal of an initial VM. The creates could precede the first
   poll of a host, and a refusal without an earlier status is not judged. The drill now polls first.
+- `redundancy_seconds` was null in a run that converged. A status poll that took 700 ms returned a
+  degraded state 64 µs after the final poll. The measure now ends at the final poll.
 
 ## Limits
 

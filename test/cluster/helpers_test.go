@@ -55,7 +55,8 @@ func getTestDirectory(t *testing.T) string {
 // createTestDirectory creates a directory that is removed unless the test fails.
 func createTestDirectory(t *testing.T) string {
 	directory := getTestDirectory(t)
-	requireNoError(t, os.MkdirAll(directory, 0o700))
+	// With -count, an earlier failure of this test can have left the directory.
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs are in %s", directory)

@@ -89,8 +89,10 @@ func (c *checker) measureRedundancy() {
 		}
 	}
 	statuses := c.history.ClusterStatuses
-	if c.history.Final != nil {
-		statuses = append(slices.Clip(statuses), c.history.Final.Cluster)
+	if final := c.history.Final; final != nil {
+		// A slow poll can return an older state after the final poll has returned.
+		statuses = slices.DeleteFunc(slices.Clone(statuses), func(status history.ClusterStatus) bool { return status.Time > final.Cluster.Time })
+		statuses = append(statuses, final.Cluster)
 	}
 	for _, status := range sortByTime(statuses, func(status history.ClusterStatus) history.Time { return status.Time }) {
 		switch {

@@ -21,6 +21,12 @@ func requireMeasure(t *testing.T, name string, actual *float64, expected float64
 	}
 }
 
+func TestRedundancyIgnoresPollAfterFinalStatus(t *testing.T) {
+	r := newTestRun()
+	r.Add(history.ClusterStatus{Time: convertSeconds(17)}, history.ClusterStatus{Time: r.Final.Cluster.Time + 1, DegradedDisks: []string{testVM}})
+	requireMeasure(t, "redundancy_seconds", r.checkHistory().RedundancySeconds, 7)
+}
+
 func TestMeasuresOfLiveMigration(t *testing.T) {
 	r := newTestRun()
 	r.Add(history.ClusterStatus{Time: convertSeconds(11)}, history.ClusterStatus{Time: convertSeconds(12), DegradedDisks: []string{testVM}}, history.ClusterStatus{Time: convertSeconds(17)})
