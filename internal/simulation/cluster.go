@@ -90,6 +90,7 @@ type Cluster struct {
 	tasks          sync.WaitGroup
 	closed         chan struct{}
 	violationCount atomic.Int32
+	stepCount      atomic.Int64
 	trigger        atomic.Pointer[Trigger]
 
 	mu    sync.Mutex

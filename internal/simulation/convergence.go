@@ -23,6 +23,9 @@ import (
 // ConvergenceTimeout bounds the repair of any drift once the faults have ended.
 const ConvergenceTimeout = 2 * time.Minute
 
+// maxStepsPerHost ends a wait for convergence early, because a livelock makes virtual time slow.
+const maxStepsPerHost = 10000
+
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
 // WaitUntilConverged fails the test fatally unless, within ConvergenceTimeout:
@@ -37,9 +40,14 @@ var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 func (c *Cluster) WaitUntilConverged() {
 	c.t.Helper()
 	var snapshot *clusterSnapshot
+	stepLimit := c.stepCount.Load() + maxStepsPerHost*int64(len(c.ListHosts()))
 	c.WaitUntil(ConvergenceTimeout, func() error {
 		snapshot = c.takeSnapshot()
-		return snapshot.findDrift()
+		err := snapshot.findDrift()
+		if err != nil && c.stepCount.Load() > stepLimit {
+			c.RequireNoError(fmt.Errorf("livelock: after %d steps per host: %w", maxStepsPerHost, err))
+		}
+		return err
 	})
 	for _, g := range snapshot.guests {
 		g.verifyMemory()

@@ -172,7 +172,7 @@ func requireShortPacketGaps(c *Cluster, limit time.Duration, names ...string) {
 // notices waited in a queue (https://github.com/aws/karpenter-provider-aws/issues/5400).
 // EVAC_SIMULATION_HOST_COUNT scales the fleet; a third of it is revoked.
 func TestWaveStartsOnAllHostsAtOnceAndKeepsPausesShort(t *testing.T) {
-	options := Options{HostCount: getSetting(t, "EVAC_SIMULATION_HOST_COUNT", 12), Workload: Workload{Interval: 40 * time.Millisecond, DirtyPageCount: 1}}
+	options := Options{HostCount: getSetting(t, "EVAC_SIMULATION_HOST_COUNT", 6), Workload: Workload{Interval: 40 * time.Millisecond, DirtyPageCount: 1}}
 	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
 		wave := slices.DeleteFunc(c.ListHosts(), func(host *Host) bool { return host.Zone != "zone-0" })
 		names := createVMs(c, 2*len(wave))

@@ -147,6 +147,7 @@ func (t *Trigger) HasFired() bool { return t.stepCount.Load() > t.stepIndex }
 func (t *Trigger) Disarm() { t.cluster.trigger.CompareAndSwap(t, nil) }
 
 func (p *process) recordStep(description string) {
+	p.cluster.stepCount.Add(1)
 	trigger := p.cluster.trigger.Load()
 	if trigger != nil && p.host.process.Load() == p && trigger.stepCount.Add(1)-1 == trigger.stepIndex {
 		p.cluster.Logf("step %d is %s on %s", trigger.stepIndex, description, p.host.Name)

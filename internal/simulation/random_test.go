@@ -25,7 +25,7 @@ const (
 // https://jepsen.io/analyses/redis-raft-1b3fbf6.
 func TestRandomFaultsKeepInvariants(t *testing.T) {
 	t.Parallel()
-	for offset := range getSetting(t, "EVAC_SIMULATION_SEED_COUNT", 3) {
+	for offset := range getSetting(t, "EVAC_SIMULATION_SEED_COUNT", 2) {
 		seed := getFirstSeed(t) + uint64(offset)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

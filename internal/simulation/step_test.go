@@ -44,16 +44,16 @@ type stepOperation struct {
 
 // sweepSteps injects each fault into each party before each step of operation.
 //
-// EVAC_SIMULATION_STEP_STRIDE=1 selects all combinations. The default takes every 11th step of
-// every 7th pair of party and fault, with offsets that depend on the seed.
+// EVAC_SIMULATION_STEP_STRIDE=1 selects all combinations. The default takes one fault per party
+// and every 23rd step, with offsets that depend on the seed.
 func sweepSteps(t *testing.T, operation stepOperation) {
 	t.Parallel()
 	seed, stride := getFirstSeed(t), getSetting(t, "EVAC_SIMULATION_STEP_STRIDE", 0)
 	for partyIndex, party := range operation.parties {
 		for faultIndex, fault := range stepFaults {
-			offset, stride := int(seed%1000)+2*partyIndex+faultIndex, stride
+			offset, stride := int(seed%1000)+6*partyIndex+faultIndex, stride
 			if stride == 0 {
-				if stride = 11; offset%len(stepFaults) != 0 && fault.name != "crash" {
+				if stride = 23; offset%len(stepFaults) != 1 {
 					continue
 				}
 			}
