@@ -1,0 +1,66 @@
+# Simulating whole clusters
+
+## Problem
+
+Each protocol package had its own fault tests, but nothing ran them together with the control
+plane. The drill does, with real processes, at a few faults per minute and with no way to aim at a
+step that lasts a millisecond.
+
+## Design
+
+`internal/simulation` runs `agent.StartNode` under `testing/synctest`. Only guests, the overlay's
+packet path and gossip are simulated.
+
+- **Steps, not times.** A sweep over fault times wastes nearly all runs in a failover, which is 7 s
+  of waiting around a few milliseconds of commits. A step is a Raft sync, a change of replica files
+  or a driver or port call. A handoff has 45 to 65 and a failover 40 to 95. The fault runs on the
+  goroutine that is about to take the step, so a crash loses exactly that sync. Messages are not
+  steps, but nearly every message that matters leads to one.
+- **Online checks, no history search.** A guest has one disk request in flight and epochs fence each
+  other, so a block's writes have one valid order. That makes the check constant time, and stricter
+  than linearizability: an unacknowledged write of an old epoch may not appear later.
+- **Restarts need a reason.** A fault marks the VMs that have a guest on the affected host. A boot of
+  any other VM is a violation. This found bug 1, which breaks no safety rule.
+- **Convergence is exact.** It compares every replica, instance, port and reserved byte with what the
+  records imply. Most bugs below showed as a leak or as no progress.
+- **A seed is not a replay.** Identifiers come from `crypto/rand`, and the scheduler orders
+  goroutines. A failed test keeps the debug log and the state of all replicas instead.
+
+A random seed (6 hosts, 4 episodes) costs about 3 s of CPU, and one injected step about 0.3 s. The
+profile is flat (Raft loop 19%, TLS handshakes 11%, CBOR decoding 10%), so the default run samples
+the steps rather than being optimized.
+
+## Bugs found
+
+No run lost an acknowledged write, passed a stale epoch, ran a boot twice or corrupted a page.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | A healthy VM restarted just after a partition healed. | Two of its voters had each been isolated, so both had lost the owner. Raft reconnected before the next heartbeat, and they formed the majority that confirms a failure. | The leader evicts only 1.5 s after it first reached a quorum during the owner's silence. After a crash that time overlaps the failure timeout. |
+| 2 | A disk stayed at one replica with its writes blocked, after all faults had ended (1 of 200 seeds). | A write's timeout for silent replicas counted from the start of the write. After 10 s of waiting for a second replica, each added one was removed within 3 ms. | Each replica is timed from when it joins the write. |
+| 3 | A name stayed taken for ever (7 of 200 seeds). | Cleaning up a failed creation needed a majority of groups that never had one, or an answer from every chosen host. | `multiraft.PurgeGroup` writes tombstones without consensus, after the catalog has committed the abandonment. |
+| 4 | Creates that lost a race for disk space, or whose chosen host crashed, timed out with "another creation is in progress". | They waited for their own abandoned entry: proving a group unknown takes 2 s and the cleanup had 1.5 s. | The same purge. |
+| 5 | The catalog listed two of three replicas for ever (2 of 200 seeds). | Inferred, not traced: a repeated or late proposal overwrote a newer summary, and the leader never publishes an unchanged one again. | Every 30 s the leader compares its summary with one shard replica, which wakes no group. |
+| 6 | With three healthy hosts, a catalog shard kept a dead fourth voter and so tolerated no failure. | Failed voters stayed as long as the others were a majority. | One stays only if it does not raise the quorum. |
+| 7 | Catalog recovery failed with "superseded", or took 100 s. | The reconciler chose voters before `ForceRecover` did, and the 16 shards were rebuilt in sequence. | Superseded is success, and shards are rebuilt in parallel (11 s). |
+| 8 | A catalog rebuilt from a stale replica would hide newer VMs, list deleted ones, and delete a VM whose activation it had missed (found by reading). | Nothing compared it with the VM groups. | Recovery removes entries of destroyed groups, and leaders restore missing ones. Tombstones tell a lost entry from a removed one. A pending entry with a record is activated, not abandoned. |
+| 9 | Recovering a VM did not say that writes may be lost, and trusted an unverified replica without any event if no group was rebuilt (found by reading). | | The `recovered` event carries the warning and precedes that step. |
+| 10 | A VM whose three hosts were gone could be neither recovered nor deleted. | Deletion needed the VM group. | It is purged once gossip has lost every voter. The tombstone deletes it again if they return. |
+| 11 | A host that was down while a group moved twice, or while a VM was deleted, kept its replicas for ever. | It asked only hosts that no longer existed, or had nobody to ask. | Replicas without a leader ask the catalog every 30 s. |
+
+## Wrong guesses
+
+- The first random test filled every disk slot of the fleet, and reported badly spread disks. No
+  move is possible without one free slot, so the test now leaves room in each zone.
+- It also reported an eviction by two voters in one partitioned zone. That is a majority which has
+  lost the owner, so `Partition` permits the restart of such VMs.
+
+## Limits that remain
+
+- A restarted Raft replica needs reports from all other voters. If one host of a group reboots while
+  another is lost for good, the group needs `RecoverGroups` although two of three have their data.
+  The random test therefore never combines data loss with crashes in one episode.
+- A catalog shard with no surviving replica cannot be rebuilt.
+- Deleting a VM that has lost a majority, but not all, of its voters needs `RecoverGroups` first.
+- A freeze is simulated as isolation: timers keep running. Gossip sees crashes but not partitions.
+  Guest input is not simulated, so lossless cutover is left to the gateway's tests and the drill.
