@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -36,6 +37,8 @@ type Status struct {
 	Holder ids.HostID
 	// CurrentBytes counts the pages that need not cross the owner's link.
 	CurrentBytes int64
+	// LoadBytesPerSecond is how fast the holder can supply pages, or zero if no limit is known.
+	LoadBytesPerSecond int64
 }
 
 // Copy is the owner's side of one guest's standby copy. It is safe for concurrent use.
@@ -56,6 +59,7 @@ type Copy struct {
 	// A stale page was uploaded and then written; an unsent page has not reached this holder.
 	current, stale, unsent *memory.Bitmap
 	grant                  refreshGrant
+	loadBytesPerSecond     int64
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// wasDelegated is set if the latest migration told its target of the copy.
@@ -109,7 +113,7 @@ func (c *Copy) Close(hasMigrated bool) {
 // GetStatus returns the state as of the last maintenance interval.
 func (c *Copy) GetStatus() Status {
 	c.mu.Lock()
-	status := Status{Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize}
+	status := Status{Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize, LoadBytesPerSecond: c.loadBytesPerSecond}
 	c.mu.Unlock()
 	if status.Holder == 0 || !c.manager.isHolderAvailable(status.Holder) {
 		return Status{}
@@ -195,9 +199,10 @@ func (c *Copy) renewCopy(state *holderState) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
-	_, err := renewMethod.Call(ctx, c.manager.config.Transport, held.Holder, held.ID)
+	reply, err := renewMethod.Call(ctx, c.manager.config.Transport, held.Holder, held.ID)
 	if err == nil || c.ctx.Err() != nil {
 		state.failedRenewalCount = 0
+		c.updateLoadRate(held.Holder, reply)
 		return
 	}
 	state.failedRenewalCount++
@@ -206,6 +211,18 @@ func (c *Copy) renewCopy(state *holderState) {
 		state.failedHolder = held.Holder
 		c.setLocation(state, location{})
 	}
+}
+
+// updateLoadRate limits the rate to the holder's link if the holder cannot be the target.
+func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
+	rate := reply.ReadBytesPerSecond
+	if member, _ := c.manager.config.Members.GetMember(holder); reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned {
+		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / c.estimateWireBytesPerPage())
+		rate = min(cmp.Or(rate, linkRate), linkRate)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.loadBytesPerSecond = rate
 }
 
 // replaceHolder creates a copy if there is none, or if it has been in the wrong zone for long.

@@ -189,6 +189,7 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) 
 		sender.ResolveDelegated(installed.appendPages(pages), true)
 		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {
 			sender.ResolveDelegated(rejected.appendPages(pages), false)
+			d.copy.markUnsent(rejected)
 		}
 	}
 	return installedCount, errLoaded

@@ -43,10 +43,17 @@ type offer struct {
 	FreeMemoryBytes                   int64
 }
 
+// renewal describes the holder as a target.
+type renewal struct {
+	// ReadBytesPerSecond is zero if it is unknown.
+	ReadBytesPerSecond int64
+	FreeMemoryBytes    int64
+}
+
 var (
 	offerMethod  = transport.Method[copyRequest, offer]{Name: "standby.offer", Class: linksched.ClassControl}
 	createMethod = transport.Method[copyRequest, struct{}]{Name: "standby.create", Class: linksched.ClassControl}
-	renewMethod  = transport.Method[copyID, struct{}]{Name: "standby.renew", Class: linksched.ClassControl}
+	renewMethod  = transport.Method[copyID, renewal]{Name: "standby.renew", Class: linksched.ClassControl}
 	removeMethod = transport.Method[copyID, struct{}]{Name: "standby.remove", Class: linksched.ClassControl}
 )
 
@@ -57,6 +64,8 @@ type heldCopy struct {
 	// Manager.mu guards the rest.
 	owner     ids.HostID
 	renewTime time.Time
+	// sampleBlocks is only appended to.
+	sampleBlocks []selection
 }
 
 // ListHeldCopies returns the sorted names of the VMs of which this host holds a copy.
@@ -139,15 +148,16 @@ func (m *Manager) handleCreate(_ context.Context, from ids.HostID, request copyR
 	return struct{}{}, nil
 }
 
-func (m *Manager) handleRenew(_ context.Context, from ids.HostID, id copyID) (struct{}, error) {
+func (m *Manager) handleRenew(_ context.Context, from ids.HostID, id copyID) (renewal, error) {
+	reply := renewal{ReadBytesPerSecond: m.probe.bytesPerSecond.Load(), FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	held, ok := m.held[id]
 	if !ok {
-		return struct{}{}, fmt.Errorf("copy %016x: %w", uint64(id), errUnknownCopy)
+		return renewal{}, fmt.Errorf("copy %016x: %w", uint64(id), errUnknownCopy)
 	}
 	held.owner, held.renewTime = from, time.Now()
-	return struct{}{}, nil
+	return reply, nil
 }
 
 func (m *Manager) handleRemove(_ context.Context, _ ids.HostID, id copyID) (struct{}, error) {
@@ -155,11 +165,11 @@ func (m *Manager) handleRemove(_ context.Context, _ ids.HostID, id copyID) (stru
 	return struct{}{}, nil
 }
 
-func (m *Manager) getHeldFile(id copyID) (*pageFile, error) {
+func (m *Manager) getHeldCopy(id copyID) (*heldCopy, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if held, ok := m.held[id]; ok {
-		return held.file, nil
+		return held, nil
 	}
 	return nil, fmt.Errorf("copy %016x: %w", uint64(id), errUnknownCopy)
 }
@@ -208,11 +218,11 @@ func (m *Manager) expireCopies() {
 }
 
 func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
-	file, err := m.getHeldFile(header.Location.ID)
+	held, err := m.getHeldCopy(header.Location.ID)
 	if err != nil {
 		return err
 	}
-	stream.pageCount = file.pageCount
+	stream.pageCount = held.PageCount
 	buffer := newBlockBuffer()
 	for {
 		pages, contents, err := stream.readContents()
@@ -221,28 +231,29 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 		}
 		if pages.mask == 0 {
 			err = stream.sendMessage(pages, nil)
-		} else if err = file.writePages(pages, contents, buffer); err != nil {
+		} else if err = held.file.writePages(pages, contents, buffer); err != nil {
 			m.dropCopy(header.Location.ID, err.Error())
 		}
 		if err != nil {
 			return err
 		}
+		m.recordUpload(held, pages)
 	}
 }
 
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
-	file, err := m.getHeldFile(header.Location.ID)
+	held, err := m.getHeldCopy(header.Location.ID)
 	if err != nil {
 		return err
 	}
-	stream.pageCount = file.pageCount
+	stream.pageCount = held.PageCount
 	buffer := newBlockBuffer()
 	for {
 		pages, _, err := stream.readMessage()
 		if err != nil {
 			return err
 		}
-		contents, err := file.readPages(pages, buffer)
+		contents, err := held.file.readPages(pages, buffer)
 		if err == nil {
 			err = stream.sendMessage(pages, stream.compressContents(contents))
 		}

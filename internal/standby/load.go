@@ -103,9 +103,9 @@ type pageReader func(pages selection) ([]byte, error)
 func (l *Load) openReader(ctx context.Context, source location) (pageReader, error) {
 	m := l.manager
 	if source.Holder == m.config.Transport.GetHost() {
-		file, err := m.getHeldFile(source.ID)
+		held, err := m.getHeldCopy(source.ID)
 		buffer := newBlockBuffer()
-		return func(pages selection) ([]byte, error) { return file.readPages(pages, buffer) }, err
+		return func(pages selection) ([]byte, error) { return held.file.readPages(pages, buffer) }, err
 	}
 	stream, err := m.openStream(ctx, source.Holder, fetchStream, linksched.ClassMigration, streamHeader{Location: source}, l.pageCount)
 	return func(pages selection) ([]byte, error) {

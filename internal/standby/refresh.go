@@ -59,6 +59,7 @@ func divideBudget(demands []refreshDemand, budgetBytes float64) []refreshGrant {
 func (m *Manager) runMaintenance() {
 	for workqueue.Sleep(m.ctx, maintenanceInterval) == nil {
 		m.expireCopies()
+		m.updateReadRate()
 		m.mu.Lock()
 		copies := slices.Collect(maps.Keys(m.copies))
 		m.mu.Unlock()
@@ -73,8 +74,12 @@ func (m *Manager) runMaintenance() {
 	}
 }
 
+func (c *Copy) estimateWireBytesPerPage() float64 {
+	return memory.PageSize * c.guest.Region.GetProfile().CompressionRatio * wireOverhead
+}
+
 func (c *Copy) measureDemand() refreshDemand {
-	demand := refreshDemand{wireBytesPerPage: memory.PageSize * c.guest.Region.GetProfile().CompressionRatio * wireOverhead}
+	demand := refreshDemand{wireBytesPerPage: c.estimateWireBytesPerPage()}
 	c.mu.Lock()
 	c.collectWritesLocked()
 	blockCount, staleCount := c.stale.GetWordCount(), c.stale.GetCount()

@@ -99,6 +99,7 @@ type Manager struct {
 	hashSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
 	choiceSlot chan struct{}
+	probe      readProbe
 
 	mu        sync.Mutex
 	isLeaving bool

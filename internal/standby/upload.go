@@ -150,14 +150,19 @@ func (u *uploader) resetStream() {
 	if u.stream != nil {
 		u.stream.close()
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, lost := range u.unconfirmed {
+	u.markUnsent(u.unconfirmed...)
+	u.stream, u.unconfirmed = nil, nil
+}
+
+// markUnsent makes the next pass upload the pages again.
+func (c *Copy) markUnsent(blocks ...selection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, lost := range blocks {
 		for _, page := range lost.appendPages(make([]uint32, 0, blockPages)) {
-			u.current.Remove(page)
-			u.stale.Remove(page)
-			u.unsent.Add(page)
+			c.current.Remove(page)
+			c.stale.Remove(page)
+			c.unsent.Add(page)
 		}
 	}
-	u.stream, u.unconfirmed = nil, nil
 }

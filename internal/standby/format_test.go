@@ -1,0 +1,105 @@
+package standby
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"evac/internal/memory"
+)
+
+type bufferConnection struct{ bytes.Buffer }
+
+func (*bufferConnection) Close() error { return nil }
+
+func drawSelection(t *rapid.T, pageCount uint32) selection {
+	pages := selection{block: rapid.Uint32Range(0, (pageCount-1)/blockPages).Draw(t, "block"), mask: rapid.Uint64().Draw(t, "mask")}
+	return selection{block: pages.block, mask: pages.mask & (1<<min(blockPages, pageCount-pages.block*blockPages) - 1)}
+}
+
+func TestFileWithDirectIOMatchesReference(t *testing.T) {
+	const pageCount = 2*blockPages + 9
+	directory := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		path := filepath.Join(directory, "copy")
+		file, err := createPageFile(vfs.Default, path, pageCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = file.removeFile() }()
+		reference, buffer, random := make([]byte, pageCount*memory.PageSize), newBlockBuffer(), rand.NewChaCha8([32]byte{})
+		for range 3 {
+			written, read := drawSelection(t, pageCount), drawSelection(t, pageCount)
+			var contents, expected []byte
+			for _, page := range written.appendPages(nil) {
+				content := reference[page*memory.PageSize:][:memory.PageSize]
+				_, _ = random.Read(content)
+				contents = append(contents, content...)
+			}
+			for _, page := range read.appendPages(nil) {
+				expected = append(expected, reference[page*memory.PageSize:][:memory.PageSize]...)
+			}
+			if err := file.writePages(written, contents, buffer); err != nil {
+				t.Fatal(err)
+			}
+			if actual, err := file.readPages(read, buffer); err != nil || !bytes.Equal(actual, expected) {
+				t.Fatalf("read %d bytes that differ from the expected %d: %v", len(actual), len(expected), err)
+			}
+		}
+		if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 || info.Size() > int64(len(reference)) {
+			t.Fatalf("file is %+v: %v", info, err)
+		}
+	})
+}
+
+func TestBudgetGoesToLowestScores(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		demands := make([]refreshDemand, rapid.IntRange(1, 4).Draw(t, "copies"))
+		var demandBytes, grantedBytes float64
+		for index := range demands {
+			demands[index].wireBytesPerPage = rapid.Float64Range(100, 4400).Draw(t, "wire bytes")
+			for score, count := range rapid.MapOf(rapid.IntRange(0, maxColdScore), rapid.IntRange(0, 1000)).Draw(t, "counts") {
+				demands[index].pageCounts[score] = count
+				demandBytes += float64(count) * demands[index].wireBytesPerPage
+			}
+		}
+		budgetBytes := rapid.Float64Range(0, 1e7).Draw(t, "budget")
+		for index, grant := range divideBudget(demands, budgetBytes) {
+			grantedBytes += float64(grant.pageCount) * demands[index].wireBytesPerPage
+			lowerCount := 0
+			for _, count := range demands[index].pageCounts[:grant.maxScore] {
+				lowerCount += count
+			}
+			if grant.pageCount < lowerCount {
+				t.Fatalf("grant %+v omits some of the %d pages with lower scores", grant, lowerCount)
+			}
+		}
+		if grantedBytes > budgetBytes+1 || grantedBytes < min(budgetBytes, demandBytes)-4401*float64(len(demands)) {
+			t.Fatalf("granted %g bytes of a budget of %g and a demand of %g", grantedBytes, budgetBytes, demandBytes)
+		}
+	})
+}
+
+func FuzzReadContents(f *testing.F) {
+	for _, contents := range [][]byte{nil, make([]byte, 2*memory.PageSize)} {
+		connection := &bufferConnection{}
+		stream := newBlockStream(context.Background(), connection)
+		requireSuccess(f, stream.sendMessage(selection{block: 1, mask: 5 * uint64(len(contents)) / (2 * memory.PageSize)}, stream.compressContents(contents)))
+		f.Add(connection.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		const pageCount = 100
+		stream := newBlockStream(context.Background(), &bufferConnection{*bytes.NewBuffer(data)})
+		stream.pageCount = pageCount
+		pages, contents, err := stream.readContents()
+		if err == nil && (len(contents) != pages.getSizeBytes() || pages.getEndPage() > pageCount) {
+			t.Fatalf("accepted %d bytes for %+v", len(contents), pages)
+		}
+	})
+}
