@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
@@ -52,12 +53,13 @@ type Config struct {
 // Server implements evacv1connect.EvacServiceHandler.
 type Server struct {
 	Config
-	fleet fleetCache
+	fleet          fleetCache
+	refusalLimiter *rate.Limiter
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	return &Server{Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}}
+	return &Server{Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}, refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst)}
 }
 
 // NewHandler returns the path prefix and the authenticating HTTP handler of the API.
