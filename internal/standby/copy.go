@@ -207,7 +207,10 @@ func (c *Copy) renewCopy(state *holderState) {
 	}
 	state.failedRenewalCount++
 	if errors.Is(err, errUnknownCopy) || state.failedRenewalCount >= maxFailedRenewals || !c.manager.isHolderAvailable(held.Holder) {
-		c.manager.config.Logger.Info("standby copy lost", "vm", c.guest.Name, "holder", held.Holder, "error", err)
+		// During a migration, a target that is the holder removes the copy on purpose.
+		if !c.isSuspended() {
+			c.manager.config.Logger.Info("standby copy lost", "vm", c.guest.Name, "holder", held.Holder, "error", err)
+		}
 		state.failedHolder = held.Holder
 		c.setLocation(state, location{})
 	}
