@@ -149,14 +149,14 @@ func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Recor
 func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error {
 	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
 		const reason = "every current copy of the disk is gone; bring back a host that held one"
-		return r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, vmrecord.EventDiskLost, reason))
+		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
 	}
 	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
 		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)
 	}
 	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != ""))
 	if errors.Is(err, placement.ErrNoCapacity) {
-		return errors.Join(err, r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, vmrecord.EventCapacityNeeded, err.Error())))
+		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
 	}
 	if err != nil {
 		return err
@@ -165,6 +165,14 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error 
 		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
 	}
 	return ignoreRejection(err)
+}
+
+// reportWait proposes only a new reason, because even a commit without effect triggers the next step.
+func (r *Reconciler) reportWait(ctx context.Context, record vmrecord.Record, eventType vmrecord.EventType, reason string) error {
+	if record.WaitReason == reason {
+		return nil
+	}
+	return r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, eventType, reason))
 }
 
 // computeRestartDelay returns the rest of the backoff. The first failure has none, and neither has
