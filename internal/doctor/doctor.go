@@ -59,7 +59,7 @@ func RunChecks(config Config) []Result {
 		results = append(results, checkUserfaultfd(), checkPagemapScan(), checkMemfd(), checkGuestBinary(config.GuestPath))
 	}
 	if config.Role != RoleAgent {
-		results = append(results, checkTUN())
+		results = append(results, checkTUN(config.Role))
 	}
 	if config.Role == RoleDrill {
 		return append(results, checkNamespaces(), checkOpenFileLimit())

@@ -66,15 +66,20 @@ func checkMemfd() Result {
 	return newResult("memfd", "available", os.NewSyscallError("memfd_create", err), StatusFail, "use a kernel with CONFIG_MEMFD_CREATE")
 }
 
-func checkTUN() Result {
+// checkTUN also examines the mode for a gateway, because root can open what the service's user cannot.
+func checkTUN(role Role) Result {
 	const path = "/dev/net/tun"
 	device, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err == nil {
 		err = device.Close()
 	}
+	if info, statErr := os.Stat(path); err == nil && statErr == nil && role == RoleGateway && info.Mode().Perm()&0o006 != 0o006 {
+		return newResult("TUN device", "", fmt.Errorf("%s has mode %o, so the user of evac-gateway.service may be unable to open it", path, info.Mode().Perm()),
+			StatusWarn, "install udev, which sets the usual mode 666, or run the gateway as root")
+	}
 	fix := "sudo modprobe tun; in a container, add the device " + path
 	if errors.Is(err, os.ErrPermission) {
-		fix = "sudo chmod 666 " + path + ", which is the usual mode, or run with sudo"
+		fix = "run with sudo, or install udev, which gives " + path + " the usual mode 666"
 	}
 	return newResult("TUN device", path, err, StatusFail, fix)
 }

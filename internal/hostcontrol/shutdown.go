@@ -32,8 +32,7 @@ const (
 // DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
 // unnoticed: no guest runs here, no group has a voter here, and no disk waits for this host before
 // it acknowledges a write. The disk controllers release a replica only when two other copies are
-// complete. Unlike a release, this does not wait for the third copy, because the host keeps its
-// files and needs only the changed blocks when it returns.
+// complete. This does not wait for the third copy.
 //
 // timeout acts like a notice: guests that have not left by then are stopped, so that they restart
 // elsewhere without waiting for failure detection. The error then says what remained.
