@@ -190,7 +190,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 	})
 	evacuator := evacuation.Start(evacuation.Config{
-		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Link: t.GetScheduler(),
+		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
 		WakeSignal: instancesChanged, Logger: logger,
 	})
 	// The evacuator waits for its migrations, which a parked one ends only with its instance.

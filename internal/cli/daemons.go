@@ -110,6 +110,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
+			agent.LimitProcessors(config.Member.LinkBytesPerSecond)
 			return agent.Run(ctx, config)
 		},
 	}

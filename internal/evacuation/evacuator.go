@@ -4,6 +4,10 @@
 // few milliseconds with the measured link rate and the VMs' current sizes. VMs move one after the
 // other, because sharing the link lets all of them dirty their pages for longer. The next one
 // starts just early enough to keep the link busy, or when the earlier ones cannot fill it.
+//
+// A transfer starts with a claim on its target's link (ingress.go), so that two sources do not
+// share one target while others are idle. A pre-copy changes its target if that is leaving or
+// receives too slowly (review.go).
 package evacuation
 
 import (
@@ -24,24 +28,11 @@ import (
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
 	"evac/internal/supervisor"
+	"evac/internal/transport"
 	"evac/internal/workqueue"
 )
 
-const (
-	planInterval = 20 * time.Millisecond
-	// overlapTime is how much transfer time may be left in the running migrations when the next
-	// one starts. It covers that one's commit, guest start and connection set-up.
-	overlapTime = 150 * time.Millisecond
-	// Another migration also starts when the link was less than minUtilization busy for
-	// utilizationWindow, as happens when a target is slow.
-	utilizationWindow = 300 * time.Millisecond
-	minUtilization    = 0.75
-	// maxTransferCount bounds the migrations that are sending pages.
-	maxTransferCount = 4
-	// minProgressToFinish is the fraction of a transfer after which it is finished even though
-	// its target has been given a notice, provided that the target can move the VM on.
-	minProgressToFinish = 0.2
-)
+const planInterval = 20 * time.Millisecond
 
 // Config holds the evacuator's dependencies.
 type Config struct {
@@ -49,6 +40,7 @@ type Config struct {
 	Placer     *placement.Placer
 	Groups     *multiraft.Node
 	Liveness   *liveness.Monitor
+	Transport  *transport.Transport
 	Link       *linksched.Scheduler
 	// WakeSignal has a buffer of one. The supervisor notifies it of changes.
 	WakeSignal chan struct{}
@@ -62,6 +54,7 @@ type Evacuator struct {
 	cancel       context.CancelFunc
 	group        sync.WaitGroup
 	reservations *reservations
+	ingress      ingressClaims
 	reports      *workqueue.Queue[migration.Key]
 
 	mu       sync.Mutex
@@ -70,22 +63,27 @@ type Evacuator struct {
 	// started holds the instances whose migration this evacuator is running.
 	started   map[migration.Key]bool
 	shortages map[migration.Key]string
+	// retargetCounts counts the changes of target that slow transfers have caused.
+	retargetCounts map[migration.Key]int
 
 	// Only the run goroutine uses the rest.
 	nextRank        int
+	lastStartTime   time.Time
 	windowStart     time.Time
 	windowSentBytes int64
+	leadMeter       rateMeter
 }
 
 // Start returns an idle evacuator.
 func Start(config Config) *Evacuator {
-	e := &Evacuator{Config: config, started: map[migration.Key]bool{}, shortages: map[migration.Key]string{}}
+	e := &Evacuator{Config: config, started: map[migration.Key]bool{}, shortages: map[migration.Key]string{}, retargetCounts: map[migration.Key]int{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
 		held: map[ids.VMID]reservation{}, avoided: map[ids.HostID]time.Time{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
+	claimMethod.Handle(e.Transport, e.handleClaim)
 	e.group.Go(e.run)
 	e.group.Go(func() { e.reservations.run(e.ctx) })
 	return e
@@ -102,6 +100,7 @@ func (e *Evacuator) Close() {
 func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	e.mu.Lock()
 	e.leaving, e.deadline = leaving, deadline
+	clear(e.retargetCounts)
 	e.mu.Unlock()
 	e.Supervisor.SetDeadline(getTransferDeadline(deadline))
 	e.Wake()
@@ -115,8 +114,9 @@ func (e *Evacuator) GetUnplacedBytes() int64 { return e.reservations.getUnplaced
 
 // ProjectEvacuation returns the plan that would be followed with timeToDeadline left.
 func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Plan {
-	linkRate := e.Link.GetRate()
+	linkRate := e.Link.GetAverageRate()
 	var transfers []Transfer
+	var loads []pendingLoad
 	for _, instance := range instances {
 		transfer := Transfer{VM: instance.Key.VM, Priority: instance.Record.Spec.Priority}
 		switch outgoing := instance.Outgoing; {
@@ -132,8 +132,9 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 			transfer.Bytes = outgoing.RemainingBytes - outgoing.DelegatedBytes
 		}
 		transfer.Started = instance.Outgoing != nil && !isQueued(instance)
-		transfers = append(transfers, transfer)
+		transfers, loads = append(transfers, transfer), append(loads, getPendingLoad(instance))
 	}
+	addReclaimedBytes(transfers, loads, linkRate)
 	return BuildPlan(transfers, linkRate, timeToDeadline)
 }
 
@@ -183,9 +184,10 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
 	saved = sortLoadedFirst(e.startLoads(saved, deadline))
+	e.reviewLeadTransfer(instances, plan)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
-	if e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline) && !slices.ContainsFunc(instances, isTransferring) {
-		e.startNext(instances, atRisk, deadline)
+	if e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan) && !slices.ContainsFunc(instances, isTransferring) {
+		e.startNext(instances, atRisk, deadline, plan)
 	}
 	return len(instances) > 0
 }
@@ -218,46 +220,11 @@ func isTransferring(instance supervisor.InstanceStatus) bool {
 	return instance.Outgoing != nil && instance.Outgoing.Phase < supervisor.PhaseForwarding && !instance.Outgoing.Queued
 }
 
-// hasSpareLink reports whether another migration should start.
-func (e *Evacuator) hasSpareLink(instances []supervisor.InstanceStatus) bool {
-	linkRate := e.Link.GetRate()
-	var transferCount int
-	var remainingBytes int64
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, instance := range instances {
-		switch {
-		case instance.Movable && e.started[instance.Key], isTransferring(instance) && instance.Outgoing.Phase == supervisor.PhasePreparing:
-			remainingBytes += estimateTransferBytes(instance, linkRate)
-		case isTransferring(instance) && !instance.Outgoing.IsReclaiming:
-			remainingBytes += instance.Outgoing.RemainingBytes - instance.Outgoing.DelegatedBytes
-		default:
-			continue
-		}
-		transferCount++
-	}
-	isUnderused := false
-	if elapsed := time.Since(e.windowStart); elapsed >= utilizationWindow {
-		sentBytes := e.sumSentBytes()
-		isUnderused = float64(sentBytes-e.windowSentBytes) < minUtilization*float64(linkRate)*elapsed.Seconds()
-		e.windowStart, e.windowSentBytes = time.Now(), sentBytes
-	}
-	return transferCount < maxTransferCount && (isUnderused || float64(remainingBytes) <= overlapTime.Seconds()*float64(linkRate))
-}
-
-// sumSentBytes counts the traffic that migrations cannot displace, and their own.
-func (e *Evacuator) sumSentBytes() (byteCount int64) {
-	for class := linksched.ClassControl; class <= linksched.ClassMigration; class++ {
-		byteCount += e.Link.GetSentBytes(class)
-	}
-	return byteCount
-}
-
 // startNext starts the first of waiting that has a target which is not receiving from this host
 // already, or else the first that has a target.
-func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, deadline time.Time) bool {
+func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, deadline time.Time, plan Plan) bool {
 	var request supervisor.MigrationRequest
-	var priority int32
+	var selected supervisor.InstanceStatus
 	for _, instance := range waiting {
 		target, ok := e.getTarget(instance)
 		if !ok {
@@ -267,8 +234,8 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 		isTargetFree := !slices.ContainsFunc(instances, func(other supervisor.InstanceStatus) bool {
 			return isTransferring(other) && other.Outgoing.Target == target
 		})
-		if isFirst || (isTargetFree && instance.Record.Spec.Priority == priority) {
-			request.Key, request.Target, request.Queued, priority = instance.Key, target, isQueued(instance), instance.Record.Spec.Priority
+		if isFirst || (isTargetFree && instance.Record.Spec.Priority == selected.Record.Spec.Priority) {
+			request.Key, request.Target, request.Queued, selected = instance.Key, target, isQueued(instance), instance
 		}
 		if isTargetFree {
 			break
@@ -279,20 +246,26 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 	}
 	e.nextRank++
 	request.Deadline, request.Rank = getTransferDeadline(deadline), e.nextRank
-	e.windowStart, e.windowSentBytes = time.Now(), e.sumSentBytes()
+	e.lastStartTime = time.Now()
 	if request.Queued {
 		return e.Supervisor.DequeueMigration(request.Key, request.Rank) == nil
 	}
-	e.startMigration(request)
+	e.startMigration(request, func() vmrecord.Owner { return e.claimTarget(selected, request.Target, plan) })
 	return true
 }
 
-func (e *Evacuator) startMigration(request supervisor.MigrationRequest) {
+// startMigration first calls selectTarget, unless it is nil. That may move the reservation.
+func (e *Evacuator) startMigration(request supervisor.MigrationRequest, selectTarget func() vmrecord.Owner) {
 	e.reservations.takeReservation(request.Key.VM)
 	e.mu.Lock()
 	e.started[request.Key] = true
 	e.mu.Unlock()
-	e.group.Go(func() { e.runMigration(request) })
+	e.group.Go(func() {
+		if selectTarget != nil {
+			request.Target = selectTarget()
+		}
+		e.runMigration(request)
+	})
 }
 
 var errPreempted = errors.New("the link is needed for VMs that can still be saved")
@@ -306,52 +279,6 @@ func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
 	delete(e.shortages, request.Key)
 	e.mu.Unlock()
 	e.Wake()
-}
-
-// reviewTransfers aborts pre-copies that a new plan or a notice on their target has made unwise.
-func (e *Evacuator) reviewTransfers(instances []supervisor.InstanceStatus, plan Plan, timeToDeadline time.Duration) {
-	linkRate := e.Link.GetRate()
-	isSavedVMWaiting := slices.ContainsFunc(e.selectWaiting(instances, plan.Saved), func(instance supervisor.InstanceStatus) bool {
-		_, ok := e.getTarget(instance)
-		return ok
-	})
-	for _, instance := range instances {
-		outgoing := instance.Outgoing
-		if outgoing == nil || outgoing.Phase != supervisor.PhasePrecopy {
-			continue
-		}
-		var reason error
-		if target := e.Liveness.GetStatus(outgoing.Target.Host); target.Leaving {
-			targetMember, _ := e.Placer.Members.GetMember(outgoing.Target.Host)
-			// The target's own VMs are not known here, so assume that it is full of them.
-			targetSlack := time.Duration(math.MaxInt64)
-			if !target.Deadline.IsZero() {
-				targetSlack = time.Until(target.Deadline) - EstimateDuration(outgoing.RemainingBytes, linkRate) -
-					EstimateDuration(targetMember.MemoryBytes, targetMember.LinkBytesPerSecond)
-			}
-			sourceSlack := timeToDeadline - plan.Duration - EstimateDuration(outgoing.SentBytes, linkRate)
-			progress := float64(outgoing.SentBytes) / float64(max(outgoing.SentBytes+outgoing.RemainingBytes, 1))
-			if shouldChangeTarget(progress, sourceSlack, targetSlack) {
-				reason = fmt.Errorf("host %s is leaving", outgoing.Target.Name)
-			}
-		}
-		if isSavedVMWaiting && !outgoing.Queued && slices.ContainsFunc(plan.AtRisk, func(transfer Transfer) bool { return transfer.VM == instance.Key.VM }) {
-			reason = errPreempted
-		}
-		if reason != nil {
-			_ = e.Supervisor.CancelMigration(instance.Key, reason) // It fails if the cutover has just begun.
-		}
-	}
-}
-
-// shouldChangeTarget decides about a transfer whose target is leaving. sourceSlack is the time
-// that the source would have to spare after starting over; targetSlack, the time that the target
-// would have to spare after moving the VM on.
-func shouldChangeTarget(progress float64, sourceSlack, targetSlack time.Duration) bool {
-	if sourceSlack > StopMargin && targetSlack > StopMargin {
-		return progress < minProgressToFinish
-	}
-	return sourceSlack > targetSlack
 }
 
 // reportShortage records, once per instance, that a VM has nowhere to go.

@@ -159,17 +159,23 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	r.held[record.ID] = reservation{target: target, renewTime: time.Now()}
 }
 
+// listExcluded returns the hosts that must not become the target of record's VM.
+func (r *reservations) listExcluded(record vmrecord.Record) []ids.HostID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.avoided, func(_ ids.HostID, expiry time.Time) bool { return time.Now().After(expiry) })
+	return append(slices.Collect(maps.Keys(r.avoided)), record.Owner.Host)
+}
+
 func (r *reservations) findRoom(ctx context.Context, record vmrecord.Record) {
 	r.mu.Lock()
 	_, isHeld := r.held[record.ID]
 	isNeeded := !isHeld && r.isWaitingLocked(record.ID)
-	maps.DeleteFunc(r.avoided, func(_ ids.HostID, expiry time.Time) bool { return time.Now().After(expiry) })
-	excluded := append(slices.Collect(maps.Keys(r.avoided)), record.Owner.Host)
 	r.mu.Unlock()
 	if !isNeeded {
 		return
 	}
-	target, err := r.evacuator.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, true), excluded...)
+	target, err := r.evacuator.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, true), r.listExcluded(record)...)
 	if err != nil {
 		r.evacuator.reportShortage(record, err)
 		return

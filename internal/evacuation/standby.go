@@ -65,7 +65,7 @@ func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline tim
 		if !ok || isQueued(instance) || instance.Standby.CurrentBytes == 0 || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true})
+		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
 		return true
 	})
 }

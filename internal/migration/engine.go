@@ -15,7 +15,8 @@
 // ClassControl, all opened before the pause. Urgent flows carry only the last small rounds and
 // the required pages, so those never wait behind bulk data. Acknowledgements, page faults and
 // their replies use the control stream. Any error, or a silent control stream, ends the session,
-// and the source opens the next one. protocol.go has the message formats.
+// and the source opens the next one. The bytes of all streams are counted under ClassMigration.
+// protocol.go has the message formats.
 //
 // # Invariants
 //

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/linksched"
 	"evac/internal/transport"
 	"evac/internal/wire"
 )
@@ -32,6 +33,7 @@ func (session *receiveSession) enqueueLocked(kind messageType, payload []byte) {
 
 func (e *Engine) handleStream(from ids.HostID, stream *transport.Stream) {
 	defer stream.Close()
+	stream.SetAccountingClass(linksched.ClassMigration)
 	reader := &messageReader{reader: stream}
 	if stream.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
 		return

@@ -41,6 +41,9 @@ type Progress struct {
 	DelegatedBytes int64
 	// IsReclaiming is set while a Sender uses only the link time that other senders leave.
 	IsReclaiming bool
+	// IsBacklogged is set while a Sender has pages queued for its bulk flows, so that its rate
+	// shows what the path and the target can take.
+	IsBacklogged bool
 	// Postcopy is set from the handoff of a post-copy migration.
 	Postcopy bool
 	// LastProgress is the time at which the target last processed a frame, or the start time.
@@ -247,6 +250,15 @@ func (s *Sender) SetDeadline(deadline time.Time) {
 	s.options.Deadline = deadline
 }
 
+// SetStrategy replaces SenderOptions.Strategy, unless SenderOptions.Throttle is nil.
+func (s *Sender) SetStrategy(strategy Strategy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.options.Throttle != nil {
+		s.options.Strategy = strategy
+	}
+}
+
 // SetRank replaces SenderOptions.Rank.
 func (s *Sender) SetRank(rank int) {
 	s.mu.Lock()
@@ -262,6 +274,7 @@ func (s *Sender) GetProgress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	progress := s.progress
+	progress.IsBacklogged = s.pages.bulk.pages.GetCount() > 0
 	switch {
 	case errors.Is(context.Cause(s.ctx), errComplete):
 	case s.handoff == nil:

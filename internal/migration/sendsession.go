@@ -175,6 +175,7 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	if err != nil {
 		return welcome{}, 0, err
 	}
+	stream.SetAccountingClass(linksched.ClassMigration)
 	flow.stream, flow.reader = stream, messageReader{reader: stream}
 	stopClose := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	defer stopClose()

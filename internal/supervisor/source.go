@@ -129,6 +129,19 @@ func (s *Supervisor) SetDeadline(deadline time.Time) {
 	}
 }
 
+// SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.
+func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy) {
+	i, err := s.getInstance(key)
+	if err != nil {
+		return
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.outgoing != nil && i.outgoing.sender != nil {
+		i.outgoing.sender.SetStrategy(strategy)
+	}
+}
+
 func (i *instance) isSendingTo(epoch ids.Epoch) bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()

@@ -25,6 +25,8 @@ type MigrationStatus struct {
 	Epoch          ids.Epoch
 	Source, Target vmrecord.Owner
 	Phase          Phase
+	// Rank is MigrationRequest.Rank on the source.
+	Rank int
 	// Held is true while a failpoint holds the migration.
 	Held bool
 	// Queued is true on a source that waits for DequeueMigration.
@@ -65,7 +67,7 @@ func (i *instance) getStatus() InstanceStatus {
 		}
 	}
 	if outgoing := i.outgoing; outgoing != nil {
-		status.Outgoing = &MigrationStatus{Epoch: outgoing.epoch, Source: i.Local, Target: outgoing.Target, Phase: outgoing.phase, Held: outgoing.held, Queued: outgoing.isQueued}
+		status.Outgoing = &MigrationStatus{Epoch: outgoing.epoch, Source: i.Local, Target: outgoing.Target, Phase: outgoing.phase, Rank: outgoing.Rank, Held: outgoing.held, Queued: outgoing.isQueued}
 		if outgoing.sender != nil {
 			status.Outgoing.Progress = outgoing.sender.GetProgress()
 		}

@@ -1,0 +1,22 @@
+package agent
+
+import (
+	"os"
+	"runtime"
+)
+
+const (
+	// minProcessorCount serves everything but bulk transfers.
+	minProcessorCount = 4
+	// bytesPerProcessor is the link rate, per second, for which one more processor is added.
+	bytesPerProcessor = 100_000_000
+)
+
+// LimitProcessors lowers GOMAXPROCS to what a link of the given rate needs, unless the environment
+// sets it. Idle processors are not free: the scheduler searches them at every wake-up, and each
+// garbage collection starts a worker on each.
+func LimitProcessors(linkBytesPerSecond int64) {
+	if os.Getenv("GOMAXPROCS") == "" && linkBytesPerSecond > 0 {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), minProcessorCount+int(linkBytesPerSecond/bytesPerProcessor)))
+	}
+}
