@@ -154,7 +154,8 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error 
 	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
 		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)
 	}
-	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != ""))
+	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
+	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced))
 	if errors.Is(err, placement.ErrNoCapacity) {
 		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
 	}
