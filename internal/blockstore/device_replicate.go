@@ -153,9 +153,11 @@ func (r *round) recordResult(result deliveryResult) error {
 	return nil
 }
 
+// hasCompleteCopy reports whether a complete replica has the batch and its host still answers. A
+// host that acknowledged long ago may be gone, and the replicas that lag are then the last copies.
 func (r *round) hasCompleteCopy(record diskrecord.Record) bool {
 	for _, replica := range record.Replicas {
-		if replica.Complete && r.getDelivery(replica).isAcknowledged {
+		if replica.Complete && r.getDelivery(replica).isAcknowledged && !r.device.store.isSuspect(replica.Host) {
 			return true
 		}
 	}
