@@ -24,13 +24,14 @@ import (
 const ConvergenceTimeout = 2 * time.Minute
 
 // maxStepsPerHost ends a wait for convergence early, because a livelock makes virtual time slow.
-const maxStepsPerHost = 10000
+const maxStepsPerHost = 3000
 
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
 // WaitUntilConverged fails the test fatally unless, within ConvergenceTimeout:
 //   - Every VM is in a state that the results of the API calls allow, in GetVM and in ListVMs.
 //   - A running VM has exactly one guest, whose packets pass and whose disk requests complete.
+//   - A VM that should run and does not says why, and no host has room for it.
 //   - Every boot of a VM has an event.
 //   - Disks, VM groups and catalog shards are at full strength on hosts that stay, spread over zones.
 //   - No host has a guest, port, reservation, disk replica, Raft replica or pending catalog entry
@@ -230,11 +231,25 @@ func (s *clusterSnapshot) checkVM(record vmrecord.Record) (expectation, error) {
 	if record.Intent == vmrecord.IntentStopped && !record.HasOwner() {
 		return expectStopped, nil
 	}
+	if record.Intent == vmrecord.IntentRunning && !record.HasOwner() && record.WaitReason != "" && !s.hasRoom(record) {
+		return expectRunning, nil
+	}
 	if record.Intent != vmrecord.IntentRunning || !record.Booted || record.Migration != nil || record.PageSource.Host != 0 || s.staying[record.Owner.Host] == nil {
 		record.Events = nil
 		return 0, fmt.Errorf("it is neither running nor stopped: %+v", record)
 	}
 	return expectRunning, s.checkGuest(record)
+}
+
+// hasRoom reports whether any host could start the VM. Only one that lost a host may use the reserve.
+func (s *clusterSnapshot) hasRoom(record vmrecord.Record) bool {
+	for host := range s.staying {
+		load := s.processes[host].node.Controller.GetLoad().Memory
+		if load.GetAvailableBytes(record.RestartCause != "" || record.Unfenced) >= record.Spec.MemoryBytes {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *clusterSnapshot) checkGuest(record vmrecord.Record) error {
@@ -321,8 +336,10 @@ func (s *clusterSnapshot) checkCatalog(records []vmrecord.Record) error {
 	defer s.oracle.mu.Unlock()
 	for _, record := range records {
 		vm, expectedState := listed[record.ID.String()], evacv1.VMState_VM_STATE_RUNNING
-		if !record.HasOwner() {
+		if record.Intent == vmrecord.IntentStopped {
 			expectedState = evacv1.VMState_VM_STATE_STOPPED
+		} else if !record.HasOwner() {
+			expectedState = evacv1.VMState_VM_STATE_PENDING
 		}
 		if vm.GetState() != expectedState || vm.Epoch != uint64(record.Epoch) || len(vm.DiskReplicas) != min(placement.DiskReplicaCount, len(s.staying)) {
 			return fmt.Errorf("the catalog lists VM %s of epoch %d as %v", record.Spec.Name, record.Epoch, vm)

@@ -200,24 +200,29 @@ func TestRolledBackOwnerRejoinsAsNewHost(t *testing.T) {
 	})
 }
 
+func requireNoRaftMessages(c *Cluster, duration time.Duration) {
+	c.t.Helper()
+	countMessages := func() (count int64) {
+		for _, host := range c.ListRunningHosts() {
+			count += host.GetNode().Groups.GetStats().MessagesSent
+		}
+		return count
+	}
+	time.Sleep(5 * time.Second)
+	before := countMessages()
+	time.Sleep(duration)
+	if count := countMessages() - before; count != 0 {
+		c.t.Errorf("idle groups sent %d messages in %v", count, duration)
+	}
+}
+
 func TestIdleGroupsSendNoRaftMessages(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 3)
 		c.RequireNoError(getAPIHost(c).MigrateVM(subjectVM, nil))
 		c.RequireNoError(getAPIHost(c).StopVM("vm-1"))
 		c.WaitUntilConverged()
-		countMessages := func() (count int64) {
-			for _, host := range c.ListHosts() {
-				count += host.GetNode().Groups.GetStats().MessagesSent
-			}
-			return count
-		}
-		time.Sleep(5 * time.Second)
-		before := countMessages()
-		time.Sleep(70 * time.Second) // This includes two periodic syncs, and the guests keep writing.
-		if count := countMessages() - before; count != 0 {
-			t.Errorf("idle groups sent %d messages", count)
-		}
+		requireNoRaftMessages(c, 70*time.Second) // This includes two periodic syncs, and the guests keep writing.
 	})
 }
 
@@ -274,5 +279,27 @@ func TestWritesResumeAfterLongWaitForSecondReplica(t *testing.T) {
 		}
 		c.WaitUntilConverged()
 		requireBootCount(c, subjectVM, 1)
+	})
+}
+
+// The good replicas were discarded in favor of an unusable one in
+// https://github.com/longhorn/longhorn/issues/7425.
+func TestOwnerKeepsLaggingReplicaWhenAcknowledgingOneIsGone(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 4}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		replicas := getVMHosts(c, subjectVM).replicas
+		owner := getAPIHost(c, replicas...)
+		moveVM(c, subjectVM, owner)
+		setCordoned(c, true, owner)
+		// Without a quorum the owner cannot remove the two replicas that miss its request.
+		replicas[0].Isolate()
+		replicas[1].Isolate()
+		time.Sleep(time.Second)
+		replicas[2].EraseData()
+		// The group has a quorum again before the owner has heard the next heartbeats.
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(4*time.Second + 10*time.Millisecond)))
+		setCordoned(c, false, owner)
+		c.Heal()
+		c.WaitUntilConverged()
 	})
 }

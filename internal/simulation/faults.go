@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"evac/internal/ids"
 	"evac/internal/ownership/vmrecord"
@@ -146,8 +147,26 @@ func (t *Trigger) HasFired() bool { return t.stepCount.Load() > t.stepIndex }
 // Disarm stops the counting of steps.
 func (t *Trigger) Disarm() { t.cluster.trigger.CompareAndSwap(t, nil) }
 
+// maxSimultaneousSteps is far above what one host does without waiting for the network.
+const maxSimultaneousSteps = 3000
+
+// checkClockProgress crashes a host whose loop never waits, and would therefore stop the clock.
+func (p *process) checkClockProgress() {
+	if now := time.Now().UnixNano(); p.lastStepTime.Swap(now) != now {
+		p.simultaneousStepCount.Store(0)
+	}
+	if p.simultaneousStepCount.Add(1) == maxSimultaneousSteps && p.host.process.Load() == p {
+		p.cluster.reportViolation("livelock: %s took %d steps at one instant", p.host.Name, maxSimultaneousSteps)
+		p.cluster.tasks.Go(func() {
+			p.cluster.logState()
+			p.host.Crash()
+		})
+	}
+}
+
 func (p *process) recordStep(description string) {
 	p.cluster.stepCount.Add(1)
+	p.checkClockProgress()
 	trigger := p.cluster.trigger.Load()
 	if trigger != nil && p.host.process.Load() == p && trigger.stepCount.Add(1)-1 == trigger.stepIndex {
 		p.cluster.Logf("step %d is %s on %s", trigger.stepIndex, description, p.host.Name)

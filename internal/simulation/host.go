@@ -54,6 +54,8 @@ type process struct {
 	ctx                              context.Context
 	crash                            context.CancelFunc
 	isLogStalled, areReplicasStalled atomic.Bool
+	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
+	lastStepTime, simultaneousStepCount atomic.Int64
 	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
 	// keeps concurrent starts from exchanging their regions.
 	newRegions chan *memory.Region

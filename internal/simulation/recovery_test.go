@@ -213,7 +213,11 @@ func TestVMWithLostDiskStaysDownAndCanBeDeleted(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		loseDisk(c)
 		waitUntilEvent(c, subjectVM, vmrecord.EventDiskLost, "")
+		before := c.stepCount.Load()
 		time.Sleep(restartLimit)
+		if count := c.stepCount.Load() - before; count > 100 {
+			t.Errorf("the cluster took %d steps in %v for a VM that only waits", count, restartLimit)
+		}
 		if hosts := c.ListGuestHosts(subjectVM); len(hosts) > 0 {
 			t.Errorf("the VM runs on %s", hosts[0].Name)
 		}
