@@ -28,6 +28,12 @@ count the first host as usable yet, and removed the second one's replicas: all t
 for about 0.4 s. The shutdown now also requires that the records of its disks and groups already name two
 other hosts. The wait is limited to half the timeout, so that stopping a whole cluster still ends.
 
+## Keeping the replica files
+
+Another wrong guess was that a removed replica's files stay until the disk has three copies again. A
+leaving host deleted them at once, so every restart copied every disk in full: 180 MiB at 1 MiB/s was
+still incomplete after 90 s. A shutdown now calls `Store.ExpectReturn`, which keeps them.
+
 ## Measurements
 
 `go test -tags cluster ./test/operations`, on a 32-vCPU machine with a load average near 190; six VMs of

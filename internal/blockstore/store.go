@@ -84,6 +84,8 @@ type Store struct {
 	config Config
 	host   ids.HostID
 	engine *replicastore.Engine
+	// isReturning is set by ExpectReturn.
+	isReturning atomic.Bool
 
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -163,6 +165,10 @@ func (s *Store) GetUsage() Usage {
 	}
 	return usage
 }
+
+// ExpectReturn makes the host keep the files of removed replicas although it is leaving, so that it
+// needs only a delta resync after a restart.
+func (s *Store) ExpectReturn() { s.isReturning.Store(true) }
 
 // ReserveSpace subtracts bytes from the capacity until release is called, or returns
 // ErrNoCapacity.

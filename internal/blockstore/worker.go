@@ -180,7 +180,7 @@ func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *r
 	status replicastore.Status, record diskrecord.Record,
 ) time.Duration {
 	s := w.store
-	if !s.isLeaving(s.host) {
+	if !s.isLeaving(s.host) || s.isReturning.Load() {
 		if slices.Contains(record.FormerHosts, s.host) {
 			return auditInterval
 		}

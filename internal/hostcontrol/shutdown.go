@@ -32,7 +32,8 @@ const (
 // DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
 // unnoticed: no guest runs here, no group has a voter here, and no disk waits for this host before
 // it acknowledges a write. The disk controllers release a replica only when two other copies are
-// complete. This does not wait for the third copy.
+// complete. This does not wait for the third copy: the host keeps its files, and needs only the
+// changed blocks when it returns.
 //
 // timeout acts like a notice: guests that have not left by then are stopped, so that they restart
 // elsewhere without waiting for failure detection. The error then says what remained.
@@ -45,6 +46,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	c.waitUntilAdmitted(ctx, timeout/2)
+	c.Disks.ExpectReturn()
 	c.ApplyChange(Change{exitDeadline: deadline})
 	releasedDisks, lastLog, lateGuestCount := map[ids.VMID]bool{}, time.Now(), 0
 	for {

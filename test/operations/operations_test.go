@@ -4,8 +4,10 @@ package operations
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -95,6 +97,31 @@ func TestSimultaneousSIGTERMsKeepTwoDiskCopies(t *testing.T) {
 	}
 	c.waitUntilHealthy()
 	finishLoad()
+}
+
+// A whole copy of the disk takes longer than waitTimeout, so neither the exit nor the repair may need one.
+func TestRestartCopiesNoWholeDisk(t *testing.T) {
+	if !enterSandbox(t) {
+		return
+	}
+	const linkBytesPerSecond = 1 << 20
+	c := startCluster(t, 4)
+	c.runEvac(0, "vm", "create", "large", "--memory", "4MiB")
+	vm := c.getVM("large")
+	blockCount := 2 * int(waitTimeout.Seconds()) * linkBytesPerSecond / 4096
+	if output, err := exec.CommandContext(t.Context(), "redis-cli", "-h", vm.Address, "DISK.FILL", "100", strconv.Itoa(blockCount), "1").CombinedOutput(); string(output) != "OK\n" {
+		t.Fatalf("DISK.FILL gave %q and error %v", output, err)
+	}
+	_, err := c.local.SetLink(c.hosts, linkBytesPerSecond)
+	c.requireNoError(err)
+	host := vm.DiskReplicas[slices.IndexFunc(vm.DiskReplicas, func(replica *evacv1.DiskReplica) bool { return replica.Host != vm.Host })].Host
+	start := time.Now()
+	c.sendSIGTERM(host)
+	c.waitForExit(host, 0)
+	t.Logf("%s exited after %v", host, time.Since(start))
+	c.startNode(host)
+	c.waitUntilHealthy()
+	t.Logf("the disk had three copies after %v", time.Since(start))
 }
 
 func TestDrainTimeoutEndsShutdownWithoutCapacity(t *testing.T) {
