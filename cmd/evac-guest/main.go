@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"os/signal"
 
 	"evac/internal/guest"
 )
 
 func main() {
+	// Ctrl-C reaches the agent's whole process group, and must drain the guests, not kill them.
+	signal.Ignore(os.Interrupt)
 	if err := runGuest(); err != nil {
 		fmt.Fprintln(os.Stderr, "evac-guest:", err)
 		os.Exit(1)
