@@ -231,14 +231,26 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 		}
 		if pages.mask == 0 {
 			err = stream.sendMessage(pages, nil)
-		} else if err = held.file.writePages(pages, contents, buffer); err != nil {
-			m.dropCopy(header.Location.ID, err.Error())
+		} else {
+			err = m.storePages(held, pages, contents, buffer)
 		}
 		if err != nil {
 			return err
 		}
-		m.recordUpload(held, pages)
 	}
+}
+
+// storePages drops the copy if the disk fails or is full.
+func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer []byte) error {
+	m.writeSlots <- struct{}{}
+	err := held.file.writePages(pages, contents, buffer)
+	<-m.writeSlots
+	if err != nil {
+		m.dropCopy(held.ID, err.Error())
+		return err
+	}
+	m.recordUpload(held, pages)
+	return nil
 }
 
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {

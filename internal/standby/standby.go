@@ -54,6 +54,8 @@ const (
 	bytesPerWorker = 128e6
 	minWorkerCount = 3
 	maxWorkerCount = 24
+
+	maxConcurrentWrites = 2
 )
 
 var errClosed = errors.New("standby manager is closed")
@@ -97,6 +99,8 @@ type Manager struct {
 	tasks sync.WaitGroup
 	// hashSlots keeps concurrent delegations from occupying every core.
 	hashSlots chan struct{}
+	// writeSlots bounds the writes to held files that a sync of a disk replica can queue behind.
+	writeSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
 	choiceSlot chan struct{}
 	probe      readProbe
@@ -123,7 +127,8 @@ func Start(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, hashSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)), choiceSlot: make(chan struct{}, 1),
+		config: config, hashSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)),
+		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
