@@ -144,6 +144,15 @@ export function formatBytes(byteCount) {
 }
 
 /**
+ * @param {number} count
+ * @param {string} noun In the singular.
+ * @returns {string}
+ */
+export function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
  * @template T
  * @param {T[]} items
  * @param {(item: T) => number | string} getValue

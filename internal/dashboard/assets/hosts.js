@@ -1,7 +1,7 @@
 // @ts-check
 // The sections that depend on the hosts' reports only.
 /** @import { Host, Migration } from "./data.js" */
-import { formatBytes, formatEnum, formatSeconds, parseSeconds, sumValues } from "./data.js";
+import { formatBytes, formatCount, formatEnum, formatSeconds, parseSeconds, sumValues } from "./data.js";
 import { createBar, createElement, getElement, patchChildren, renderTable } from "./dom.js";
 
 /** A fleet with more hosts gets one-line tiles. */
@@ -102,8 +102,8 @@ export function renderEvacuations(hosts, ageSeconds) {
 export function describeHost(host) {
   const state = formatEnum(host.state);
   if (host.role === "gateway" || state === "unreachable") return `${host.name}: ${host.role}, ${state}`;
-  return `${host.name}: ${state}, ${host.lifecycle}, ${host.vmCount} VMs, ${formatBytes(host.memoryUsedBytes)} of ${formatBytes(host.memoryBytes)}, ` +
-    `${host.diskReplicaCount} disk replicas, evacuation needs ${formatSeconds(parseSeconds(host.projectedEvacuationTime))}, slack ${formatSeconds(parseSeconds(host.slack))}`;
+  return `${host.name}: ${state}, ${host.lifecycle}, ${formatCount(host.vmCount, "VM")}, ${formatBytes(host.memoryUsedBytes)} of ${formatBytes(host.memoryBytes)}, ` +
+    `${formatCount(host.diskReplicaCount, "disk replica")}, evacuation needs ${formatSeconds(parseSeconds(host.projectedEvacuationTime))}, slack ${formatSeconds(parseSeconds(host.slack))}`;
 }
 
 /**
@@ -115,7 +115,7 @@ function createHostTile(host) {
   const tile = createElement("button", `host ${state === "ready" && parseSeconds(host.slack) < 0 ? "slow" : state}`,
     createElement("span", "", host.lifecycle === "on-demand" ? `◆${host.name}` : host.name));
   if (host.role !== "gateway") {
-    tile.append(createElement("span", "detail muted", `${state}, ${host.vmCount} VMs`), createBar(Number(host.memoryUsedBytes) / Number(host.memoryBytes)));
+    tile.append(createElement("span", "detail muted", `${state}, ${formatCount(host.vmCount, "VM")}`), createBar(Number(host.memoryUsedBytes) / Number(host.memoryBytes)));
   }
   tile.title = describeHost(host);
   tile.dataset.host = host.name;
@@ -144,7 +144,8 @@ export function renderFleet(hosts) {
   const groups = [...new Set(agents.map((host) => host.zone))].sort(nameCollator.compare).map((zone) => {
     const members = agents.filter((host) => host.zone === zone);
     const memory = `${formatBytes(sumValues(members, (host) => host.memoryUsedBytes))} of ${formatBytes(sumValues(members, (host) => host.memoryBytes))}`;
-    return createHostGroup(`Zone ${zone}`, `${members.length} hosts, ${members.filter(isLeaving).length} leaving, ${sumValues(members, (host) => host.vmCount)} VMs, ${memory}`, members);
+    const vms = formatCount(sumValues(members, (host) => host.vmCount), "VM");
+    return createHostGroup(`Zone ${zone}`, `${formatCount(members.length, "host")}, ${members.filter(isLeaving).length} leaving, ${vms}, ${memory}`, members);
   });
   groups.push(createHostGroup("Gateways", String(gateways.length), gateways));
   // The tiles fit nine of ten names, so that one long name does not widen all of them.
@@ -152,6 +153,6 @@ export function renderFleet(hosts) {
   const isDense = hosts.length > DENSE_HOST_COUNT;
   const fleet = getElement("fleet");
   fleet.className = isDense ? "dense" : "";
-  fleet.style.setProperty("--tile-width", `${Math.min(Math.max(nameLength + 2, isDense ? 0 : 20), 28)}ch`);
+  fleet.style.setProperty("--tile-width", `${Math.min(Math.max(nameLength + 3, isDense ? 0 : 20), 28)}ch`);
   patchChildren(fleet, groups);
 }

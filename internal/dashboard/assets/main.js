@@ -1,6 +1,6 @@
 // @ts-check
 /** @import { ClusterEvent, Host, Status, VM } from "./data.js" */
-import { PolledDocument, formatBytes, formatEnum, sumValues } from "./data.js";
+import { PolledDocument, formatBytes, formatCount, formatEnum, sumValues } from "./data.js";
 import { createElement, getElement, patchChildren, renderTable } from "./dom.js";
 import { describeHost, isLeaving, listMigrations, renderEvacuations, renderFleet, renderMigrations } from "./hosts.js";
 
@@ -48,9 +48,10 @@ function renderSummary() {
     const leaving = agents.filter(isLeaving);
     const freeBytes = sumValues(ready, (host) => Number(host.memoryBytes) - Number(host.memoryUsedBytes));
     const leavingBytes = sumValues(leaving, (host) => host.memoryUsedBytes);
+    const leavingVMCount = sumValues(leaving, (host) => host.vmCount);
     tiles.push(
       createSummaryTile("Hosts ready", `${ready.length} / ${agents.length}`, `${unreachableCount} unreachable`, unreachableCount > 0 && "warning"),
-      createSummaryTile("Hosts leaving", leaving.length, `${sumValues(leaving, (host) => host.vmCount)} VMs, ${listMigrations(hosts).length} migrations`, leaving.length > 0 && "warning"),
+      createSummaryTile("Hosts leaving", leaving.length, `${formatCount(leavingVMCount, "VM")}, ${listMigrations(hosts).length} migrating`, leaving.length > 0 && "warning"),
       createSummaryTile("Free on ready hosts", formatBytes(freeBytes), `${formatBytes(leavingBytes)} must move`, freeBytes < leavingBytes && "bad"),
     );
     document.title = leaving.length > 0 ? `evac: ${leaving.length} leaving` : "evac";
@@ -61,8 +62,8 @@ function renderSummary() {
     const vmCount = sumValues(Object.values(status.vmCounts), (count) => count);
     const isIncomplete = availableCount < shardCount;
     tiles.push(
-      createSummaryTile("VMs running", `${running + migrating} / ${vmCount}`, `${pending} pending, ${lost} disks lost`, pending + lost > 0 && "bad"),
-      createSummaryTile("Disks short of copies", degradedDisks.length, `${status.degradedGroups.length} VMs short of voters`, degradedDisks.length > 0 && "warning"),
+      createSummaryTile("VMs running", `${running + migrating} / ${vmCount}`, `${pending} pending, ${formatCount(lost, "disk")} lost`, pending + lost > 0 && "bad"),
+      createSummaryTile("Disks short of copies", degradedDisks.length, `${formatCount(status.degradedGroups.length, "VM")} short of voters`, degradedDisks.length > 0 && "warning"),
       createSummaryTile("Catalog shards", `${availableCount} / ${shardCount}`, isIncomplete ? "counts are incomplete" : "available", isIncomplete && "bad"),
     );
     patchChildren(getElement("cluster"), [document.createTextNode(`cluster ${status.clusterId}`)]);
