@@ -72,7 +72,7 @@ func (s *Server) SetSource(source Source) (unset func()) {
 }
 
 func (s *Server) handleReadiness(w http.ResponseWriter, request *http.Request) {
-	err := errors.New("the process has not joined a cluster")
+	err := errors.New("the process has not joined a cluster, or is stopping")
 	if source := s.source.Load(); source != nil {
 		err = (*source).CheckReady(request.Context())
 	}
