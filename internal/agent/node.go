@@ -25,6 +25,7 @@ import (
 	"evac/internal/liveness"
 	"evac/internal/membership"
 	"evac/internal/memory"
+	"evac/internal/metrics"
 	"evac/internal/migration"
 	"evac/internal/multiraft"
 	"evac/internal/overlay"
@@ -39,6 +40,7 @@ import (
 	"evac/internal/standby"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
+	"evac/internal/webhook"
 	"evac/internal/workqueue"
 )
 
@@ -74,7 +76,9 @@ type NodeConfig struct {
 	MigrationOptions    migration.Options
 	StandbyOptions      standby.Options
 	Failpoints          *failpoint.Set
-	Logger              *slog.Logger
+	// Webhook is nil unless events are posted to a receiver.
+	Webhook *webhook.Config
+	Logger  *slog.Logger
 }
 
 // Node is a running agent without its listeners.
@@ -86,6 +90,7 @@ type Node struct {
 	Reconciler *reconciler.Reconciler
 	Controller *hostcontrol.Controller
 	API        *apiserver.Server
+	Metrics    metrics.Agent
 
 	cleanup cleanupStack
 }
@@ -183,11 +188,13 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	}
 	n.cleanup.push(n.Standby.Close)
 	instancesChanged := make(chan struct{}, 1)
+	n.Metrics.Migrations = metrics.NewMigrations()
 	n.Supervisor = supervisor.Start(supervisor.Config{
 		Local: local, Transport: t, Groups: n.Groups, Liveness: monitor, Ledger: ledger, Disks: n.Disks, Standby: n.Standby,
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
 		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
+		OnMigrationEnd: n.Metrics.Migrations.RecordResult,
 	})
 	evacuator := evacuation.Start(evacuation.Config{
 		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
@@ -211,6 +218,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Provisioner: provisioner, GroupSize: settings.GroupSize, Logger: logger,
 	})
 	n.cleanup.push(n.Reconciler.Close)
+	n.Metrics.Host = n.Controller
+	if config.Webhook != nil {
+		n.Metrics.Webhook = webhook.Start(*config.Webhook, config.Authority.GetClusterID(), catalogClient, logger)
+		n.cleanup.push(n.Metrics.Webhook.Close)
+	}
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Drivers: config.Drivers, Failpoints: config.Failpoints,

@@ -21,6 +21,7 @@ import (
 	"evac/internal/linksched"
 	"evac/internal/membership"
 	"evac/internal/memory"
+	"evac/internal/metrics"
 	"evac/internal/migration"
 	"evac/internal/multiraft"
 	"evac/internal/notice"
@@ -29,6 +30,7 @@ import (
 	"evac/internal/standby"
 	"evac/internal/supervisor"
 	"evac/internal/transport"
+	"evac/internal/webhook"
 )
 
 // APIPortOffset is the distance of the API's port from the node's port.
@@ -52,6 +54,9 @@ type Config struct {
 	MigrationOptions migration.Options
 	// Notices is nil unless the agent polls a cloud for revocation notices.
 	Notices *notice.Config
+	// Webhook and Metrics may be nil.
+	Webhook *webhook.Config
+	Metrics *metrics.Server
 	// Drain is closed to drain the host for at most DrainTimeout and then return.
 	Drain        <-chan struct{}
 	DrainTimeout time.Duration
@@ -127,15 +132,17 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	}
 	cleanup.pushFallible(t.Close)
 
+	var endpoint *overlay.Endpoint
 	nodeConfig := NodeConfig{
 		FS: vfs.Default, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
 		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath)}, NewRegion: memory.NewRegion,
-		StartNetwork: func(groups *multiraft.Node) (Network, error) {
-			endpoint, err := overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
+		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
+			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
 			return overlayNetwork{endpoint}, err
 		},
 		StandbyOptions:  config.StandbyOptions,
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
+		Webhook: config.Webhook,
 	}
 	if config.EnableFailpoints {
 		nodeConfig.Failpoints = &failpoint.Set{}
@@ -158,6 +165,10 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	cleanup.pushFallible(server.Close)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.ServeTLS(listener, "", "") }()
+	if config.Metrics != nil {
+		node.Metrics.Overlay = endpoint
+		cleanup.push(config.Metrics.SetSource(node.Metrics))
+	}
 	logger.Info("agent started", "id", member.ID, "cluster", authority.GetClusterID(), "api", listener.Addr().String())
 
 	select {

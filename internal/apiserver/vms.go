@@ -99,6 +99,7 @@ func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) 
 	}
 	entry, created, err := s.Provisioner.CreateVM(ctx, spec)
 	if err != nil {
+		s.recordRefusal(ctx, spec, err)
 		return nil, err
 	}
 	return &evacv1.CreateVMResponse{Vm: s.convertVM(entry.Summary), Created: created}, nil

@@ -16,6 +16,7 @@ import (
 
 	"evac/internal/agent"
 	"evac/internal/gateway"
+	"evac/internal/metrics"
 	"evac/internal/notice"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/pki"
@@ -59,18 +60,22 @@ type nodeFlags struct {
 	address                        netip.AddrPort
 	seeds                          []string
 	logLevel                       slog.Level
+	logFormat                      string
+	monitoring                     monitoringFlags
 }
 
 func (f *nodeFlags) register(command *cobra.Command) {
 	hostname, _ := os.Hostname()
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", defaultDataDirectory, "data directory")
-	flags.StringVar(&f.name, "name", hostname, "name of this host, unique in the cluster")
-	flags.Lookup("name").DefValue = "hostname"
+	flags.StringVar(&f.name, "name", hostname, "name of this host, unique in the cluster (default: the hostname)")
+	flags.Lookup("name").DefValue = ""
 	flags.TextVar(&f.address, "listen", netip.AddrPort{}, "`IP:PORT` at which other hosts reach this one; the next three ports are used too")
 	flags.StringSliceVar(&f.seeds, "join", nil, "`HOST:PORT` of hosts that are in the cluster")
 	flags.StringVar(&f.tokenFile, "token-file", "", "file with a join token, needed until the host has joined")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	addChoiceFlag(command, &f.logFormat, "log-format", "", "format of the log on standard error", "text", "json")
+	f.monitoring.register(command)
 	addConfigFlag(command)
 }
 
@@ -82,7 +87,11 @@ func (f *nodeFlags) validate() error {
 }
 
 func (f *nodeFlags) newLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	if f.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("node", f.name)
+	}
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }
 
 func newAgentCommand() *cobra.Command {
@@ -90,6 +99,7 @@ func newAgentCommand() *cobra.Command {
 	var config agent.Config
 	var lifecycle string
 	var notices noticeFlags
+	var receiver webhookFlags
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run the agent of a host",
@@ -103,10 +113,17 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if err == nil {
 				config.Notices, err = notices.buildConfig()
 			}
+			if err == nil {
+				config.Webhook, err = receiver.buildConfig()
+			}
 			if err != nil {
 				return exitError{err, exitUsage}
 			}
 			config.Logger = node.newLogger(command)
+			if config.Metrics, err = node.monitoring.startServer(config.Logger); err != nil {
+				return err
+			}
+			defer config.Metrics.Close()
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
@@ -122,6 +139,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
 	notices.register(command)
+	receiver.register(command)
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice against which the host reports its slack")
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
@@ -218,6 +236,7 @@ func handleStopSignals(abort func()) <-chan struct{} {
 func newGatewayCommand() *cobra.Command {
 	var node nodeFlags
 	var tunName string
+	var shutdownDelay time.Duration
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Forward packets between clients and VMs",
@@ -229,20 +248,36 @@ func newGatewayCommand() *cobra.Command {
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
 			defer stop()
 			logger := node.newLogger(command)
+			metricsServer, err := node.monitoring.startServer(logger)
+			if err != nil {
+				return err
+			}
+			defer metricsServer.Close()
 			authority, err := agent.JoinCluster(ctx, node.dataDirectory, node.tokenFile, node.seeds, logger)
 			if ctx.Err() != nil {
 				return nil
 			} else if err != nil {
 				return err
 			}
-			return gateway.Run(ctx, gateway.Config{
+			runCtx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			defer context.AfterFunc(ctx, func() {
+				stop() // A second signal ends the process at once.
+				logger.Info("stopping", "shutdown_delay", shutdownDelay)
+				time.AfterFunc(shutdownDelay, cancel)
+			})()
+			return gateway.Run(runCtx, gateway.Config{
 				Name: node.name, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
 				Authority: authority, TUNName: tunName, Logger: logger,
+				OnStart: func(getStats func() gateway.Stats) {
+					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
+				},
 			})
 		},
 	}
 	node.register(command)
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
+	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")
 	return command
 }

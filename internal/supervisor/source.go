@@ -71,7 +71,7 @@ type outgoingMigration struct {
 // Migrate moves an instance and returns when this host is no longer needed for it. An error of
 // class ErrAborted means that the guest still runs here. If ctx ends before the cutover, the
 // migration is aborted.
-func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (MigrationResult, error) {
+func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (result MigrationResult, err error) {
 	i, err := s.getInstance(request.Key)
 	if err != nil {
 		return MigrationResult{}, err
@@ -90,6 +90,9 @@ func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (Mig
 	i.mu.Unlock()
 	if !movable {
 		return MigrationResult{}, fmt.Errorf("VM %s: %w", i.name, ErrBusy)
+	}
+	if s.OnMigrationEnd != nil {
+		defer func() { s.OnMigrationEnd(result, err) }()
 	}
 	i.requests <- outgoing
 	select {

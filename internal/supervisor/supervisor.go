@@ -75,7 +75,9 @@ type Config struct {
 	Failpoints    *failpoint.Set
 	// OnChange is called when an instance appears, becomes movable or ends. It must not block.
 	OnChange func()
-	Logger   *slog.Logger
+	// OnMigrationEnd, unless it is nil, receives the outcome of each outgoing migration.
+	OnMigrationEnd func(MigrationResult, error)
+	Logger         *slog.Logger
 }
 
 // Supervisor is safe for concurrent use.

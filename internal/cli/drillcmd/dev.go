@@ -52,7 +52,7 @@ func newDevCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1), RunE: withState(executeInCluster),
 	}
 	execute.Flags().SetInterspersed(false)
-	command.AddCommand(up, execute,
+	command.AddCommand(up, execute, newDevDashboardCommand(&stateDirectory),
 		&cobra.Command{Use: "down", Short: "Stop the cluster and delete its data", Args: cobra.NoArgs, RunE: withState(stopCluster)},
 		&cobra.Command{Use: "supervise", Hidden: true, Args: cobra.NoArgs, RunE: withState(superviseCluster)},
 	)
@@ -160,6 +160,7 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
   %[1]s exec -- evac vm list
   %[1]s exec -- redis-cli -h VM_ADDRESS INCR visits
   %[1]s exec -- evac host revoke HOST --notice 30s
+  %[1]s dashboard
   %[1]s down
 `, prefix, state.getPath(drill.LogDirectoryName))
 	return nil
