@@ -82,13 +82,13 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 	group.SetLimit(r.getCallLimit())
 	for _, vm := range vms {
 		group.Go(func() error {
-			address, err := r.createVM(ctx, vm)
+			address, host, err := r.createVM(ctx, vm)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
 			case err == nil:
 				accepted = append(accepted, load.VM{
-					Name: vm.Name, Address: netip.AddrPortFrom(address, load.ServicePort),
+					Name: vm.Name, Address: netip.AddrPortFrom(address, load.ServicePort), FirstHost: host,
 					DiskBytes: vm.DiskBytes, DiskUsedBytes: vm.DiskUsedBytes, Load: convertLoad(vm.Load),
 				})
 			case connect.CodeOf(err) == connect.CodeResourceExhausted:
@@ -107,7 +107,7 @@ func (r *runner) createVMs(ctx context.Context, vms []scenario.VM) ([]load.VM, e
 	return accepted, err
 }
 
-func (r *runner) createVM(ctx context.Context, vm scenario.VM) (netip.Addr, error) {
+func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.Addr, host string, err error) {
 	record := history.Create{
 		Start: history.Now(), VM: vm.Name, Group: vm.Group, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Outcome: history.CreateAccepted,
 	}
@@ -116,7 +116,6 @@ func (r *runner) createVM(ctx context.Context, vm scenario.VM) (netip.Addr, erro
 		Labels: map[string]string{"group": vm.Group}, DriverOptions: vm.GetDriverOptions(),
 	}})
 	record.End = history.Now()
-	var address netip.Addr
 	if err == nil {
 		address, err = netip.ParseAddr(response.Vm.GetAddress())
 	}
@@ -127,7 +126,7 @@ func (r *runner) createVM(ctx context.Context, vm scenario.VM) (netip.Addr, erro
 		}
 	}
 	r.history.Append(record)
-	return address, err
+	return address, response.GetVm().GetHost(), err
 }
 
 // startLoads puts vms under load and returns when all are.

@@ -72,6 +72,8 @@ func (l Load) validate() error {
 type VM struct {
 	Name    string
 	Address netip.AddrPort
+	// FirstHost is the host on which the VM was created. VMs that share it share a client machine.
+	FirstHost string
 	// DiskUsedBytes of the disk's DiskBytes are seeded before the load starts.
 	DiskBytes, DiskUsedBytes int64
 	Load                     Load

@@ -131,7 +131,10 @@ func (s *session) runProbe() {
 		if s.isProbing() {
 			s.loadPool.resizePool(1)
 			waitUntil(s.loadContext, func() bool { return s.loadPool.isFull() || !s.isProbing() })
-			for next := history.Now(); s.isProbing() && sleepFor(s.loadContext, next.Sub(history.Now())); next = next.Add(spec.ProbeInterval) {
+			// All probes send at the same instants, which saves wake-ups and lets a gateway pack the
+			// probes of one host into one datagram.
+			interval := history.Time(spec.ProbeInterval)
+			for next := (history.Now()/interval + 1) * interval; s.isProbing() && sleepFor(s.loadContext, next.Sub(history.Now())); next = next.Add(spec.ProbeInterval) {
 				s.sendOnSlot(0, history.KindProbe, next, s.getCheckPayload())
 			}
 			s.loadPool.resizePool(0)

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"io"
 	"os"
-
-	"github.com/zeebo/xxh3"
+	"slices"
+	"sync"
 
 	"evac/internal/drill/history"
 	"evac/internal/drill/load"
+	"evac/internal/drill/scenario"
 )
 
 // clockSampleCount is the number of round trips of which the shortest is a clock sample.
@@ -21,6 +22,8 @@ type distributedLoad struct {
 	history *history.Writer
 	// clocks is indexed by machine.
 	clocks []history.Clock
+	// clientMachines maps the name of each added VM to the index of its clients' machine.
+	clientMachines sync.Map
 }
 
 // StartLoad starts the clients. Their records reach writer in Finish.
@@ -49,11 +52,16 @@ func (d *distributedLoad) sampleClock(ctx context.Context, machineIndex int) (be
 	return best, nil
 }
 
+// getClientMachine returns 0 for a VM that was not added, whose name that machine will not know.
 func (d *distributedLoad) getClientMachine(vm string) int {
-	return int(xxh3.HashString(vm) % uint64(len(d.clocks)))
+	value, _ := d.clientMachines.Load(vm)
+	machineIndex, _ := value.(int)
+	return machineIndex
 }
 
 func (d *distributedLoad) AddVM(ctx context.Context, vm load.VM) error {
+	hostIndex := slices.IndexFunc(d.layout.hosts, func(host scenario.Host) bool { return host.Name == vm.FirstHost })
+	d.clientMachines.Store(vm.Name, max(hostIndex, 0)%len(d.clocks))
 	return d.sendMessage(ctx, d.getClientMachine(vm.Name), "AddVM", vm)
 }
 
