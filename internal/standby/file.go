@@ -1,23 +1,31 @@
 package standby
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/bits"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/memory"
+	"evac/internal/workqueue"
 )
 
-// maxSeparateRuns is the number of runs up to which separate writes are cheaper than reading and
-// writing the whole block.
-const maxSeparateRuns = 3
+const (
+	// maxSeparateRuns is the number of runs up to which separate writes are cheaper than reading
+	// and writing the whole block.
+	maxSeparateRuns = 3
+
+	truncationStepBytes = 64 << 20
+	truncationInterval  = 100 * time.Millisecond
+)
 
 // pageFile is the file of one copy. Its methods are safe for concurrent use. Concurrent writes to
 // one block may undo each other, which the hashes of a load detect.
@@ -47,16 +55,15 @@ func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, err
 	if err != nil {
 		return nil, err
 	}
-	created := &pageFile{fs: files, path: path, pageCount: pageCount, file: file}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		if err := unix.Fchmod(int(descriptor), 0o600); err != nil {
-			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), created.removeFile())
+			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), file.Close(), files.Remove(path))
 		}
 		// The page cache would take the memory of guests, and its writeback would delay the syncs
 		// of disk replicas. A file system without direct I/O refuses the flag and still works.
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
-	return created, nil
+	return &pageFile{fs: files, path: path, pageCount: pageCount, file: file}, nil
 }
 
 // newBlockBuffer returns blockBytes that are aligned for direct I/O.
@@ -65,11 +72,20 @@ func newBlockBuffer() []byte {
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%memory.PageSize:][:blockBytes]
 }
 
-func (f *pageFile) removeFile() error {
+// removeFile frees a large file in steps until ctx ends, because freeing it at once delays the
+// syncs of other files by about 20 ms per GiB.
+func (f *pageFile) removeFile(ctx context.Context) error {
 	f.mu.Lock()
 	file := f.file
 	f.file = nil
 	f.mu.Unlock()
+	if info, err := file.Stat(); err == nil && file.Fd() != vfs.InvalidFd {
+		for size := info.Size() - truncationStepBytes; size > 0; size -= truncationStepBytes {
+			if unix.Ftruncate(int(file.Fd()), size) != nil || workqueue.Sleep(ctx, truncationInterval) != nil {
+				break
+			}
+		}
+	}
 	return errors.Join(file.Close(), f.fs.Remove(f.path))
 }
 

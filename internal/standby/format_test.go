@@ -32,7 +32,7 @@ func TestFileWithDirectIOMatchesReference(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer func() { _ = file.removeFile() }()
+		defer func() { _ = file.removeFile(context.Background()) }()
 		reference, buffer, random := make([]byte, pageCount*memory.PageSize), newBlockBuffer(), rand.NewChaCha8([32]byte{})
 		for range 3 {
 			written, read := drawSelection(t, pageCount), drawSelection(t, pageCount)
@@ -102,4 +102,19 @@ func FuzzReadContents(f *testing.F) {
 			t.Fatalf("accepted %d bytes for %+v", len(contents), pages)
 		}
 	})
+}
+
+func TestLargeFileIsRemoved(t *testing.T) {
+	const blockCount = 3 * truncationStepBytes / blockBytes
+	path := filepath.Join(t.TempDir(), "copy")
+	file, err := createPageFile(vfs.Default, path, blockCount*blockPages)
+	requireSuccess(t, err)
+	requireSuccess(t, file.writePages(selection{block: blockCount - 1, mask: 1}, make([]byte, memory.PageSize), newBlockBuffer()))
+	requireSuccess(t, file.removeFile(t.Context()))
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		t.Errorf("stat of the removed file returned %v", err)
+	}
+	if _, err := file.readPages(selection{mask: 1}, newBlockBuffer()); err == nil {
+		t.Error("a read of the removed file succeeded")
+	}
 }

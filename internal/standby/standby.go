@@ -109,7 +109,9 @@ type Manager struct {
 	isLeaving bool
 	copies    map[*Copy]struct{}
 	held      map[copyID]*heldCopy
-	loads     map[migration.Key]*Load
+	// removingBytes counts the dropped copies whose space is still reserved.
+	removingBytes int64
+	loads         map[migration.Key]*Load
 }
 
 // copyID identifies one file on one holder. It is random and never reused.
