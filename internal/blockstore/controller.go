@@ -152,7 +152,9 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 			// A working replica is removed only if all remaining stable ones are confirmed.
 			return len(confirmed) > 0 && len(subtractHosts(subtractHosts(filterHosts(completeHosts, s.isStable), removed...), confirmed...)) == 0
 		}
-		return len(result.trusted) > 0
+		// A silent replica may be the only one that outlives the notices, and the silence may be
+		// this host's own fault.
+		return len(filterHosts(result.trusted, s.isStable)) > 0 || len(result.trusted) > 0 && (slices.Contains(result.invalid, host) || s.isLeaving(host))
 	})
 	if len(removed) == 0 {
 		return false

@@ -58,6 +58,8 @@ type round struct {
 	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
 	tick, lagTickCount int
 	needsRefresh       bool
+	// removalTick is zero until mustDelayRemoval sets it.
+	removalTick int
 }
 
 // replicateBatch returns nil when every replica of the record has batch. If needsRedundancy is
@@ -196,6 +198,18 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 	return hosts
 }
 
+// mustDelayRemoval gives heartbeats time to arrive before a removal that leaves no complete replica
+// on a stable host. The owner may itself have been cut off until the record could be read.
+func (r *round) mustDelayRemoval(record diskrecord.Record, failedHosts []ids.HostID) bool {
+	if len(filterHosts(subtractHosts(record.ListCompleteHosts(), failedHosts...), r.device.store.isStable)) > 0 {
+		return false
+	}
+	if r.removalTick == 0 {
+		r.removalTick = r.tick + failingTickLimit
+	}
+	return r.tick < r.removalTick
+}
+
 // updateRecord reads the record if it may be outdated, and commits the removal of failed
 // replicas. The read must succeed first: an owner that can send but not receive removes nothing.
 func (r *round) updateRecord() error {
@@ -221,7 +235,7 @@ func (r *round) updateRecord() error {
 		}
 		return nil
 	}
-	if len(failedHosts) == 0 {
+	if len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
 		return nil
 	}
 	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))
