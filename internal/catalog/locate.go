@@ -24,8 +24,9 @@ type locateRequest struct {
 
 // Location is what a shard replica knows about a VM ID.
 type Location struct {
-	// Voters may be outdated.
+	// Voters and Owner may be outdated.
 	Voters []ids.HostID `cbor:",omitempty"`
+	Owner  ids.HostID   `cbor:",omitempty"`
 	// IsRemoved proves that the VM has been deleted.
 	IsRemoved bool `cbor:",omitempty"`
 }
@@ -103,7 +104,7 @@ func (c *Client) ServeLocations(t *transport.Transport) {
 	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (location Location, _ error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
 			entry, _ := shardState{state}.getEntry(string(state.Get(namePrefix + request.VM.String())))
-			location = Location{Voters: entry.Voters, IsRemoved: state.Get(tombstonePrefix+request.VM.String()) != nil}
+			location = Location{Voters: entry.Voters, Owner: entry.Record.Owner.Host, IsRemoved: state.Get(tombstonePrefix+request.VM.String()) != nil}
 		})
 		return location, nil
 	})

@@ -21,7 +21,6 @@ var purgeMethod = transport.Method[ids.GroupID, struct{}]{Name: "multiraft.purge
 // replica deletes itself on its first contact with one of those. It fails only if no host answers.
 func (n *Node) PurgeGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID) error {
 	hosts = appendMissing([]ids.HostID{n.host}, hosts...)
-	n.AddHints(group, hosts[:1])
 	errs := make([]error, len(hosts))
 	var calls sync.WaitGroup
 	for index, host := range hosts {
@@ -40,6 +39,7 @@ func (n *Node) servePurge(ctx context.Context, _ ids.HostID, group ids.GroupID) 
 	if group.Kind == ids.KindCatalog || n.config.Machines[group.Kind] == nil {
 		return struct{}{}, fmt.Errorf("group %s cannot be purged: %w", group, ErrInvalidRequest)
 	}
+	n.AddHints(group, []ids.HostID{n.host}) // Local requests then find the tombstone.
 	return callOnLoop(ctx, n, func(respond func(struct{})) {
 		if r := n.replicas[group]; r != nil {
 			r.runGuarded(r.processReady)
