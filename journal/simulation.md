@@ -32,7 +32,8 @@ the steps rather than being optimized.
 
 ## Bugs found
 
-No run lost an acknowledged write, passed a stale epoch, ran a boot twice or corrupted a page.
+Bugs 12 and 13 lost a disk. No run served old data, passed a stale epoch, ran a boot twice or
+corrupted a page.
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -47,6 +48,17 @@ No run lost an acknowledged write, passed a stale epoch, ran a boot twice or cor
 | 9 | Recovering a VM did not say that writes may be lost, and trusted an unverified replica without any event if no group was rebuilt (found by reading). | | The `recovered` event carries the warning and precedes that step. |
 | 10 | A VM whose three hosts were gone could be neither recovered nor deleted. | Deletion needed the VM group. | It is purged once gossip has lost every voter. The tombstone deletes it again if they return. |
 | 11 | A host that was down while a group moved twice, or while a VM was deleted, kept its replicas for ever. | It asked only hosts that no longer existed, or had nobody to ask. | Replicas without a leader ask the catalog every 30 s. |
+| 12 | A disk was lost although only one host lost its data (about 1 of 350 seeds). | A replica acknowledged a write and died while the group had no quorum. When the quorum returned, the owner removed the lagging but healthy replica, on the strength of that acknowledgement. | An acknowledgement justifies a removal only while its host answers heartbeats. |
+| 13 | A disk was lost in a revocation (1 of 200 seeds). | A revoked leader returned from isolation, still saw both other replicas as failed, and removed them 160 ms before its deadline. | The controller removes a silent replica only beside a trusted one on a stable host. The owner first waits 1 s for heartbeats if no such replica would remain. |
+| 14 | A seed ran for minutes. | For a lost disk the leader proposed the same wait reason again and again: each commit triggered the next step. | An unchanged reason is not proposed. The harness now reports livelocks. |
+| 15 | A VM that was evicted before its first boot waited although the reserve had room. | It had no restart cause, so it counted as new. | It counts as displaced. |
+
+Bugs 1, 12 and 13 share a cause: **Raft reconnects up to one heartbeat interval before liveness
+does**, so a host can commit decisions that rest on its view from inside the partition. Every new
+use of a liveness status to remove something needs the same care.
+
+The tests for 1, 2, 12 and 13 were run against the unfixed code and failed there, though not in every
+run, because the leaders' positions vary. A planted loss of dirty bits fails the page check.
 
 ## Wrong guesses
 
@@ -60,6 +72,9 @@ No run lost an acknowledged write, passed a stale epoch, ran a boot twice or cor
 - A restarted Raft replica needs reports from all other voters. If one host of a group reboots while
   another is lost for good, the group needs `RecoverGroups` although two of three have their data.
   The random test therefore never combines data loss with crashes in one episode.
+- A replica whose host died less than 1.5 s ago still justifies the removal of the others.
+- A guest of a VM that was deleted without its group keeps running if its host was unreachable at
+  that moment. It has no disk and no route.
 - A catalog shard with no surviving replica cannot be rebuilt.
 - Deleting a VM that has lost a majority, but not all, of its voters needs `RecoverGroups` first.
 - A freeze is simulated as isolation: timers keep running. Gossip sees crashes but not partitions.

@@ -9,6 +9,8 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/failpoint"
+	"evac/internal/ids"
+	"evac/internal/ownership/diskrecord"
 	"evac/internal/ownership/vmrecord"
 )
 
@@ -301,5 +303,36 @@ func TestOwnerKeepsLaggingReplicaWhenAcknowledgingOneIsGone(t *testing.T) {
 		setCordoned(c, false, owner)
 		c.Heal()
 		c.WaitUntilConverged()
+	})
+}
+
+func TestRevokedHostThatReturnsFromIsolationRemovesNoHealthyReplica(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 4}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		revoked := getVMHosts(c, subjectVM).leader
+		moveVM(c, subjectVM, revoked)
+		c.WaitUntilConverged()
+		// With two voters isolated nobody is elected, and the leader's replica stays in the record.
+		for _, host := range listOtherHosts(c, revoked) {
+			host.Isolate()
+		}
+		revoked.AllowRestarts()
+		c.RequireNoError(revoked.Revoke(time.Minute))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(6*time.Second + 10*time.Millisecond)))
+		c.Heal()
+		// The host ends at the first moment at which it has the only complete replica, if there is one.
+		for start := time.Now(); time.Since(start) < time.Second && !hasOnlyCompleteReplica(revoked); {
+			time.Sleep(200 * time.Microsecond)
+		}
+		revoked.EraseData()
+		c.WaitUntilConverged()
+	})
+}
+
+func hasOnlyCompleteReplica(host *Host) bool {
+	node := host.GetNode()
+	return slices.ContainsFunc(node.Disks.GetUsage().Replicas, func(disk ids.VMID) bool {
+		record, _, _ := diskrecord.Type.GetLocal(node.Groups, disk)
+		return slices.Equal(record.ListCompleteHosts(), []ids.HostID{host.GetID()})
 	})
 }

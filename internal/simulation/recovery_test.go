@@ -229,7 +229,11 @@ func TestVMWithLostDiskStaysDownAndCanBeDeleted(t *testing.T) {
 func TestVMWhoseHostsAreAllGoneCanBeDeleted(t *testing.T) {
 	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
-		for _, host := range getVMHosts(c, subjectVM).replicas {
+		replicas := getVMHosts(c, subjectVM).replicas
+		// The owner survives, and is not the host that receives the call.
+		moveVM(c, subjectVM, listOtherHosts(c, replicas...)[1])
+		c.WaitUntilConverged()
+		for _, host := range replicas {
 			host.EraseData()
 			host.Start()
 		}
