@@ -8,6 +8,11 @@ import (
 const (
 	// congestionDelay is the standing queue delay above which the link counts as congested.
 	congestionDelay = 3 * time.Millisecond
+	// A host that is short of processor time delays the probes to every peer, as a queue does, but
+	// sending less does not help it. A delay below schedulingDelayFactor times the mean lateness of
+	// the probe timer, over about schedulingDelaySampleCount rounds, is therefore no congestion.
+	schedulingDelayFactor      = 8
+	schedulingDelaySampleCount = 16
 	// decreaseMargin offsets the bytes that a sender counts while they fill the queue.
 	decreaseMargin = 0.96
 	// maxDrainDuration limits the pause of the paced classes after a decrease.
@@ -49,6 +54,9 @@ type estimator struct {
 	averageRate float64
 	averageTime time.Time
 
+	// schedulingDelay is the exponential moving average of the lateness of the probe timer.
+	schedulingDelay time.Duration
+
 	intervalStart  time.Time
 	byteCounts     [2]int // per direction, since intervalStart
 	pacedByteCount int
@@ -69,6 +77,10 @@ func (e *estimator) updateAverage(now time.Time) {
 	e.averageTime = now
 }
 
+func (e *estimator) recordTimerLateness(lateness time.Duration) {
+	e.schedulingDelay += (lateness - e.schedulingDelay) / schedulingDelaySampleCount
+}
+
 func (e *estimator) startInterval(now time.Time) {
 	e.intervalStart, e.byteCounts, e.pacedByteCount = now, [2]int{}, 0
 }
@@ -84,7 +96,7 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	}
 	throughput := float64(max(e.byteCounts[Egress], e.byteCounts[Ingress])) / now.Sub(e.intervalStart).Seconds()
 	// On a very slow link, the transmission of one quantum is not a standing queue.
-	threshold := max(congestionDelay, time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
+	threshold := max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
 	switch {
 	case observed.standingDelay > threshold:
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))

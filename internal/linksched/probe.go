@@ -45,7 +45,7 @@ func (s *Scheduler) startProbingLocked(now time.Time) {
 	case s.probeTimer != nil:
 	case s.hasMeasurableTrafficLocked():
 		s.estimator.startInterval(now)
-		s.probeRound, s.probeTimer = 0, time.AfterFunc(0, s.runProbeRound)
+		s.probeRound, s.probeDueTime, s.probeTimer = 0, now, time.AfterFunc(0, s.runProbeRound)
 	case now.Sub(s.estimator.intervalStart) > roundsPerInterval*probeInterval:
 		s.estimator.startInterval(now)
 	}
@@ -55,6 +55,7 @@ func (s *Scheduler) runProbeRound() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
+	s.estimator.recordTimerLateness(now.Sub(s.probeDueTime))
 	if !s.isPacing || s.probeRound == roundsPerInterval && !s.finishIntervalLocked(now) {
 		s.probeTimer = nil
 		return
@@ -65,6 +66,7 @@ func (s *Scheduler) runProbeRound() {
 			s.requestProbe(peer)
 		}
 	}
+	s.probeDueTime = now.Add(probeInterval)
 	s.probeTimer.Reset(probeInterval)
 }
 

@@ -22,15 +22,16 @@ type Scheduler struct {
 	probeRequests chan ids.HostID
 
 	// mu guards the fields below and all flows.
-	mu          sync.Mutex
-	isPacing    bool // false for a rate of zero and after Close
-	buckets     [2]bucket
-	estimator   estimator
-	paths       pathTable
-	probeTimer  *time.Timer // non-nil while paced traffic is active
-	probeRound  int
-	counters    [2][ClassCount]int64
-	sentPerPeer map[ids.HostID]int64
+	mu           sync.Mutex
+	isPacing     bool // false for a rate of zero and after Close
+	buckets      [2]bucket
+	estimator    estimator
+	paths        pathTable
+	probeTimer   *time.Timer // non-nil while paced traffic is active
+	probeRound   int
+	probeDueTime time.Time
+	counters     [2][ClassCount]int64
+	sentPerPeer  map[ids.HostID]int64
 }
 
 // New returns a scheduler for a link of at most the given rate. Zero disables pacing.
