@@ -18,10 +18,20 @@ import (
 // as its other pages. All such VMs therefore begin their migrations at the notice, queued: the
 // targets load in parallel, and each VM gets the link in turn, those that are loaded first.
 
-// maxStartedCount bounds the running migrations at which another queued one begins.
-const maxStartedCount = 32
+const (
+	// maxStartedCount bounds the running migrations at which another queued one begins.
+	maxStartedCount = 32
+	// minCopyFraction is about what two sources lose by sometimes sharing a target's link.
+	minCopyFraction = 0.1
+)
 
 var errNoticeEnded = errors.New("the host is no longer leaving")
+
+// hasSubstantialCopy reports whether the standby copy is a reason to choose the target and to start
+// early. A smaller one is still loaded, when the VM's turn comes.
+func hasSubstantialCopy(instance supervisor.InstanceStatus) bool {
+	return float64(instance.Standby.CurrentBytes) > minCopyFraction*float64(instance.Profile.NonZeroBytes)
+}
 
 func isQueued(instance supervisor.InstanceStatus) bool {
 	return instance.Outgoing != nil && instance.Outgoing.Queued
@@ -62,7 +72,7 @@ func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owne
 func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline time.Time) []supervisor.InstanceStatus {
 	return slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
 		target, ok := e.reservations.getTarget(instance.Key.VM)
-		if !ok || isQueued(instance) || instance.Standby.CurrentBytes == 0 || e.countStarted() >= maxStartedCount {
+		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
 		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
@@ -96,7 +106,7 @@ func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.
 	defer requests.Wait()
 	for _, record := range waiting {
 		status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch})
-		if err != nil || status.Standby.CurrentBytes == 0 || !r.shouldReserveOn(record.ID, status.Standby.Holder) {
+		if err != nil || !hasSubstantialCopy(status) || !r.shouldReserveOn(record.ID, status.Standby.Holder) {
 			continue
 		}
 		requests.Go(func() {
