@@ -66,18 +66,25 @@ func New(config Config) *Server {
 func (s *Server) NewHandler() (string, http.Handler) {
 	return evacv1connect.NewEvacServiceHandler(s,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(4096),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptCall)))
+		connect.WithInterceptors(streamInterceptor{s.interceptCall, s.authorizeCall}))
+}
+
+func (s *Server) authorizeCall(header http.Header, spec connect.Spec) error {
+	token, _ := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
+	role, err := s.Authority.VerifyBearerToken(token)
+	if err != nil {
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the Authorization header needs a valid bearer token: %w", err))
+	}
+	if role != pki.RoleAdmin && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects {
+		return connect.NewError(connect.CodePermissionDenied, errors.New("this call needs admin credentials"))
+	}
+	return nil
 }
 
 func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		token, _ := strings.CutPrefix(request.Header().Get("Authorization"), "Bearer ")
-		role, err := s.Authority.VerifyBearerToken(token)
-		if err != nil {
-			return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the Authorization header needs a valid bearer token: %w", err))
-		}
-		if role != pki.RoleAdmin && request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects {
-			return nil, connect.NewError(connect.CodePermissionDenied, errors.New("this call needs admin credentials"))
+		if err := s.authorizeCall(request.Header(), request.Spec()); err != nil {
+			return nil, err
 		}
 		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
 			var cancel context.CancelFunc

@@ -97,7 +97,11 @@ func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) 
 	if err != nil {
 		return nil, err
 	}
-	entry, created, err := s.Provisioner.CreateVM(ctx, spec)
+	intent := vmrecord.IntentRunning
+	if request.Stopped {
+		intent = vmrecord.IntentStopped
+	}
+	entry, created, err := s.Provisioner.CreateVM(ctx, spec, intent)
 	if err != nil {
 		s.recordRefusal(ctx, spec, err)
 		return nil, err

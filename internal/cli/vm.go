@@ -25,7 +25,7 @@ const (
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
 	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand())
 	return command
 }
 
@@ -44,13 +44,20 @@ func addPlacementFlags(command *cobra.Command, spec *evacv1.VMSpec) {
 
 func newVMCreateCommand() *cobra.Command {
 	spec := &evacv1.VMSpec{MemoryBytes: 64 << 20, DiskBytes: 1 << 30}
+	request := &evacv1.CreateVMRequest{Spec: spec}
+	var imagePath string
 	command := newClientCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing.",
-		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby",
-	}, func(ctx context.Context, s *session, arguments []string) error {
+		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby\n  evac vm create db-1 --driver qemu --memory 1GiB --disk 8GiB --image debian.raw",
+	}, func(ctx context.Context, s *session, arguments []string) (err error) {
 		spec.Name = arguments[0]
-		response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: spec})
+		var response *evacv1.CreateVMResponse
+		if imagePath == "" {
+			response, err = s.CreateVM(ctx, request)
+		} else {
+			response, err = s.createVMFromImage(ctx, request, imagePath)
+		}
 		if err != nil {
 			return err
 		}
@@ -65,7 +72,7 @@ func newVMCreateCommand() *cobra.Command {
 				response.Vm = current.Vm
 			}
 		}
-		if err := s.printVMs(response, response.Vm); err != nil || !response.Created {
+		if err := s.printVMs(response, response.Vm); err != nil || !response.Created || request.Stopped {
 			return err
 		}
 		return checkRunning(response.Vm)
@@ -73,7 +80,9 @@ func newVMCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Var(newBytesFlag(&spec.MemoryBytes), "memory", "memory size")
 	flags.Var(newBytesFlag(&spec.DiskBytes), "disk", "disk size")
-	flags.StringVar(&spec.Driver, "driver", defaultDriver, "`name` of the driver that runs the guest")
+	flags.StringVar(&spec.Driver, "driver", defaultDriver, "`name` of the driver that runs the guest: process or qemu")
+	flags.StringVar(&imagePath, "image", "", "raw disk image `file` to import before the first boot")
+	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
 	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
 	return command

@@ -54,15 +54,16 @@ type Provisioner struct {
 	GroupSize int
 }
 
-// CreateVM returns the entry of a VM that has an owner, and whether this call created it.
-func (p *Provisioner) CreateVM(ctx context.Context, spec vmrecord.Spec) (entry catalog.Entry, created bool, err error) {
+// CreateVM returns the entry of a VM, and whether this call created it. A new VM has an owner
+// unless intent is IntentStopped.
+func (p *Provisioner) CreateVM(ctx context.Context, spec vmrecord.Spec, intent vmrecord.Intent) (entry catalog.Entry, created bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
 	defer cancel()
 	for {
 		entry, err = p.Catalog.GetEntry(ctx, spec.Name)
 		switch {
 		case errors.Is(err, catalog.ErrNotFound):
-			if entry, err = p.attemptCreation(ctx, spec); !errors.Is(err, errRetry) {
+			if entry, err = p.attemptCreation(ctx, spec, intent); !errors.Is(err, errRetry) {
 				return entry, err == nil, err
 			}
 		case err != nil:
@@ -80,17 +81,20 @@ func (p *Provisioner) CreateVM(ctx context.Context, spec vmrecord.Spec) (entry c
 	}
 }
 
-func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec) (entry catalog.Entry, err error) {
+func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec, intent vmrecord.Intent) (entry catalog.Entry, err error) {
 	vm := ids.New[ids.VMID]()
-	owner, err := p.Placer.ReserveMemory(ctx, placement.Demand{VM: vm, MemoryBytes: spec.MemoryBytes, Priority: spec.Priority, AntiAffinityGroup: spec.AntiAffinityGroup})
-	if err != nil {
-		return entry, err
-	}
-	defer func() {
+	var owner vmrecord.Owner
+	if intent == vmrecord.IntentRunning {
+		owner, err = p.Placer.ReserveMemory(ctx, placement.Demand{VM: vm, MemoryBytes: spec.MemoryBytes, Priority: spec.Priority, AntiAffinityGroup: spec.AntiAffinityGroup})
 		if err != nil {
-			p.Placer.CancelReservation(ctx, owner.Host, vm)
+			return entry, err
 		}
-	}()
+		defer func() {
+			if err != nil {
+				p.Placer.CancelReservation(ctx, owner.Host, vm)
+			}
+		}()
+	}
 	diskHosts, err := p.Placer.ChooseDiskHosts(ctx, vm, spec.DiskBytes)
 	if err != nil {
 		return entry, err
@@ -107,6 +111,7 @@ func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec) (
 		return entry, fmt.Errorf("%w: another creation took the name", errRetry)
 	}
 	entry.Record = vmrecord.NewRecord(vm, spec, entry.Record.Address, owner, time.Now())
+	entry.Record.Intent = intent
 	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	mayRun := false
@@ -211,16 +216,19 @@ func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecor
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return record, err
 		}
-		if intent == vmrecord.IntentDeleted && p.hasLostAllVoters(ctx, vm) {
-			if err := p.purgeGroups(ctx, listVMGroups(vm), p.Groups.GetHints(vm.GetGroup(ids.KindVM))); err != nil {
+		if intent != vmrecord.IntentDeleted {
+			continue
+		}
+		// The tombstone on the owner ends its guest, which no leader is left to stop.
+		if location := catalog.LocateVM(ctx, p.Placer.Transport, p.Placer.Members, vm); p.areAllGone(location.Voters) {
+			if err := p.purgeGroups(ctx, listVMGroups(vm), append(p.Groups.GetHints(vm.GetGroup(ids.KindVM)), location.Owner)); err != nil {
 				return record, err
 			}
 		}
 	}
 }
 
-func (p *Provisioner) hasLostAllVoters(ctx context.Context, vm ids.VMID) bool {
-	voters := catalog.LocateGroup(ctx, p.Placer.Transport, p.Placer.Members, vm.GetGroup(ids.KindVM))
+func (p *Provisioner) areAllGone(voters []ids.HostID) bool {
 	return len(voters) > 0 && !slices.ContainsFunc(voters, func(host ids.HostID) bool {
 		member, _ := p.Placer.Members.GetMember(host)
 		return member.Alive

@@ -103,6 +103,7 @@ func Start(config Config) *Supervisor {
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
+	ConsoleMethod.Handle(s.Transport, s.handleConsole)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)
 	s.group.Go(s.auditOwnership)
 	return s

@@ -223,7 +223,7 @@ type VMSpec struct {
 	Labels   map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// VMs with the same non-empty value are kept on different hosts.
 	AntiAffinityGroup string `protobuf:"bytes,6,opt,name=anti_affinity_group,json=antiAffinityGroup,proto3" json:"anti_affinity_group,omitempty"`
-	// Empty selects "process".
+	// "process" or "qemu". Empty selects "process".
 	Driver        string            `protobuf:"bytes,7,opt,name=driver,proto3" json:"driver,omitempty"`
 	DriverOptions map[string]string `protobuf:"bytes,8,rep,name=driver_options,json=driverOptions,proto3" json:"driver_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1276,8 +1276,11 @@ func (x *Event) GetBootId() string {
 }
 
 type CreateVMRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Creates the VM without an owner, for example to import its disk. It has no effect on a VM
+	// that exists.
+	Stopped       bool `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1320,13 @@ func (x *CreateVMRequest) GetSpec() *VMSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *CreateVMRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type CreateVMResponse struct {
@@ -2200,6 +2210,412 @@ func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
 	return nil
 }
 
+type ImportDiskRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// name and size_bytes, the size of the image, are read from the first message.
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes int64  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The next part of the image: at most 512 KiB, and a multiple of 4,096 bytes unless it is the last.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportDiskRequest) Reset() {
+	*x = ImportDiskRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportDiskRequest) ProtoMessage() {}
+
+func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
+func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ImportDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportDiskRequest) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ImportDiskRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ImportDiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportDiskResponse) Reset() {
+	*x = ImportDiskResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportDiskResponse) ProtoMessage() {}
+
+func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
+func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+}
+
+type ExportDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportDiskRequest) Reset() {
+	*x = ExportDiskRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportDiskRequest) ProtoMessage() {}
+
+func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
+func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ExportDiskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ExportDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The number of zero bytes that follow data.
+	ZeroBytes     int64 `protobuf:"varint,2,opt,name=zero_bytes,json=zeroBytes,proto3" json:"zero_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportDiskResponse) Reset() {
+	*x = ExportDiskResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportDiskResponse) ProtoMessage() {}
+
+func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
+func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ExportDiskResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ExportDiskResponse) GetZeroBytes() int64 {
+	if x != nil {
+		return x.ZeroBytes
+	}
+	return 0
+}
+
+type ReadConsoleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The boot_id and end_offset of an earlier response. For another boot, the offset is taken as 0.
+	BootId        string `protobuf:"bytes,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Offset        int64  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadConsoleRequest) Reset() {
+	*x = ReadConsoleRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadConsoleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadConsoleRequest) ProtoMessage() {}
+
+func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
+func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ReadConsoleRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReadConsoleRequest) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *ReadConsoleRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type ReadConsoleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agent keeps the last 256 KiB, and 16 KiB across a migration.
+	Output        []byte `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	BootId        string `protobuf:"bytes,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	EndOffset     int64  `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadConsoleResponse) Reset() {
+	*x = ReadConsoleResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadConsoleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadConsoleResponse) ProtoMessage() {}
+
+func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
+func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReadConsoleResponse) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *ReadConsoleResponse) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *ReadConsoleResponse) GetEndOffset() int64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+type WriteConsoleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// 1 to 4,096 bytes.
+	Input         []byte `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteConsoleRequest) Reset() {
+	*x = WriteConsoleRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteConsoleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteConsoleRequest) ProtoMessage() {}
+
+func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
+func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WriteConsoleRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WriteConsoleRequest) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+type WriteConsoleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteConsoleResponse) Reset() {
+	*x = WriteConsoleResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteConsoleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteConsoleResponse) ProtoMessage() {}
+
+func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
+func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+}
+
 type ListHostsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2208,7 +2624,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2636,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2649,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 type ListHostsResponse struct {
@@ -2245,7 +2661,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2673,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2686,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -2290,7 +2706,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2718,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2731,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -2335,7 +2751,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2763,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2776,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -2389,7 +2805,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2817,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2830,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -2447,7 +2863,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2875,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2888,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -2491,7 +2907,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2919,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2932,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -2535,7 +2951,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2963,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2976,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -2580,7 +2996,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +3008,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +3021,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -2631,7 +3047,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +3059,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +3072,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -2678,7 +3094,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3106,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +3119,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -2741,7 +3157,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +3169,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3182,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -2812,7 +3228,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3240,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3253,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -2890,7 +3306,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3318,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3331,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 type GetStatusResponse struct {
@@ -2945,7 +3361,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3373,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3386,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3082,7 +3498,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3510,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3523,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -3135,7 +3551,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3563,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3576,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -3195,7 +3611,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3623,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3636,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -3266,7 +3682,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3694,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3707,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -3411,9 +3827,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x17\n" +
-	"\aboot_id\x18\t \x01(\tR\x06bootId\"6\n" +
+	"\aboot_id\x18\t \x01(\tR\x06bootId\"P\n" +
 	"\x0fCreateVMRequest\x12#\n" +
-	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\"I\n" +
+	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
+	"\astopped\x18\x02 \x01(\bR\astopped\"I\n" +
 	"\x10CreateVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"\"\n" +
@@ -3461,7 +3878,32 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14RecoverGroupsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"B\n" +
 	"\x15RecoverGroupsResponse\x12)\n" +
-	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\"\x12\n" +
+	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\"Z\n" +
+	"\x11ImportDiskRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
+	"\x12ImportDiskResponse\"'\n" +
+	"\x11ExportDiskRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"G\n" +
+	"\x12ExportDiskResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"zero_bytes\x18\x02 \x01(\x03R\tzeroBytes\"Y\n" +
+	"\x12ReadConsoleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"e\n" +
+	"\x13ReadConsoleResponse\x12\x16\n" +
+	"\x06output\x18\x01 \x01(\fR\x06output\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x03 \x01(\x03R\tendOffset\"?\n" +
+	"\x13WriteConsoleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05input\x18\x02 \x01(\fR\x05input\"\x16\n" +
+	"\x14WriteConsoleResponse\"\x12\n" +
 	"\x10ListHostsRequest\"8\n" +
 	"\x11ListHostsResponse\x12#\n" +
 	"\x05hosts\x18\x01 \x03(\v2\r.evac.v1.HostR\x05hosts\"$\n" +
@@ -3564,8 +4006,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xcb\n" +
-	"\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xf4\f\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -3577,6 +4018,12 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\tMigrateVM\x12\x19.evac.v1.MigrateVMRequest\x1a\x1a.evac.v1.MigrateVMResponse\x12T\n" +
 	"\x0fCancelMigration\x12\x1f.evac.v1.CancelMigrationRequest\x1a .evac.v1.CancelMigrationResponse\x12N\n" +
 	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12G\n" +
+	"\n" +
+	"ImportDisk\x12\x1a.evac.v1.ImportDiskRequest\x1a\x1b.evac.v1.ImportDiskResponse(\x01\x12G\n" +
+	"\n" +
+	"ExportDisk\x12\x1a.evac.v1.ExportDiskRequest\x1a\x1b.evac.v1.ExportDiskResponse0\x01\x12H\n" +
+	"\vReadConsole\x12\x1b.evac.v1.ReadConsoleRequest\x1a\x1c.evac.v1.ReadConsoleResponse\x12K\n" +
+	"\fWriteConsole\x12\x1c.evac.v1.WriteConsoleRequest\x1a\x1d.evac.v1.WriteConsoleResponse\x12G\n" +
 	"\tListHosts\x12\x19.evac.v1.ListHostsRequest\x1a\x1a.evac.v1.ListHostsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aGetHost\x12\x17.evac.v1.GetHostRequest\x1a\x18.evac.v1.GetHostResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
@@ -3603,7 +4050,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(HostState)(0),                  // 1: evac.v1.HostState
@@ -3637,54 +4084,62 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*CancelMigrationResponse)(nil), // 29: evac.v1.CancelMigrationResponse
 	(*RecoverGroupsRequest)(nil),    // 30: evac.v1.RecoverGroupsRequest
 	(*RecoverGroupsResponse)(nil),   // 31: evac.v1.RecoverGroupsResponse
-	(*ListHostsRequest)(nil),        // 32: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 33: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 34: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 35: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 36: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 37: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 38: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 39: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 40: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 41: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 42: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 43: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 44: evac.v1.HostPlan
-	(*GetStatusRequest)(nil),        // 45: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 46: evac.v1.GetStatusResponse
-	(*ListEventsRequest)(nil),       // 47: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 48: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 49: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 50: evac.v1.SetFailpointResponse
-	nil,                             // 51: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 52: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 53: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 54: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 55: evac.v1.GetStatusResponse.VmCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 56: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
+	(*ImportDiskRequest)(nil),       // 32: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 33: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 34: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 35: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 36: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 37: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 38: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 39: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 40: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 41: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 42: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 43: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 44: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 45: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 46: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 47: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 48: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 49: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 50: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 51: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 52: evac.v1.HostPlan
+	(*GetStatusRequest)(nil),        // 53: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 54: evac.v1.GetStatusResponse
+	(*ListEventsRequest)(nil),       // 55: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 56: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 57: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 58: evac.v1.SetFailpointResponse
+	nil,                             // 59: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 60: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 61: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 62: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 63: evac.v1.GetStatusResponse.VmCountsEntry
+	(*timestamppb.Timestamp)(nil),   // 64: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 65: google.protobuf.Duration
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	51, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	52, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	59, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	60, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	3,  // 2: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 3: evac.v1.VM.state:type_name -> evac.v1.VMState
 	5,  // 4: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	6,  // 5: evac.v1.VM.groups:type_name -> evac.v1.Group
-	56, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	64, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 7: evac.v1.Host.state:type_name -> evac.v1.HostState
-	57, // 8: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	57, // 9: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	57, // 10: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	65, // 8: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	65, // 9: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	65, // 10: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	8,  // 11: evac.v1.Host.migrations:type_name -> evac.v1.Migration
 	2,  // 12: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	10, // 13: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	57, // 14: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	56, // 15: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	65, // 14: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	64, // 15: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	3,  // 16: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	4,  // 17: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	4,  // 18: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	53, // 19: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	61, // 19: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,  // 20: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	4,  // 21: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	3,  // 22: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -3692,23 +4147,23 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	4,  // 24: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
 	4,  // 25: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
 	4,  // 26: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	57, // 27: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	57, // 28: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	65, // 27: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	65, // 28: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	7,  // 29: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	7,  // 30: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	9,  // 31: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	57, // 32: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	65, // 32: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	7,  // 33: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	7,  // 34: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	7,  // 35: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	57, // 36: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	44, // 37: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	57, // 38: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	57, // 39: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	54, // 40: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	55, // 41: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	65, // 36: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	52, // 37: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	65, // 38: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	65, // 39: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	62, // 40: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	63, // 41: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
 	11, // 42: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	57, // 43: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	65, // 43: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
 	12, // 44: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
 	14, // 45: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
 	16, // 46: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
@@ -3719,36 +4174,44 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	26, // 51: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
 	28, // 52: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
 	30, // 53: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	32, // 54: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	34, // 55: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	36, // 56: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	38, // 57: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	40, // 58: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	42, // 59: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	45, // 60: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	47, // 61: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	49, // 62: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	13, // 63: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	15, // 64: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	17, // 65: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	19, // 66: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	21, // 67: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	23, // 68: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	25, // 69: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	27, // 70: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	29, // 71: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	31, // 72: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	33, // 73: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	35, // 74: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	37, // 75: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	39, // 76: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	41, // 77: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	43, // 78: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	46, // 79: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	48, // 80: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	50, // 81: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	63, // [63:82] is the sub-list for method output_type
-	44, // [44:63] is the sub-list for method input_type
+	32, // 54: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	34, // 55: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	36, // 56: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	38, // 57: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	40, // 58: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	42, // 59: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	44, // 60: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	46, // 61: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	48, // 62: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	50, // 63: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	53, // 64: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	55, // 65: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	57, // 66: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	13, // 67: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	15, // 68: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	17, // 69: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	19, // 70: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	21, // 71: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	23, // 72: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	25, // 73: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	27, // 74: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	29, // 75: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	31, // 76: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	33, // 77: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	35, // 78: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	37, // 79: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	39, // 80: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	41, // 81: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	43, // 82: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	45, // 83: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	47, // 84: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	49, // 85: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	51, // 86: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	54, // 87: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	56, // 88: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	58, // 89: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	67, // [67:90] is the sub-list for method output_type
+	44, // [44:67] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
 	44, // [44:44] is the sub-list for extension extendee
 	0,  // [0:44] is the sub-list for field type_name
@@ -3765,7 +4228,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   53,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,14 +66,6 @@ type Settings struct {
 	Accelerator    string
 }
 
-// Validate does not require QEMU, which a host needs only once a VM uses the driver.
-func (s Settings) Validate() error {
-	if s.Accelerator != AcceleratorTCG && s.Accelerator != AcceleratorKVM {
-		return fmt.Errorf("QEMU accelerator %q is neither %s nor %s", s.Accelerator, AcceleratorTCG, AcceleratorKVM)
-	}
-	return nil
-}
-
 type qemuDriver struct {
 	Settings
 	isVersionVerified atomic.Bool

@@ -44,6 +44,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.setIntent(command)
 	case operationUpdateSpec:
 		return r.updateSpec(command)
+	case operationClaimDisk:
+		return r.claimDisk(command)
 	case operationReportRecovery:
 		return r.reportRecovery(command)
 	}
@@ -246,5 +248,16 @@ func (r *Record) reportRecovery(command Command) error {
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
 	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning})
+	return nil
+}
+
+func (r *Record) claimDisk(command Command) error {
+	if r.Intent != IntentStopped || r.HasOwner() {
+		return r.newConflict("it is not stopped")
+	}
+	if r.Epoch > command.Epoch {
+		return errNoChange
+	}
+	r.startEpoch(r.LastEpoch+1, Owner{})
 	return nil
 }

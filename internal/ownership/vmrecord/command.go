@@ -24,6 +24,7 @@ const (
 	operationUpdateSpec
 	operationSetStandbyHolder
 	operationReportRecovery
+	operationClaimDisk
 )
 
 // Command is a change to a Record. The functions of this file construct commands.
@@ -118,4 +119,11 @@ func SetStandbyHolder(epoch ids.Epoch, holder ids.HostID) Command {
 // the owner and continues at newEpoch, which must exceed every epoch that was ever allocated.
 func ReportRecovery(newEpoch ids.Epoch) Command {
 	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch}
+}
+
+// ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the
+// proposer may attach the disk. A repetition succeeds, so two proposers can get the same epoch; of
+// their devices, the later attachment fences the earlier.
+func ClaimDisk(epoch ids.Epoch) Command {
+	return Command{Operation: operationClaimDisk, Time: time.Now(), Epoch: epoch}
 }

@@ -7,6 +7,8 @@
 //	verify                      "ok", or the first page with a wrong content
 //	status                      the kernel's boot ID and the bytes rewritten so far
 //	any other line              the same line
+//
+// It also echoes datagrams on UDP port 7000.
 package main
 
 import (
@@ -134,6 +136,18 @@ func (w *workload) executeCommand(line, bootID string) string {
 	return line
 }
 
+func echoDatagrams() error {
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 7000})
+	for buffer := make([]byte, 2048); err == nil; {
+		var length int
+		var sender net.Addr
+		if length, sender, err = socket.ReadFrom(buffer); err == nil {
+			_, err = socket.WriteTo(buffer[:length], sender)
+		}
+	}
+	return err
+}
+
 func main() {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
@@ -145,6 +159,7 @@ func main() {
 	}
 	w := &workload{}
 	go w.rewritePages()
+	go func() { log.Fatal(echoDatagrams()) }()
 	for {
 		connection, err := listener.Accept()
 		if err != nil {

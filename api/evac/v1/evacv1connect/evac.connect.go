@@ -58,6 +58,15 @@ const (
 	// EvacServiceRecoverGroupsProcedure is the fully-qualified name of the EvacService's RecoverGroups
 	// RPC.
 	EvacServiceRecoverGroupsProcedure = "/evac.v1.EvacService/RecoverGroups"
+	// EvacServiceImportDiskProcedure is the fully-qualified name of the EvacService's ImportDisk RPC.
+	EvacServiceImportDiskProcedure = "/evac.v1.EvacService/ImportDisk"
+	// EvacServiceExportDiskProcedure is the fully-qualified name of the EvacService's ExportDisk RPC.
+	EvacServiceExportDiskProcedure = "/evac.v1.EvacService/ExportDisk"
+	// EvacServiceReadConsoleProcedure is the fully-qualified name of the EvacService's ReadConsole RPC.
+	EvacServiceReadConsoleProcedure = "/evac.v1.EvacService/ReadConsole"
+	// EvacServiceWriteConsoleProcedure is the fully-qualified name of the EvacService's WriteConsole
+	// RPC.
+	EvacServiceWriteConsoleProcedure = "/evac.v1.EvacService/WriteConsole"
 	// EvacServiceListHostsProcedure is the fully-qualified name of the EvacService's ListHosts RPC.
 	EvacServiceListHostsProcedure = "/evac.v1.EvacService/ListHosts"
 	// EvacServiceGetHostProcedure is the fully-qualified name of the EvacService's GetHost RPC.
@@ -99,6 +108,14 @@ type EvacServiceClient interface {
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
 	// Rebuilds groups that have lost their majority for good from their surviving members.
 	RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error)
+	// Overwrites the start of a stopped VM's disk. A start of the VM, or another import or export,
+	// ends the call with ABORTED.
+	ImportDisk(context.Context) (*connect.ClientStreamForClientSimple[v1.ImportDiskRequest, v1.ImportDiskResponse], error)
+	// Returns the disk of a stopped VM, in order. It ends as ImportDisk does.
+	ExportDisk(context.Context, *v1.ExportDiskRequest) (*connect.ServerStreamForClient[v1.ExportDiskResponse], error)
+	// Waits up to a second for output of the guest's serial console. Needs admin credentials.
+	ReadConsole(context.Context, *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error)
+	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -190,6 +207,30 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(evacServiceMethods.ByName("RecoverGroups")),
 			connect.WithClientOptions(opts...),
 		),
+		importDisk: connect.NewClient[v1.ImportDiskRequest, v1.ImportDiskResponse](
+			httpClient,
+			baseURL+EvacServiceImportDiskProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ImportDisk")),
+			connect.WithClientOptions(opts...),
+		),
+		exportDisk: connect.NewClient[v1.ExportDiskRequest, v1.ExportDiskResponse](
+			httpClient,
+			baseURL+EvacServiceExportDiskProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ExportDisk")),
+			connect.WithClientOptions(opts...),
+		),
+		readConsole: connect.NewClient[v1.ReadConsoleRequest, v1.ReadConsoleResponse](
+			httpClient,
+			baseURL+EvacServiceReadConsoleProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ReadConsole")),
+			connect.WithClientOptions(opts...),
+		),
+		writeConsole: connect.NewClient[v1.WriteConsoleRequest, v1.WriteConsoleResponse](
+			httpClient,
+			baseURL+EvacServiceWriteConsoleProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("WriteConsole")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[v1.ListHostsRequest, v1.ListHostsResponse](
 			httpClient,
 			baseURL+EvacServiceListHostsProcedure,
@@ -264,6 +305,10 @@ type evacServiceClient struct {
 	migrateVM       *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
 	cancelMigration *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
 	recoverGroups   *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
+	importDisk      *connect.Client[v1.ImportDiskRequest, v1.ImportDiskResponse]
+	exportDisk      *connect.Client[v1.ExportDiskRequest, v1.ExportDiskResponse]
+	readConsole     *connect.Client[v1.ReadConsoleRequest, v1.ReadConsoleResponse]
+	writeConsole    *connect.Client[v1.WriteConsoleRequest, v1.WriteConsoleResponse]
 	listHosts       *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	getHost         *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
 	revokeHost      *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
@@ -359,6 +404,34 @@ func (c *evacServiceClient) CancelMigration(ctx context.Context, req *v1.CancelM
 // RecoverGroups calls evac.v1.EvacService.RecoverGroups.
 func (c *evacServiceClient) RecoverGroups(ctx context.Context, req *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error) {
 	response, err := c.recoverGroups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportDisk calls evac.v1.EvacService.ImportDisk.
+func (c *evacServiceClient) ImportDisk(ctx context.Context) (*connect.ClientStreamForClientSimple[v1.ImportDiskRequest, v1.ImportDiskResponse], error) {
+	return c.importDisk.CallClientStreamSimple(ctx)
+}
+
+// ExportDisk calls evac.v1.EvacService.ExportDisk.
+func (c *evacServiceClient) ExportDisk(ctx context.Context, req *v1.ExportDiskRequest) (*connect.ServerStreamForClient[v1.ExportDiskResponse], error) {
+	return c.exportDisk.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadConsole calls evac.v1.EvacService.ReadConsole.
+func (c *evacServiceClient) ReadConsole(ctx context.Context, req *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error) {
+	response, err := c.readConsole.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WriteConsole calls evac.v1.EvacService.WriteConsole.
+func (c *evacServiceClient) WriteConsole(ctx context.Context, req *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error) {
+	response, err := c.writeConsole.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -465,6 +538,14 @@ type EvacServiceHandler interface {
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
 	// Rebuilds groups that have lost their majority for good from their surviving members.
 	RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error)
+	// Overwrites the start of a stopped VM's disk. A start of the VM, or another import or export,
+	// ends the call with ABORTED.
+	ImportDisk(context.Context, *connect.ClientStream[v1.ImportDiskRequest]) (*v1.ImportDiskResponse, error)
+	// Returns the disk of a stopped VM, in order. It ends as ImportDisk does.
+	ExportDisk(context.Context, *v1.ExportDiskRequest, *connect.ServerStream[v1.ExportDiskResponse]) error
+	// Waits up to a second for output of the guest's serial console. Needs admin credentials.
+	ReadConsole(context.Context, *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error)
+	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -552,6 +633,30 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(evacServiceMethods.ByName("RecoverGroups")),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServiceImportDiskHandler := connect.NewClientStreamHandlerSimple(
+		EvacServiceImportDiskProcedure,
+		svc.ImportDisk,
+		connect.WithSchema(evacServiceMethods.ByName("ImportDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceExportDiskHandler := connect.NewServerStreamHandlerSimple(
+		EvacServiceExportDiskProcedure,
+		svc.ExportDisk,
+		connect.WithSchema(evacServiceMethods.ByName("ExportDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceReadConsoleHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceReadConsoleProcedure,
+		svc.ReadConsole,
+		connect.WithSchema(evacServiceMethods.ByName("ReadConsole")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceWriteConsoleHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceWriteConsoleProcedure,
+		svc.WriteConsole,
+		connect.WithSchema(evacServiceMethods.ByName("WriteConsole")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceListHostsProcedure,
 		svc.ListHosts,
@@ -633,6 +738,14 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceCancelMigrationHandler.ServeHTTP(w, r)
 		case EvacServiceRecoverGroupsProcedure:
 			evacServiceRecoverGroupsHandler.ServeHTTP(w, r)
+		case EvacServiceImportDiskProcedure:
+			evacServiceImportDiskHandler.ServeHTTP(w, r)
+		case EvacServiceExportDiskProcedure:
+			evacServiceExportDiskHandler.ServeHTTP(w, r)
+		case EvacServiceReadConsoleProcedure:
+			evacServiceReadConsoleHandler.ServeHTTP(w, r)
+		case EvacServiceWriteConsoleProcedure:
+			evacServiceWriteConsoleHandler.ServeHTTP(w, r)
 		case EvacServiceListHostsProcedure:
 			evacServiceListHostsHandler.ServeHTTP(w, r)
 		case EvacServiceGetHostProcedure:
@@ -698,6 +811,22 @@ func (UnimplementedEvacServiceHandler) CancelMigration(context.Context, *v1.Canc
 
 func (UnimplementedEvacServiceHandler) RecoverGroups(context.Context, *v1.RecoverGroupsRequest) (*v1.RecoverGroupsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RecoverGroups is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ImportDisk(context.Context, *connect.ClientStream[v1.ImportDiskRequest]) (*v1.ImportDiskResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ImportDisk is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ExportDisk(context.Context, *v1.ExportDiskRequest, *connect.ServerStream[v1.ExportDiskResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ExportDisk is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ReadConsole(context.Context, *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ReadConsole is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.WriteConsole is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {

@@ -1,0 +1,219 @@
+//go:build cluster
+
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"evac/internal/driver"
+	"evac/internal/driver/qemu"
+	"evac/internal/memory"
+)
+
+const machineMemoryBytes = 192 << 20
+
+var machineAddress = netip.MustParseAddr("10.200.0.9")
+
+// machine runs the test guest without an agent. It is the guest's disk and its network.
+type machine struct {
+	t      *testing.T
+	guest  driver.Instance
+	region *memory.Region
+
+	isStalled    atomic.Bool
+	stalledCount atomic.Int64
+
+	mu   sync.Mutex
+	disk []byte
+	// replyCounts counts the echo replies by sequence number.
+	replyCounts map[uint16]int
+}
+
+func (m *machine) ReadAt(_ context.Context, data []byte, offset int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	copy(data, m.disk[offset:])
+	return nil
+}
+
+func (m *machine) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if m.isStalled.Load() {
+		m.stalledCount.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	copy(m.disk[offset:], data)
+	return nil
+}
+
+func (m *machine) receivePackets(packets [][]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, packet := range packets {
+		if packet[9] == 17 {
+			m.replyCounts[binary.BigEndian.Uint16(packet[28:])]++
+		}
+	}
+}
+
+// buildEchoRequest returns a UDP datagram for the dirtier. ICMP would not do: the guest drops
+// replies when its ICMP socket is full.
+func buildEchoRequest(sequence uint16) []byte {
+	const portHigh, portLow = 7000 >> 8, 7000 & 0xff
+	header := append([]byte{0x45, 0, 0, 30, 0, 0, 0, 0, 64, 17, 0, 0, 10, 101, 0, 1}, machineAddress.AsSlice()...)
+	var sum uint32
+	for word := range slices.Chunk(header, 2) {
+		sum += uint32(binary.BigEndian.Uint16(word))
+	}
+	binary.BigEndian.PutUint16(header[10:], ^uint16(sum>>16+sum&0xffff))
+	return binary.BigEndian.AppendUint16(append(header, portHigh, portLow, portHigh, portLow, 0, 10, 0, 0), sequence)
+}
+
+func (m *machine) startInstance(isMigrationTarget bool) {
+	region, err := memory.NewRegion("test", machineMemoryBytes)
+	requireNoError(m.t, err)
+	guestDriver := qemu.New(qemu.Settings{BinaryPath: "qemu-system-x86_64", ImageDirectory: imageDirectory, Accelerator: qemu.AcceleratorTCG})
+	guest, err := guestDriver.Start(m.t.Context(), driver.Config{
+		Name: "test", Address: machineAddress, Memory: region.GetFile(), MemoryBytes: machineMemoryBytes,
+		Disk: m, DiskBytes: int64(len(m.disk)), SendPackets: m.receivePackets, IsMigrationTarget: isMigrationTarget,
+		Options: map[string]string{"kernel": "vmlinuz", "initramfs": "initramfs", "append": "console=ttyS0 quiet guest_disk=none"},
+	})
+	requireNoError(m.t, err)
+	m.t.Cleanup(func() { _, _ = guest.Close(), region.Close() })
+	requireNoError(m.t, region.Attach(guest.GetMapping()))
+	m.guest, m.region = guest, region
+}
+
+func bootMachine(t *testing.T) *machine {
+	t.Parallel()
+	m := &machine{t: t, disk: make([]byte, 1<<20), replyCounts: map[uint16]int{}}
+	m.startInstance(false)
+	requireNoError(t, m.guest.Boot(t.Context(), 1))
+	m.waitForConsole("/ # ")
+	return m
+}
+
+func (m *machine) waitForConsole(text string) {
+	m.t.Helper()
+	waitUntil(m.t, "the console shows "+text, func() error {
+		output, _, err := m.guest.(driver.Console).ReadConsole(m.t.Context(), 0)
+		requireNoError(m.t, err)
+		return expect(bytes.Contains(output, []byte(text)), "it shows %s", output)
+	})
+}
+
+func (m *machine) typeLine(line string) {
+	requireNoError(m.t, m.guest.(driver.Console).WriteConsole([]byte(line+"\n")))
+}
+
+// pauseAndResume moves the guest to a new instance if isMigration is set. It copies only the
+// pages that dirty tracking reports.
+func (m *machine) pauseAndResume(isMigration bool, whilePaused func()) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), waitTimeout)
+	defer cancel()
+	start := time.Now()
+	deviceState, err := m.guest.Pause(ctx)
+	requireNoError(m.t, err)
+	if isMigration {
+		m.t.Logf("Pause returned %d bytes after %v", len(deviceState), time.Since(start))
+		sourceGuest, source := m.guest, m.region
+		m.startInstance(true)
+		requireNoError(m.t, source.Scan())
+		written, data := memory.NewBitmap(source.GetPageCount()), make([]byte, memory.PageSize)
+		source.NewTracker().Collect(written)
+		for page := range source.GetPageCount() {
+			if written.Contains(page) {
+				requireNoError(m.t, source.ReadPages(ctx, []uint32{page}, data, 0))
+				requireNoError(m.t, m.region.InstallPages([]uint32{page}, data))
+			}
+		}
+		_, _ = sourceGuest.Close(), source.Close()
+	}
+	whilePaused()
+	requireNoError(m.t, m.guest.Resume(ctx, deviceState))
+}
+
+func TestPauseSavesStalledDiskRequests(t *testing.T) {
+	m := bootMachine(t)
+	m.isStalled.Store(true)
+	m.typeLine("echo saved | dd of=/dev/vda bs=4k conv=sync oflag=direct; echo status-$?")
+	// Each resume issues the write again.
+	for index, isMigration := range []bool{false, true, true} {
+		waitUntil(t, "the write stalls", func() error { return expect(m.stalledCount.Load() > int64(index), "it was not issued") })
+		m.pauseAndResume(isMigration, func() { m.isStalled.Store(index < 2) })
+	}
+	m.waitForConsole("status-0")
+	block := make([]byte, driver.BlockSize)
+	if _ = m.ReadAt(t.Context(), block, 0); !bytes.HasPrefix(block, []byte("saved\n")) {
+		t.Fatalf("the block starts with %q, expected \"saved\"", block[:8])
+	}
+}
+
+// The large bursts exceed the socket buffer and the guest's receive ring.
+func TestPauseLosesNoPacket(t *testing.T) {
+	m := bootMachine(t)
+	var sentCount uint16
+	sendBurst := func(size int) {
+		var packets [][]byte
+		for range size {
+			packets, sentCount = append(packets, buildEchoRequest(sentCount)), sentCount+1
+		}
+		m.guest.DeliverPackets(packets)
+	}
+	countDuplicates := func() (duplicateCount int) {
+		waitUntil(t, "every request has a reply", func() error {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			duplicateCount = 0
+			for _, count := range m.replyCounts {
+				duplicateCount += count - 1
+			}
+			return expect(len(m.replyCounts) == int(sentCount), "%d of %d have one", len(m.replyCounts), sentCount)
+		})
+		return duplicateCount
+	}
+	m.typeLine("until netstat -lun | grep -q :7000; do sleep 0.1; done; echo listening-$?")
+	m.waitForConsole("listening-0")
+	// The first reply waits for ARP, for which the guest queues few packets.
+	sendBurst(1)
+	countDuplicates()
+	const pauseCount = 40
+	for index := range pauseCount {
+		sendBurst([]int{1, 5, 50, 2000}[index%4])
+		m.guest.SetThrottle(float64(index%3) * 0.45)
+		m.pauseAndResume(index%7 == 3, func() {})
+		if index%4 == 3 {
+			countDuplicates()
+		}
+	}
+	if duplicateCount := countDuplicates(); duplicateCount > 2*pauseCount {
+		t.Fatalf("%d pauses duplicated %d packets, expected at most 2 each", pauseCount, duplicateCount)
+	}
+}
+
+func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
+	m := bootMachine(t)
+	waitUntilEnded := func() {
+		waitUntil(t, "the instance has ended", func() error { return expect(m.guest.Err() != nil, "it has no error") })
+		t.Log(m.guest.Err())
+	}
+	deviceState, err := m.guest.Pause(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, m.guest.Resume(t.Context(), deviceState))
+	m.typeLine("reboot -f")
+	waitUntilEnded()
+
+	m.startInstance(true)
+	requireNoError(t, m.guest.Resume(t.Context(), bytes.Replace(deviceState, []byte("QEVM"), []byte("XXXX"), 1)))
+	waitUntilEnded()
+}
