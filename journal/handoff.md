@@ -41,8 +41,9 @@ gateways in consensus and a way to remove dead ones. With a 4 s failure timeout 
 restart fits its 10 s target without that, so gateways are not registered at all. An orderly stop,
 such as a missed deadline, waits for neither.
 
-## Left out
+## Moving onward during post-copy
 
-A VM does not move onward while it is in post-copy. Its source pushes at line rate, so the wait is
-bounded by one VM's transfer time, and a chain of page sources would make the VM depend on two hosts
-under notice instead of one.
+A VM that is still arriving may begin its next pre-copy, so the two transfers overlap on the two
+directions of the host's link. Its next cutover waits for the last page. A chain of page sources was
+left out: it would make the VM depend on two hosts under notice instead of one. A VM with standby
+pages waits for the last page before it begins.

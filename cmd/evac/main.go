@@ -5,6 +5,10 @@ import (
 	"os"
 
 	"evac/internal/cli"
+	"evac/internal/runtimetune"
 )
 
-func main() { os.Exit(cli.Execute(os.Args[1:], os.Stdout, os.Stderr)) }
+func main() {
+	_ = runtimetune.SlowMonitorThread() // It is an optimization that needs a capability.
+	os.Exit(cli.Execute(os.Args[1:], os.Stdout, os.Stderr))
+}

@@ -183,7 +183,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
-	saved = sortLoadedFirst(e.startLoads(saved, deadline))
+	saved = sortArrivingLast(sortLoadedFirst(e.startLoads(saved, deadline)))
 	e.reviewLeadTransfer(instances, plan)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	if e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan) && !slices.ContainsFunc(instances, isTransferring) {
@@ -198,12 +198,30 @@ func (e *Evacuator) selectWaiting(instances []supervisor.InstanceStatus, transfe
 	defer e.mu.Unlock()
 	for _, transfer := range transfers {
 		for _, instance := range instances {
-			if instance.Key.VM == transfer.VM && !transfer.Started && (instance.Movable && !e.started[instance.Key] || isQueued(instance)) {
+			if instance.Key.VM == transfer.VM && !transfer.Started && (canStart(instance) && !e.started[instance.Key] || isQueued(instance)) {
 				waiting = append(waiting, instance)
 			}
 		}
 	}
 	return waiting
+}
+
+// canStart lets a VM move onward during its post-copy, unless it has standby pages to delegate.
+func canStart(instance supervisor.InstanceStatus) bool {
+	return instance.Movable && (instance.Incoming == nil || instance.Standby.CurrentBytes == 0)
+}
+
+// sortArrivingLast gives VMs in post-copy, whose cutover has to wait, the link time that is left.
+func sortArrivingLast(waiting []supervisor.InstanceStatus) []supervisor.InstanceStatus {
+	var complete, arriving []supervisor.InstanceStatus
+	for _, instance := range waiting {
+		if instance.Incoming == nil {
+			complete = append(complete, instance)
+		} else {
+			arriving = append(arriving, instance)
+		}
+	}
+	return append(complete, arriving...)
 }
 
 // listRecords omits queued instances, whose targets have allocated their memory.
@@ -244,7 +262,9 @@ func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, de
 	if request.Target.Host == 0 {
 		return false
 	}
-	e.nextRank++
+	if len(waiting) > 1 || len(plan.AtRisk) > 0 || !e.isPredecessorUnfinished(instances) {
+		e.nextRank++
+	}
 	request.Deadline, request.Rank = getTransferDeadline(deadline), e.nextRank
 	e.lastStartTime = time.Now()
 	if request.Queued {

@@ -2,6 +2,7 @@ package evacuation
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"evac/internal/linksched"
@@ -55,6 +56,16 @@ func (e *Evacuator) hasSpareLink(instances []supervisor.InstanceStatus) bool {
 		e.windowStart, e.windowSentBytes = time.Now(), sentBytes
 	}
 	return transferCount < maxTransferCount && (isUnderused || float64(remainingBytes) <= overlapTime.Seconds()*float64(linkRate))
+}
+
+// isPredecessorUnfinished reports whether the transfer that started last is far from its end, which
+// means that it cannot fill the link. The last VM then takes the same rank, so that the two end
+// together instead of leaving one of them alone on a slow target.
+func (e *Evacuator) isPredecessorUnfinished(instances []supervisor.InstanceStatus) bool {
+	return slices.ContainsFunc(instances, func(instance supervisor.InstanceStatus) bool {
+		return isTransferring(instance) && e.nextRank > 0 && instance.Outgoing.Rank == e.nextRank && instance.Outgoing.IsBacklogged &&
+			float64(getRemainingWireBytes(instance)) > 2*overlapTime.Seconds()*float64(e.Link.GetAverageRate())
+	})
 }
 
 // getRemainingWireBytes returns the compressed size of what an outgoing migration has yet to send.

@@ -1,6 +1,7 @@
 package evacuation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -86,7 +87,7 @@ func chooseStrategy(planDuration, timeToDeadline time.Duration, isTargetLeaving 
 
 // rateMeter holds the counters of one transfer at the start of a starvationWindow.
 type rateMeter struct {
-	rank      int
+	key       migration.Key
 	startTime time.Time
 	sentBytes int64
 	// competingBytes counts the traffic of the classes that outrank migrations.
@@ -100,18 +101,19 @@ type rateMeter struct {
 func (e *Evacuator) reviewLeadTransfer(instances []supervisor.InstanceStatus, plan Plan) {
 	var lead supervisor.InstanceStatus
 	for _, instance := range instances {
-		if isTransferring(instance) && (lead.Outgoing == nil || instance.Outgoing.Rank < lead.Outgoing.Rank) {
+		if isTransferring(instance) && (lead.Outgoing == nil || cmp.Or(cmp.Compare(instance.Outgoing.Rank, lead.Outgoing.Rank), cmp.Compare(instance.Key.VM, lead.Key.VM)) < 0) {
 			lead = instance
 		}
 	}
 	outgoing, meter := lead.Outgoing, &e.leadMeter
-	// Rank 0 belongs to a migration that an operator has requested.
-	if outgoing == nil || outgoing.Rank == 0 || outgoing.Phase != supervisor.PhasePrecopy || outgoing.Held || !outgoing.IsBacklogged {
+	// Rank 0 belongs to a migration that an operator has requested. An arriving VM may be
+	// limited by its page source.
+	if outgoing == nil || outgoing.Rank == 0 || outgoing.Phase != supervisor.PhasePrecopy || outgoing.Held || lead.Incoming != nil || !outgoing.IsBacklogged {
 		*meter = rateMeter{}
 		return
 	}
-	current := rateMeter{outgoing.Rank, time.Now(), outgoing.SentBytes, e.sumSentBytes(linksched.ClassMigration - 1), e.Link.GetRate()}
-	if meter.rank != current.rank {
+	current := rateMeter{migration.Key{VM: lead.Key.VM, Epoch: outgoing.Epoch}, time.Now(), outgoing.SentBytes, e.sumSentBytes(linksched.ClassMigration - 1), e.Link.GetRate()}
+	if meter.key != current.key {
 		*meter = current
 	}
 	meter.minLinkRate = min(meter.minLinkRate, current.minLinkRate)

@@ -61,7 +61,7 @@ func (c *Controller) waitUntilMovable(ctx context.Context, key migration.Key) (v
 	defer cancel()
 	for {
 		status, err := c.Supervisor.GetInstanceStatus(key)
-		if err == nil && status.Movable {
+		if err == nil && status.Movable && status.Incoming == nil {
 			return status.Record, nil
 		}
 		if status.Outgoing != nil {

@@ -340,5 +340,5 @@ func (i *instance) getState() instanceState {
 }
 
 func (i *instance) isMovableLocked() bool {
-	return i.state == stateRunning && i.incoming == nil && i.outgoing == nil && !i.superseded && i.ctx.Err() == nil
+	return i.state == stateRunning && (i.incoming == nil || i.incoming.phase == PhasePostcopy) && i.outgoing == nil && !i.superseded && i.ctx.Err() == nil
 }

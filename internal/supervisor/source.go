@@ -176,7 +176,7 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 		committed := i.awaitCommit(outgoing, key)
 		outgoing.waitUntilDequeued()
 		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
-		if err = sender.Precopy(outgoing.ctx); err == nil {
+		if err = i.runPrecopy(outgoing.ctx, sender); err == nil {
 			pauseStart = time.Now()
 			if deviceState, err = i.parkGuest(outgoing); err != nil {
 				i.abandonTarget(outgoing, key, err)
@@ -204,6 +204,24 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	i.logger.Info("migrated", "target", outgoing.Target.Name, "duration", outgoing.result.Duration,
 		"pause", outgoing.result.Pause, "sent_bytes", progress.SentBytes, "postcopy", progress.Postcopy)
 	return errDeparted
+}
+
+// runPrecopy returns nil when the guest should be paused. A VM that is still arriving sends its
+// pages onward as they come, but is handed over only when it has all of them: the record names one
+// page source, and a VM never depends on more than two hosts.
+func (i *instance) runPrecopy(ctx context.Context, sender *migration.Sender) error {
+	err := sender.Precopy(ctx)
+	incoming := i.getIncoming()
+	if err != nil || incoming == nil {
+		return err
+	}
+	if err := i.waitForSignal(ctx, incoming.ended); err != nil {
+		return err
+	}
+	if err := context.Cause(i.ctx); err != nil {
+		return err
+	}
+	return sender.Precopy(ctx)
 }
 
 // cancelOnTargetFailure returns a function that ends the watch.

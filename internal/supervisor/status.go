@@ -42,7 +42,7 @@ type InstanceStatus struct {
 	// PID is zero before the guest process starts and after it ends.
 	PID     int
 	Running bool
-	// Movable is true if the guest runs, has all of its pages and is not migrating.
+	// Movable is true if the guest runs and is not leaving. Incoming may still be in post-copy.
 	Movable bool
 	// Profile is set while PID is.
 	Profile            memory.Profile

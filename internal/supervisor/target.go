@@ -41,6 +41,9 @@ type incomingMigration struct {
 	sourceCtx  context.Context
 	loseSource context.CancelCauseFunc
 	prepared   chan struct{}
+	// inPostcopy is closed when the guest runs with missing pages. ended is closed when it has all
+	// of them, or after the instance has been stopped.
+	inPostcopy, ended chan struct{}
 
 	// The instance's mutex guards the rest.
 	phase    Phase
@@ -54,6 +57,7 @@ func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request pr
 	}
 	s.Groups.AddHints(record.ID.GetGroup(ids.KindVM), request.Voters)
 	incoming := &incomingMigration{source: record.Owner, phase: PhasePreparing, prepared: make(chan struct{})}
+	incoming.inPostcopy, incoming.ended = make(chan struct{}), make(chan struct{})
 	incoming.sourceCtx, incoming.loseSource = context.WithCancelCause(context.Background())
 	i, err := s.addInstance(record, record.Migration.Epoch, incoming)
 	if err != nil {
@@ -106,8 +110,25 @@ func (i *instance) setIncomingPhase(incoming *incomingMigration, phase Phase) {
 	incoming.phase = phase
 }
 
-// receiveGuest returns nil when the guest runs here with all of its pages.
+// receiveGuest returns nil when the guest runs here. A post-copy continues in the background, so
+// that the VM can begin to move onward.
 func (i *instance) receiveGuest(incoming *incomingMigration) error {
+	i.watchers.Go(func() {
+		defer close(incoming.ended)
+		if err := i.runIncoming(incoming); err != nil {
+			i.stop(err)
+		}
+		i.OnChange()
+	})
+	select {
+	case <-incoming.inPostcopy:
+	case <-incoming.ended:
+	}
+	return context.Cause(i.ctx)
+}
+
+// runIncoming returns nil when the guest runs here with all of its pages.
+func (i *instance) runIncoming(incoming *incomingMigration) error {
 	ctx, cancel := context.WithCancelCause(i.ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(incoming.sourceCtx, func() { cancel(context.Cause(incoming.sourceCtx)) })()
@@ -178,6 +199,7 @@ func (i *instance) commitAndResume(incoming *incomingMigration, handoff migratio
 
 func (i *instance) completePostcopy(ctx context.Context, incoming *incomingMigration) error {
 	i.setIncomingPhase(incoming, PhasePostcopy)
+	close(incoming.inPostcopy)
 	if err := incoming.receiver.WaitUntilComplete(ctx); err != nil && incoming.receiver.GetProgress().RemainingBytes > 0 {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
