@@ -7,6 +7,7 @@ import (
 	"evac/internal/evacuation"
 	"evac/internal/ids"
 	"evac/internal/linksched"
+	"evac/internal/multiraft"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
 	"evac/internal/supervisor"
@@ -67,7 +68,8 @@ type Detail struct {
 	CrossZoneBytes      int64
 	StaleWritesRejected int64
 	RaftMessagesSent    int64
-	CommitLatencyP99    time.Duration
+	CommitLatencyCounts multiraft.LatencyCounts
+	ElectionCount       int64
 }
 
 // GetLoad returns what placement needs to know about the host.
@@ -121,6 +123,7 @@ func (c *Controller) GetStatus(request StatusRequest) Status {
 func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail {
 	usage, raft, link := c.Disks.GetUsage(), c.Groups.GetStats(), c.Transport.GetScheduler()
 	detail := &Detail{StaleWritesRejected: usage.StaleWritesRejected, RaftMessagesSent: raft.MessagesSent}
+	detail.CommitLatencyCounts, detail.ElectionCount = raft.CommitLatencyCounts, raft.ElectionCount
 	for _, instance := range instances {
 		spec := instance.Record.Spec
 		detail.Instances = append(detail.Instances, Instance{
