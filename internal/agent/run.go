@@ -15,6 +15,7 @@ import (
 
 	"evac/internal/driver"
 	"evac/internal/driver/process"
+	"evac/internal/driver/qemu"
 	"evac/internal/failpoint"
 	"evac/internal/hostcontrol"
 	"evac/internal/ids"
@@ -47,6 +48,7 @@ type Config struct {
 	Seeds            []string
 	TokenFile        string
 	GuestPath        string
+	QEMU             qemu.Settings
 	ReserveFraction  float64
 	ExpectedNotice   time.Duration
 	StandbyOptions   standby.Options
@@ -135,7 +137,7 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	var endpoint *overlay.Endpoint
 	nodeConfig := NodeConfig{
 		FS: vfs.Default, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
-		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath)}, NewRegion: memory.NewRegion,
+		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
 			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
 			return overlayNetwork{endpoint}, err

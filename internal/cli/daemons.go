@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"evac/internal/agent"
+	"evac/internal/driver/qemu"
 	"evac/internal/gateway"
 	"evac/internal/metrics"
 	"evac/internal/notice"
@@ -143,6 +144,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice against which the host reports its slack")
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
+	flags.StringVar(&config.QEMU.BinaryPath, "qemu-path", "qemu-system-x86_64", "`path` of QEMU 10 or later, for VMs of the qemu driver")
+	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
+	addChoiceFlag(command, &config.QEMU.Accelerator, "qemu-accelerator", "", "software emulation, or KVM (untested); equal on all hosts", qemu.AcceleratorTCG, qemu.AcceleratorKVM)
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
 	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for updating standby pages that were written again")
