@@ -68,10 +68,12 @@ type Evacuator struct {
 
 	// Only the run goroutine uses the rest.
 	nextRank        int
+	lastLoadTime    time.Time
 	lastStartTime   time.Time
 	windowStart     time.Time
 	windowSentBytes int64
 	leadMeter       rateMeter
+	loadPacer       loadPacer
 }
 
 // Start returns an idle evacuator.

@@ -3,6 +3,7 @@ package evacuation
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,9 +22,31 @@ import (
 const (
 	// maxStartedCount bounds the running migrations at which another queued one begins.
 	maxStartedCount = 32
+	// loadInterval spreads the connection handshakes of queued migrations, which would otherwise
+	// occupy the agent's threads and delay guest packets.
+	loadInterval = planInterval
 	// minCopyFraction is about what two sources lose by sometimes sharing a target's link.
 	minCopyFraction = 0.1
 )
+
+// In each loadStartInterval, one queued migration begins for every two processors. Each costs
+// several handshakes and a scan of the VM's memory; fifteen at once kept a two-core host from
+// forwarding its guests' packets for up to 400 ms.
+const loadStartInterval = 150 * time.Millisecond
+
+// loadPacer spaces the starts of queued migrations. Only the planning loop uses it.
+type loadPacer struct {
+	intervalStart time.Time
+	startCount    int
+}
+
+func (p *loadPacer) claimStart(now time.Time, processorCount int) bool {
+	if now.Sub(p.intervalStart) >= loadStartInterval {
+		*p = loadPacer{intervalStart: now}
+	}
+	p.startCount++
+	return p.startCount <= max(1, processorCount/2)
+}
 
 var errNoticeEnded = errors.New("the host is no longer leaving")
 
@@ -67,15 +90,21 @@ func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owne
 	return e.reservations.getTarget(instance.Key.VM)
 }
 
-// startLoads begins a queued migration for each of waiting that has standby pages and a target,
-// and returns the others.
+// startLoads begins a queued migration for the first of waiting that has standby pages and a
+// target. It returns those that need none.
 func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline time.Time) []supervisor.InstanceStatus {
 	return slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
 		target, ok := e.reservations.getTarget(instance.Key.VM)
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
+		if time.Since(e.lastLoadTime) < loadInterval {
+			return true
+		}
+		e.lastLoadTime = time.Now()
+		if e.loadPacer.claimStart(time.Now(), runtime.NumCPU()) {
+			e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
+		}
 		return true
 	})
 }

@@ -97,8 +97,9 @@ type Manager struct {
 	cancel context.CancelFunc
 	// tasks is added to under mu while ctx is live.
 	tasks sync.WaitGroup
-	// hashSlots keeps concurrent delegations from occupying every core.
-	hashSlots chan struct{}
+	// cpuSlots keeps loads from occupying every thread of the Go scheduler, which then polls the
+	// network so rarely that guest packets wait for hundreds of milliseconds.
+	cpuSlots chan struct{}
 	// writeSlots bounds the writes to held files that a sync of a disk replica can queue behind.
 	writeSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
@@ -129,7 +130,7 @@ func Start(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, hashSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)),
+		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
 	}
@@ -223,4 +224,18 @@ func (m *Manager) getLinkRate() int64 { return m.config.Transport.GetScheduler()
 // getWorkerCount returns the number of blocks that one load processes concurrently.
 func (m *Manager) getWorkerCount() int {
 	return min(max(int(m.getLinkRate()/bytesPerWorker), minWorkerCount), maxWorkerCount)
+}
+
+// runInCPUSlot returns the result of compute, or the cause of ctx if that ends first.
+func (m *Manager) runInCPUSlot(ctx context.Context, compute func() error) error {
+	select {
+	case m.cpuSlots <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// A goroutine that a channel wakes inherits the time slice of its waker. Yielding puts this one
+	// behind the goroutines that the network has made runnable.
+	runtime.Gosched()
+	defer func() { <-m.cpuSlots }()
+	return compute()
 }
