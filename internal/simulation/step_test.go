@@ -89,6 +89,8 @@ func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault ste
 	c.SetWorkload(subjectVM, IdleWorkload)
 	if trigger.HasFired() {
 		<-ended
+		// A cordon outlasts a restart, and the victim may have been down when run lifted it.
+		setCordoned(c, false, victim)
 	} else {
 		c.RequireNoError(err)
 	}
