@@ -73,7 +73,6 @@ type Evacuator struct {
 	windowStart     time.Time
 	windowSentBytes int64
 	leadMeter       rateMeter
-	loadPacer       loadPacer
 }
 
 // Start returns an idle evacuator.

@@ -25,28 +25,11 @@ const (
 	// loadInterval spreads the connection handshakes of queued migrations, which would otherwise
 	// occupy the agent's threads and delay guest packets.
 	loadInterval = planInterval
+	// loadProcessorTime, divided by the number of processors, is the interval on a small host.
+	loadProcessorTime = 300 * time.Millisecond
 	// minCopyFraction is about what two sources lose by sometimes sharing a target's link.
 	minCopyFraction = 0.1
 )
-
-// In each loadStartInterval, one queued migration begins for every two processors. Each costs
-// several handshakes and a scan of the VM's memory; fifteen at once kept a two-core host from
-// forwarding its guests' packets for up to 400 ms.
-const loadStartInterval = 150 * time.Millisecond
-
-// loadPacer spaces the starts of queued migrations. Only the planning loop uses it.
-type loadPacer struct {
-	intervalStart time.Time
-	startCount    int
-}
-
-func (p *loadPacer) claimStart(now time.Time, processorCount int) bool {
-	if now.Sub(p.intervalStart) >= loadStartInterval {
-		*p = loadPacer{intervalStart: now}
-	}
-	p.startCount++
-	return p.startCount <= max(1, processorCount/2)
-}
 
 var errNoticeEnded = errors.New("the host is no longer leaving")
 
@@ -98,13 +81,11 @@ func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline tim
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		if time.Since(e.lastLoadTime) < loadInterval {
+		if time.Since(e.lastLoadTime) < max(loadInterval, loadProcessorTime/time.Duration(runtime.NumCPU())) {
 			return true
 		}
 		e.lastLoadTime = time.Now()
-		if e.loadPacer.claimStart(time.Now(), runtime.NumCPU()) {
-			e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
-		}
+		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
 		return true
 	})
 }

@@ -96,7 +96,7 @@ func (d *Delegation) runLoad(key migration.Key, target ids.HostID, sender *migra
 	}
 	defer stream.close()
 	requests := make(chan verification, maxWorkerCount)
-	for range min(m.getWorkerCount()/minWorkerCount, cap(m.hashSlots)) {
+	for range min(m.getWorkerCount()/minWorkerCount, cap(m.cpuSlots)) {
 		group.Go(func() error { return d.hashBlocks(ctx, header.Seed, requests) })
 	}
 	group.Go(func() error { return writeVerifications(ctx, stream, requests) })
@@ -136,7 +136,7 @@ func writeVerifications(ctx context.Context, stream *blockStream, messages <-cha
 
 // hashBlocks shares the blocks, in ascending order, with concurrent calls.
 func (d *Delegation) hashBlocks(ctx context.Context, seed uint64, requests chan<- verification) error {
-	slots, contents, pages := d.copy.manager.hashSlots, make([]byte, blockBytes), make([]uint32, 0, blockPages)
+	contents, pages := make([]byte, blockBytes), make([]uint32, 0, blockPages)
 	for {
 		block := d.nextBlock.Add(1) - 1
 		if block >= d.pages.GetWordCount() {
@@ -146,17 +146,14 @@ func (d *Delegation) hashBlocks(ctx context.Context, seed uint64, requests chan<
 		if request.mask == 0 {
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
-		request.hashes = make([]byte, 0, request.countPages()*hashBytes)
-		for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {
-			request.hashes = binary.LittleEndian.AppendUint64(request.hashes, xxh3.HashSeed(content, seed))
-		}
-		<-slots
+		err := d.copy.manager.runInCPUSlot(ctx, func() error {
+			err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
+			request.hashes = make([]byte, 0, request.countPages()*hashBytes)
+			for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {
+				request.hashes = binary.LittleEndian.AppendUint64(request.hashes, xxh3.HashSeed(content, seed))
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -140,9 +140,16 @@ func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-c
 		if err != nil {
 			return err
 		}
-		verified, contents := keepVerifiedPages(request, contents, header.Seed)
+		var verified selection
+		err = l.manager.runInCPUSlot(ctx, func() error {
+			verified, contents = keepVerifiedPages(request, contents, header.Seed)
+			return l.receiver.InstallDelegated(verified.appendPages(pages), contents)
+		})
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		// The receiver refuses a block of which the source has sent a page itself.
-		if l.receiver.InstallDelegated(verified.appendPages(pages), contents) != nil {
+		if err != nil {
 			verified.mask = 0
 		}
 		select {
