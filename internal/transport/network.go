@@ -96,14 +96,14 @@ func (c *systemConn) setTimeouts(ackTimeout, keepAliveIdle time.Duration) {
 }
 
 func (c *systemConn) Read(buffer []byte) (int, error) {
-	length, err := c.TCPConn.Read(buffer)
+	length, err := readSocket(c.TCPConn, buffer)
 	return length, c.explainError(err)
 }
 
 func (c *systemConn) Write(data []byte) (int, error) {
 	// The first call covers a write that blocks; the second, a check that ran just before the write.
 	c.startMonitoring()
-	length, err := c.TCPConn.Write(data)
+	length, err := writeSocket(c.TCPConn, data)
 	c.startMonitoring()
 	return length, c.explainError(err)
 }

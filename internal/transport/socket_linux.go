@@ -1,16 +1,24 @@
 package transport
 
 import (
-	"encoding/binary"
+	"io"
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // tcpRTOMaxMilliseconds is the socket option TCP_RTO_MAX_MS of Linux 6.15.
 const tcpRTOMaxMilliseconds = 44
+
+// maxRawTransferBytes is the largest buffer for a raw system call, which cannot be preempted.
+//
+// Heartbeats use raw system calls because an ordinary one wakes the Go runtime's monitor thread,
+// which then polls every 20 us. That was the largest cost of an idle agent. The sockets are
+// non-blocking, so these calls neither sleep nor fail with EINTR.
+const maxRawTransferBytes = 32 << 10
 
 // controlSocket runs function unless the socket is closed.
 func controlSocket(conn syscall.Conn, function func(descriptor int)) {
@@ -29,7 +37,11 @@ func tuneSocket(conn *net.TCPConn) {
 
 func getAckState(conn *net.TCPConn) (state ackState) {
 	controlSocket(conn, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		var info unix.TCPInfo
+		length := uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+		if errno == 0 {
 			state = ackState{
 				hasPendingData: info.Unacked > 0 || info.Notsent_bytes > 0,
 				retryCount:     int(max(info.Retransmits, info.Probes)),
@@ -40,46 +52,43 @@ func getAckState(conn *net.TCPConn) (state ackState) {
 	return state
 }
 
-// systemPacketConn adds receive timestamps and never blocks on a full send buffer.
-type systemPacketConn struct {
-	*net.UDPConn
-	controlMessages [64]byte // used by the one reader
-}
-
-func newSystemPacketConn(conn *net.UDPConn) net.PacketConn {
-	controlSocket(conn, func(descriptor int) {
-		// Without timestamps, readWithTimestamp falls back to the current time.
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+// transferBytes calls read or write on a non-blocking socket, and waits until it is ready.
+func transferBytes(trap uintptr, waitUntilReady func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	var length uintptr
+	var errno syscall.Errno
+	err := waitUntilReady(func(descriptor uintptr) bool {
+		length, _, errno = unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		return errno != unix.EAGAIN
 	})
-	// Packets to unresolved neighbors stay charged to the socket, so dead peers must not fill it.
-	const bufferBytes = 4 << 20
-	_, _ = conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes)
-	return &systemPacketConn{UDPConn: conn}
-}
-
-func (c *systemPacketConn) WriteTo(data []byte, address net.Addr) (length int, err error) {
-	destination := address.(*net.UDPAddr)
-	var socketAddress unix.Sockaddr = &unix.SockaddrInet6{Port: destination.Port, Addr: destination.AddrPort().Addr().As16()}
-	if ip := destination.IP.To4(); ip != nil {
-		socketAddress = &unix.SockaddrInet4{Port: destination.Port, Addr: [4]byte(ip)}
+	if err != nil {
+		return 0, err
+	} else if errno != 0 {
+		return 0, errno
 	}
-	err = net.ErrClosed
-	controlSocket(c, func(descriptor int) {
-		length, err = unix.SendmsgN(descriptor, data, nil, socketAddress, unix.MSG_DONTWAIT)
-	})
+	return int(length), nil
+}
+
+func readSocket(conn *net.TCPConn, buffer []byte) (int, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil || len(buffer) == 0 || len(buffer) > maxRawTransferBytes {
+		return conn.Read(buffer)
+	}
+	length, err := transferBytes(unix.SYS_READ, raw.Read, buffer)
+	if length == 0 && err == nil {
+		err = io.EOF
+	}
 	return length, err
 }
 
-func (c *systemPacketConn) readWithTimestamp(buffer []byte) (int, net.Addr, time.Time, error) {
-	length, controlLength, _, source, err := c.ReadMsgUDP(buffer, c.controlMessages[:])
-	now := time.Now()
-	if err != nil || controlLength < unix.SizeofCmsghdr {
-		return length, source, now, err
+func writeSocket(conn *net.TCPConn, data []byte) (int, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil || len(data) == 0 || len(data) > maxRawTransferBytes {
+		return conn.Write(data)
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(c.controlMessages[:controlLength])
-	if err == nil && header.Type == unix.SO_TIMESTAMPNS_NEW && len(data) >= 16 {
-		timestamp := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
-		now = now.Add(-max(now.Sub(timestamp), 0)) // keeps the monotonic reading
+	length, err := transferBytes(unix.SYS_WRITE, raw.Write, data)
+	if err != nil || length == len(data) {
+		return length, err
 	}
-	return length, source, now, nil
+	remainingLength, err := conn.Write(data[length:])
+	return length + remainingLength, err
 }

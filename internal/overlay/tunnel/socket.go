@@ -74,10 +74,11 @@ func (b *datagramBatch) initialize() {
 	}
 }
 
-// transferDatagrams calls recvmmsg or sendmmsg on a non-blocking socket.
+// transferDatagrams calls recvmmsg or sendmmsg on a non-blocking socket. A raw system call does
+// not wake the Go runtime's monitor thread.
 func transferDatagrams(trap, fd uintptr, headers []messageHeader) (int, syscall.Errno) {
 	for {
-		count, _, errno := unix.Syscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return int(count), errno
 		}
