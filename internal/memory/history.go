@@ -43,6 +43,7 @@ type history struct {
 	lastScanTime        time.Time
 	lastDecayTime       time.Time
 	lastRewriteCount    int
+	isIdle              bool
 	dirtyPagesPerSecond float64
 	workingSetPageCount int
 	compression         compressionSample

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"fmt"
+	"os"
 	"time"
 )
 
@@ -13,7 +14,13 @@ const (
 	scanIntervalPerRewrite = 60 * time.Microsecond
 	// scanIntervalPerPage keeps a walk of 2 ns per page below 0.1% of one core.
 	scanIntervalPerPage = 2 * time.Microsecond
+	// A guest is idle if a scan finds less than one page in idlePageRatio written. The walks of 15
+	// idle guests then cost 0.4% of one core.
+	idlePageRatio           = 4096
+	idleScanIntervalPerPage = 4 * scanIntervalPerPage
 )
+
+var processID = os.Getpid()
 
 // Tracker is one consumer of dirty bits. Trackers do not affect each other.
 type Tracker struct {
@@ -67,6 +74,7 @@ func (r *Region) Scan() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.recordScan(r.written, r.populated)
+	r.history.isIdle = int(r.written.GetCount()) < int(r.pageCount/idlePageRatio)
 	r.populated.AddAll(r.written)
 	for tracker := range r.trackers {
 		tracker.dirty.AddAll(r.written)
@@ -104,9 +112,20 @@ func (r *Region) runBackgroundScan() {
 	}
 	r.updateProfile()
 	r.mu.Lock()
-	rewriteCount := r.history.lastRewriteCount
+	interval := computeScanInterval(r.pageCount, r.history.lastRewriteCount)
+	if r.history.isIdle {
+		interval = max(interval, time.Duration(r.pageCount)*idleScanIntervalPerPage)
+	}
 	r.mu.Unlock()
-	r.scheduleScan(computeScanInterval(r.pageCount, rewriteCount))
+	r.scheduleScan(alignScanInterval(interval))
+}
+
+// alignScanInterval changes interval by at most half of minScanInterval, so that the scans of all
+// regions of this process share one wake-up. The phase differs between processes.
+func alignScanInterval(interval time.Duration) time.Duration {
+	const phaseStep = 618 * time.Millisecond
+	dueTime := time.Now().Add(interval + time.Duration(processID)*phaseStep%minScanInterval)
+	return interval + dueTime.Round(minScanInterval).Sub(dueTime)
 }
 
 func computeScanInterval(pageCount uint32, rewriteCount int) time.Duration {
