@@ -13,6 +13,8 @@ import (
 type Static struct {
 	mu      sync.Mutex
 	members map[ids.HostID]Member
+	// alive caches the alive members, and is nil after a change.
+	alive []Member
 }
 
 // NewStatic returns an empty membership.
@@ -23,7 +25,7 @@ func (s *Static) Join(member Member) Directory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	member.Alive = true
-	s.members[member.ID] = member
+	s.members[member.ID], s.alive = member, nil
 	return staticDirectory{s, member.ID}
 }
 
@@ -47,12 +49,18 @@ func (d staticDirectory) GetMember(id ids.HostID) (Member, bool) {
 func (d staticDirectory) ListMembers() []Member {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	members := make([]Member, 0, len(d.members))
-	for _, member := range d.members {
-		if member.Alive || member.ID == d.local {
-			members = append(members, member)
+	if d.alive == nil {
+		for _, member := range d.members {
+			if member.Alive {
+				d.alive = append(d.alive, member)
+			}
 		}
+		sortMembers(d.alive)
 	}
+	if d.members[d.local].Alive {
+		return d.alive
+	}
+	members := append(slices.Clone(d.alive), d.members[d.local])
 	sortMembers(members)
 	return members
 }
@@ -62,7 +70,7 @@ func (d staticDirectory) UpdateLocal(update func(*Member)) {
 	defer d.mu.Unlock()
 	if member, ok := d.members[d.local]; ok {
 		update(&member)
-		d.members[d.local] = member
+		d.members[d.local], d.alive = member, nil
 	}
 }
 

@@ -36,10 +36,16 @@ type segment struct {
 	arrivalTime time.Time
 }
 
-func newConnectionLocked(e *endpoint) *connection {
+func newConnectionLocked(e, peer *endpoint) *connection {
 	c := &connection{endpoint: e, changed: sync.NewCond(&e.network.mu)}
-	e.network.connections[c] = struct{}{}
+	e.network.connections[c], e.connections[c], peer.connections[c] = struct{}{}, struct{}{}, struct{}{}
 	return c
+}
+
+func (c *connection) unregisterLocked() {
+	delete(c.endpoint.network.connections, c)
+	delete(c.endpoint.connections, c)
+	delete(c.peer.endpoint.connections, c)
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -131,7 +137,7 @@ func (c *connection) updateLocked() {
 		c.outbound[0], c.outbound = segment{}, c.outbound[1:]
 		if data == nil {
 			c.peer.receivedFIN = c.peer.err == nil
-			delete(n.connections, c)
+			c.unregisterLocked()
 		} else if !c.peer.closed && c.peer.err == nil {
 			c.peer.inbound = append(c.peer.inbound, data)
 		}
@@ -148,7 +154,7 @@ func (c *connection) stopFailureTimerLocked() {
 
 func (c *connection) failLocked(err error) {
 	c.err, c.outbound = err, nil
-	delete(c.endpoint.network.connections, c)
+	c.unregisterLocked()
 	c.changed.Broadcast()
 }
 

@@ -22,9 +22,11 @@ type endpoint struct {
 	host    ids.HostID
 	address netip.AddrPort
 
-	crashed    bool
-	listener   *listener
-	packetConn *packetConn
+	// connections holds both ends of the open connections, so that a crash need not visit all others.
+	connections map[*connection]struct{}
+	crashed     bool
+	listener    *listener
+	packetConn  *packetConn
 }
 
 func (e *endpoint) Listen(netip.AddrPort) (net.Listener, error) {
@@ -70,7 +72,7 @@ func (e *endpoint) tryConnect(address netip.AddrPort) (net.Conn, error) {
 	if target.listener == nil || len(target.listener.backlog) == socketQueueLength {
 		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
 	}
-	local, remote := newConnectionLocked(e), newConnectionLocked(target)
+	local, remote := newConnectionLocked(e, target), newConnectionLocked(target, e)
 	local.peer, remote.peer = remote, local
 	target.listener.backlog <- remote
 	return local, nil

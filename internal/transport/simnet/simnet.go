@@ -79,7 +79,7 @@ func (n *Network) NewPacedTransport(host ids.HostID, scheduler *linksched.Schedu
 		address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}), nodePort)
 		n.addresses[host] = address
 	}
-	e := &endpoint{network: n, host: host, address: address}
+	e := &endpoint{network: n, host: host, address: address, connections: map[*connection]struct{}{}}
 	n.endpoints[address] = e
 	n.mu.Unlock()
 	t, err := transport.New(transport.Config{
@@ -132,11 +132,14 @@ func (n *Network) Heal() {
 // Crash silently and permanently stops the traffic of the current transport of host. The transport
 // must still be closed.
 func (n *Network) Crash(host ids.HostID) {
-	n.changeTopology(func() {
-		if e := n.endpoints[n.addresses[host]]; e != nil {
-			e.crashed = true
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if e := n.endpoints[n.addresses[host]]; e != nil {
+		e.crashed = true
+		for c := range e.connections {
+			c.updateLocked()
 		}
-	})
+	}
 }
 
 // SetLatency sets the range of the one-way latency of later packets.
