@@ -170,15 +170,18 @@ func (i *instance) createGuest() (err error) {
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch,
 		Memory: i.region.GetFile(), MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
-		SendPackets: i.port.SendPackets, Options: record.Spec.DriverOptions,
+		SendPackets: i.port.SendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.committed != nil,
 	})
 	if err != nil {
 		return err
 	}
 	i.guest = guest
 	mapping := guest.GetMapping()
-	if err := i.region.Attach(mapping); err != nil {
-		return err
+	// See attachStreamedMemory for the exception.
+	if !i.isStreamed() || i.committed == nil {
+		if err := i.region.Attach(mapping); err != nil {
+			return err
+		}
 	}
 	i.mu.Lock()
 	i.pid = mapping.PID
@@ -340,5 +343,5 @@ func (i *instance) getState() instanceState {
 }
 
 func (i *instance) isMovableLocked() bool {
-	return i.state == stateRunning && (i.incoming == nil || i.incoming.phase == PhasePostcopy) && i.outgoing == nil && !i.superseded && i.ctx.Err() == nil
+	return i.state == stateRunning && (i.incoming == nil || i.incoming.phase == PhasePostcopy && !i.isStreamed()) && i.outgoing == nil && !i.superseded && i.ctx.Err() == nil
 }

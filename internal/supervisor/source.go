@@ -65,7 +65,7 @@ type outgoingMigration struct {
 	epoch    ids.Epoch
 	phase    Phase
 	held     bool
-	sender   *migration.Sender
+	sender   memorySender
 }
 
 // Migrate moves an instance and returns when this host is no longer needed for it. An error of
@@ -140,8 +140,11 @@ func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy)
 	}
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if i.outgoing != nil && i.outgoing.sender != nil {
-		i.outgoing.sender.SetStrategy(strategy)
+	if i.outgoing == nil {
+		return
+	}
+	if sender, ok := i.outgoing.sender.(*migration.Sender); ok {
+		sender.SetStrategy(strategy)
 	}
 }
 
@@ -162,13 +165,8 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	var deviceState []byte
 	err := i.prepareTarget(outgoing)
 	if err == nil {
-		delegation := i.standbyCopy.DelegatePages()
-		defer delegation.Close()
-		sender := i.Migrations.NewSender(key, outgoing.Target.Host, i.region, migration.SenderOptions{
-			Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank, DelegatedPages: delegation.GetPages(),
-		})
-		defer sender.Close()
-		delegation.StartLoad(key, outgoing.Target.Host, sender)
+		sender, closeSender := i.openSender(key, outgoing)
+		defer closeSender()
 		i.mu.Lock()
 		outgoing.phase, outgoing.sender = PhasePrecopy, sender
 		i.mu.Unlock()
@@ -209,7 +207,7 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 // runPrecopy returns nil when the guest should be paused. A VM that is still arriving sends its
 // pages onward as they come, but is handed over only when it has all of them: the record names one
 // page source, and a VM never depends on more than two hosts.
-func (i *instance) runPrecopy(ctx context.Context, sender *migration.Sender) error {
+func (i *instance) runPrecopy(ctx context.Context, sender memorySender) error {
 	err := sender.Precopy(ctx)
 	incoming := i.getIncoming()
 	if err != nil || incoming == nil {
@@ -244,8 +242,8 @@ func (i *instance) holdAt(ctx context.Context, name failpoint.Name, outgoing *ou
 		i.mu.Lock()
 		defer i.mu.Unlock()
 		outgoing.held = held
-		if name == failpoint.Postcopy {
-			outgoing.sender.HoldPostcopy(held)
+		if sender, ok := outgoing.sender.(*migration.Sender); ok && name == failpoint.Postcopy {
+			sender.HoldPostcopy(held)
 		}
 	})
 }

@@ -12,6 +12,9 @@ import (
 
 // startStandby follows startDelivery. load is nil for a guest that has booted.
 func (i *instance) startStandby(load *standby.Load) {
+	if i.isStreamed() {
+		return
+	}
 	tracked := i.Standby.TrackGuest(standby.Guest{VM: i.key.VM, Name: i.name, Region: i.region, PublishHolder: i.publishHolder}, load)
 	i.mu.Lock()
 	defer i.mu.Unlock()

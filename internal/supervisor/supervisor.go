@@ -35,6 +35,7 @@ import (
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
 	"evac/internal/standby"
+	"evac/internal/streammigration"
 	"evac/internal/transport"
 	"evac/internal/wire"
 )
@@ -83,9 +84,10 @@ type Config struct {
 // Supervisor is safe for concurrent use.
 type Supervisor struct {
 	Config
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	group  sync.WaitGroup
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	group   sync.WaitGroup
+	streams *streammigration.Engine
 
 	// mu guards instances, and is held from the admission of an instance to its registration. A
 	// host whose ledger is closed and that has no instances therefore stays empty.
@@ -97,7 +99,7 @@ var errShutdown = errors.New("the agent is shutting down")
 
 // Start registers the supervisor's methods with the transport.
 func Start(config Config) *Supervisor {
-	s := &Supervisor{Config: config, instances: map[migration.Key]*instance{}}
+	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	syncMethod.Handle(s.Transport, s.handleSync)
 	prepareMethod.Handle(s.Transport, s.handlePrepare)

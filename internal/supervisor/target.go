@@ -47,7 +47,7 @@ type incomingMigration struct {
 
 	// The instance's mutex guards the rest.
 	phase    Phase
-	receiver *migration.Receiver
+	receiver memoryReceiver
 }
 
 func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
@@ -136,10 +136,8 @@ func (i *instance) runIncoming(incoming *incomingMigration) error {
 	if err := i.createGuest(); err != nil {
 		return err
 	}
-	receiver := i.Migrations.Receive(i.key, i.region)
-	defer receiver.Close()
-	load := i.Standby.AcceptLoad(i.key, i.region, receiver)
-	defer load.Close()
+	receiver, load, closeReceiver := i.openReceiver()
+	defer closeReceiver()
 	i.mu.Lock()
 	incoming.phase, incoming.receiver = PhasePrecopy, receiver
 	i.mu.Unlock()
@@ -166,6 +164,11 @@ func (i *instance) runIncoming(incoming *incomingMigration) error {
 			return err
 		}
 	}
+	if i.isStreamed() {
+		if err := i.attachStreamedMemory(receiver); err != nil {
+			return err
+		}
+	}
 	i.mu.Lock()
 	i.incoming = nil
 	i.mu.Unlock()
@@ -186,7 +189,7 @@ func (i *instance) commitAndResume(incoming *incomingMigration, handoff migratio
 		return err
 	}
 	close(i.committed)
-	incoming.receiver.Activate()
+	i.region.Activate()
 	if err := i.guest.Resume(i.ctx, handoff.DeviceState); err != nil {
 		return &stopReason{cause: vmrecord.CauseGuestExit, message: fmt.Sprintf("resume: %v", err)}
 	}

@@ -47,6 +47,7 @@ func BenchmarkMigration(b *testing.B) {
 			"qemu-default": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{}) },
 			"qemu-tuned":   func(b *testing.B) subject { return startPlainQEMU(b, tunedSettings[loadName]) },
 			"evac":         func(b *testing.B) subject { return startEvac(b, false) },
+			"evac-stream":  func(b *testing.B) subject { return startEvac(b, false, "--option=migration=qemu") },
 			"evac-standby": func(b *testing.B) subject { return startEvac(b, true) },
 		} {
 			b.Run(loadName+"/"+systemName, func(b *testing.B) {

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"sync"
@@ -25,6 +27,7 @@ var machineAddress = netip.MustParseAddr("10.200.0.9")
 // machine runs the test guest without an agent. It is the guest's disk and its network.
 type machine struct {
 	t      *testing.T
+	mover  string
 	guest  driver.Instance
 	region *memory.Region
 
@@ -86,7 +89,7 @@ func (m *machine) startInstance(isMigrationTarget bool) {
 	guest, err := guestDriver.Start(m.t.Context(), driver.Config{
 		Name: "test", Address: machineAddress, Memory: region.GetFile(), MemoryBytes: machineMemoryBytes,
 		Disk: m, DiskBytes: int64(len(m.disk)), SendPackets: m.receivePackets, IsMigrationTarget: isMigrationTarget,
-		Options: map[string]string{"kernel": "vmlinuz", "initramfs": "initramfs", "append": "console=ttyS0 quiet guest_disk=none"},
+		Options: map[string]string{"kernel": "vmlinuz", "initramfs": "initramfs", "append": "console=ttyS0 quiet guest_disk=none", "migration": m.mover},
 	})
 	requireNoError(m.t, err)
 	m.t.Cleanup(func() { _, _ = guest.Close(), region.Close() })
@@ -94,9 +97,9 @@ func (m *machine) startInstance(isMigrationTarget bool) {
 	m.guest, m.region = guest, region
 }
 
-func bootMachine(t *testing.T) *machine {
+func bootMachine(t *testing.T, mover string) *machine {
 	t.Parallel()
-	m := &machine{t: t, disk: make([]byte, 1<<20), replyCounts: map[uint16]int{}}
+	m := &machine{t: t, mover: mover, disk: make([]byte, 1<<20), replyCounts: map[uint16]int{}}
 	m.startInstance(false)
 	requireNoError(t, m.guest.Boot(t.Context(), 1))
 	m.waitForConsole("/ # ")
@@ -144,7 +147,7 @@ func (m *machine) pauseAndResume(isMigration bool, whilePaused func()) {
 }
 
 func TestPauseSavesStalledDiskRequests(t *testing.T) {
-	m := bootMachine(t)
+	m := bootMachine(t, "agent")
 	m.isStalled.Store(true)
 	m.typeLine("echo saved | dd of=/dev/vda bs=4k conv=sync oflag=direct; echo status-$?")
 	// Each resume issues the write again.
@@ -161,7 +164,7 @@ func TestPauseSavesStalledDiskRequests(t *testing.T) {
 
 // The large bursts exceed the socket buffer and the guest's receive ring.
 func TestPauseLosesNoPacket(t *testing.T) {
-	m := bootMachine(t)
+	m := bootMachine(t, "agent")
 	var sentCount uint16
 	sendBurst := func(size int) {
 		var packets [][]byte
@@ -202,7 +205,7 @@ func TestPauseLosesNoPacket(t *testing.T) {
 }
 
 func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
-	m := bootMachine(t)
+	m := bootMachine(t, "agent")
 	waitUntilEnded := func() {
 		waitUntil(t, "the instance has ended", func() error { return expect(m.guest.Err() != nil, "it has no error") })
 		t.Log(m.guest.Err())
@@ -216,4 +219,43 @@ func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
 	m.startInstance(true)
 	requireNoError(t, m.guest.Resume(t.Context(), bytes.Replace(deviceState, []byte("QEVM"), []byte("XXXX"), 1)))
 	waitUntilEnded()
+}
+
+// The source must survive an abort between the start of QEMU's post-copy and the commit.
+func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
+	m := bootMachine(t, "qemu")
+	for _, step := range []string{"precopy", "paused", "postcopy", "precopy"} {
+		stream, err := m.guest.(driver.StreamMigrator).OpenOutgoingStream(t.Context())
+		requireNoError(t, err)
+		var reader sync.WaitGroup
+		var deviceState []byte
+		if step != "precopy" {
+			deviceState, err = m.guest.Pause(t.Context())
+			requireNoError(t, err)
+		}
+		if step == "postcopy" {
+			// The slow reader keeps the pre-copy from finishing first.
+			reader.Go(func() {
+				for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+					_, err = io.CopyN(io.Discard, stream, 64<<10)
+				}
+			})
+			if isPostcopy, err := stream.SwitchOver(t.Context()); !isPostcopy || err != nil {
+				t.Fatalf("SwitchOver returned %v and %v, expected a post-copy", isPostcopy, err)
+			}
+			// The connection breaks in the middle of a message from the target.
+			_, err = stream.Write([]byte{0, 4, 0})
+			requireNoError(t, err)
+		}
+		stream.Close()
+		reader.Wait()
+		if deviceState != nil {
+			requireNoError(t, m.guest.Resume(t.Context(), deviceState))
+		}
+		output, _, err := m.guest.(driver.Console).ReadConsole(t.Context(), 0)
+		requireNoError(t, err)
+		marker := fmt.Sprint(step, len(output))
+		m.typeLine("echo " + marker + "-$?")
+		m.waitForConsole(marker + "-0")
+	}
 }

@@ -40,10 +40,10 @@ func connectRedis(t testing.TB, address string) *lineClient {
 	return redis
 }
 
-func (f *fixture) startRedisGuests(count int, load workload) []*redisGuest {
+func (f *fixture) startRedisGuests(count int, load workload, flags ...string) []*redisGuest {
 	var guests []*redisGuest
 	for index := range count {
-		guests = append(guests, &redisGuest{t: f.t, vm: f.createGuest(fmt.Sprint("redis-", index), ""), failures: make(chan error, 2)})
+		guests = append(guests, &redisGuest{t: f.t, vm: f.createGuest(fmt.Sprint("redis-", index), "", flags...), failures: make(chan error, 2)})
 	}
 	for _, g := range guests {
 		g.dirtier, g.writer = startWorkload(f.t, g.vm.Address, load), connectRedis(f.t, g.vm.Address)
@@ -125,9 +125,9 @@ func TestRevocationKeepsRedisClientsConnected(t *testing.T) {
 
 // The guest writes faster than the link carries, so its disk and network buffers fault too.
 func TestPostcopyKeepsHotGuestIntact(t *testing.T) {
-	runInSandbox(t, func() {
+	runForEachMover(t, func(t *testing.T, flag string) {
 		f := startFixture(t, gigabit/8, false)
-		g := f.startRedisGuests(1, workload{filled: 64, workingSet: 64, perSecond: 200})[0]
+		g := f.startRedisGuests(1, workload{filled: 64, workingSet: 64, perSecond: 200}, flag)[0]
 		f.runEvac(0, "vm", "migrate", g.vm.Spec.Name)
 		f.requireLiveMigration(g)
 		waitUntil(t, "an event reports the post-copy", func() error {
@@ -135,6 +135,40 @@ func TestPostcopyKeepsHotGuestIntact(t *testing.T) {
 			return expect(strings.Contains(events[strings.LastIndexByte(events, '\n'):], "post-copy"), "the events are\n%s", events)
 		})
 	})
+}
+
+// The target crashes while the guest is paused, so the guest continues on its source and moves later.
+func TestAbortedCutoverResumesGuest(t *testing.T) {
+	runForEachMover(t, func(t *testing.T, flag string) {
+		const targetHost = "b-1"
+		f := startFixture(t, gigabit, false)
+		g := f.startRedisGuests(1, workload{filled: 32, workingSet: 8, perSecond: 1}, flag)[0]
+		_, err := f.cluster.GetClient(sourceHost).SetFailpoint(t.Context(), &evacv1.SetFailpointRequest{
+			Name: "cutover", Armed: true, TargetHosts: []string{targetHost}, MaxHold: durationpb.New(waitTimeout),
+		})
+		requireNoError(t, err)
+		migrate := f.newCommand("vm", "migrate", g.vm.Spec.Name, "--to", targetHost)
+		requireNoError(t, migrate.Start())
+		waitUntil(t, "the cutover is held", func() error {
+			migrations := f.getHost(sourceHost).GetHost().GetMigrations()
+			return expect(len(migrations) == 1 && migrations[0].Held, "the migrations are %v", migrations)
+		})
+		requireNoError(t, f.testbed.Crash(targetHost))
+		if err := migrate.Wait(); migrate.ProcessState.ExitCode() != exitConflict {
+			t.Fatalf("the migration ended with %v, expected an abort", err)
+		}
+		g.requireProgress()
+		f.runEvac(0, "vm", "migrate", g.vm.Spec.Name, "--to", "c-1")
+		f.requireLiveMigration(g)
+	})
+}
+
+// runForEachMover passes body the flag of evac vm create that selects who moves memory.
+func runForEachMover(t *testing.T, body func(t *testing.T, flag string)) {
+	t.Parallel()
+	for _, mover := range []string{"agent", "qemu"} {
+		t.Run(mover, func(t *testing.T) { runInSandbox(t, func() { body(t, "--option=migration="+mover) }) })
+	}
 }
 
 func TestCrashKeepsAcknowledgedRedisWrites(t *testing.T) {

@@ -6,11 +6,12 @@
 //	initramfs  name of an initramfs in the image directory
 //	append     kernel command line (console=ttyS0)
 //	cpus       number of virtual CPUs (1)
+//	migration  who moves memory: agent, or qemu through its own migration stream (agent)
 //
 // Options come from API users, so none is a path or becomes part of a QEMU option list.
 //
-// QEMU maps the agent's memfd and leaves it out of its migration stream, which is then the device
-// state. It reaches the agent only through socket pairs: QMP, NBD, Ethernet frames and the serial
+// QEMU maps the agent's memfd and by default leaves it out of its migration stream, which is then
+// the device state. It reaches the agent only through socket pairs: QMP, NBD, Ethernet frames and the serial
 // console. The guest is untrusted, and every queue that it can fill is bounded.
 package qemu
 
@@ -77,6 +78,9 @@ func New(settings Settings) driver.Driver { return &qemuDriver{Settings: setting
 type options struct {
 	kernelPath, initramfsPath, commandLine string
 	cpuCount                               int
+	// isStreamed is migration=qemu. It is off by default because it is slower and less safe, and
+	// exists for comparison and as a fallback; see journal/qemu-migration.md.
+	isStreamed bool
 }
 
 func (d *qemuDriver) ValidateOptions(memoryBytes int64, values map[string]string) error {
@@ -105,8 +109,12 @@ func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (
 			if parsed.cpuCount, err = strconv.Atoi(value); err != nil || parsed.cpuCount < 1 || parsed.cpuCount > maxCPUCount {
 				err = fmt.Errorf("expected an integer from 1 to %d", maxCPUCount)
 			}
+		case "migration":
+			if parsed.isStreamed = value == "qemu"; value != "qemu" && value != "agent" {
+				err = errors.New("expected agent or qemu")
+			}
 		default:
-			err = errors.New("the qemu driver has the options kernel, initramfs, append and cpus")
+			err = errors.New("the qemu driver has the options kernel, initramfs, append, cpus and migration")
 		}
 		if err != nil {
 			return parsed, fmt.Errorf("option %.40s=%.80q: %w", key, value, err)
@@ -193,9 +201,13 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 		arguments = append(arguments, "-initrd", parsed.initramfsPath)
 	}
 	if config.IsMigrationTarget {
-		return append(arguments, "-incoming", "defer")
+		arguments = append(arguments, "-incoming", "defer")
 	}
-	return append(arguments, "-S")
+	// QEMU gets a device state only after the commit, so it may run as soon as it has loaded one.
+	if !config.IsMigrationTarget || parsed.isStreamed {
+		arguments = append(arguments, "-S")
+	}
+	return arguments
 }
 
 func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.Instance, error) {
@@ -208,10 +220,13 @@ func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.In
 	}
 	var started *instance
 	if err == nil {
-		started, err = startInstance(ctx, config, exec.Command(d.BinaryPath, d.buildArguments(config, parsed)...))
+		started, err = startInstance(ctx, config, parsed.isStreamed, exec.Command(d.BinaryPath, d.buildArguments(config, parsed)...))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start guest %s: %w", config.Name, err)
+	}
+	if parsed.isStreamed {
+		return streamInstance{started}, nil
 	}
 	return started, nil
 }

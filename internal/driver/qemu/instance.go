@@ -26,14 +26,15 @@ var errClosed = errors.New("guest instance was closed")
 // instance implements driver.Instance and driver.Console.
 type instance struct {
 	*console
-	config   driver.Config
-	mapping  driver.Mapping
-	process  *process
-	monitor  *monitor
-	disk     *nbd.Server
-	link     *link
-	throttle *throttle
-	// incoming is the migration stream of a target until Resume.
+	config     driver.Config
+	isStreamed bool
+	mapping    driver.Mapping
+	process    *process
+	monitor    *monitor
+	disk       *nbd.Server
+	link       *link
+	throttle   *throttle
+	// incoming is the migration stream of a target.
 	incoming *net.UnixConn
 
 	// ctx ends, with the first cause, when the instance starts to terminate.
@@ -50,8 +51,8 @@ type instance struct {
 	pausedState []byte
 }
 
-func startInstance(ctx context.Context, config driver.Config, qemu *exec.Cmd) (*instance, error) {
-	i := &instance{config: config, disk: nbd.NewServer(config.Disk, config.DiskBytes), done: make(chan struct{}), turn: make(chan struct{}, 1)}
+func startInstance(ctx context.Context, config driver.Config, isStreamed bool, qemu *exec.Cmd) (*instance, error) {
+	i := &instance{config: config, isStreamed: isStreamed, disk: nbd.NewServer(config.Disk, config.DiskBytes), done: make(chan struct{}), turn: make(chan struct{}, 1)}
 	diskConnection, err := i.launchProcess(qemu)
 	if err != nil {
 		i.closeResources()
@@ -125,8 +126,13 @@ func (i *instance) closeResources() {
 }
 
 func (i *instance) configureMachine(ctx context.Context) (err error) {
-	err = i.monitor.executeCommands(ctx, command{Name: "qmp_capabilities"}, newCapabilitiesCommand("events", "x-ignore-shared"),
-		command{Name: "migrate-set-parameters", Arguments: arguments{"max-bandwidth": int64(1) << 40, "announce-rounds": 0}})
+	capabilities := newCapabilitiesCommand("events", "x-ignore-shared")
+	parameters := arguments{"max-bandwidth": int64(1) << 40, "announce-rounds": 0}
+	if i.isStreamed {
+		capabilities = newCapabilitiesCommand("events", "postcopy-ram", "pause-before-switchover")
+		parameters["downtime-limit"] = downtimeLimitMilliseconds
+	}
+	err = i.monitor.executeCommands(ctx, command{Name: "qmp_capabilities"}, capabilities, command{Name: "migrate-set-parameters", Arguments: parameters})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"evac/internal/ids"
 	"evac/internal/wire"
@@ -28,7 +29,8 @@ const (
 // deviceState is encoded with package wire.
 type deviceState struct {
 	Version int
-	// Machine is QEMU's migration stream, with the disk requests that must be issued again.
+	// Machine is QEMU's migration stream, with the disk requests that must be issued again. It is
+	// empty if the agent carries that stream.
 	Machine []byte
 	// Frames are input that the guest may not have received.
 	Frames  [][]byte
@@ -39,6 +41,9 @@ func decodeDeviceState(data []byte) (deviceState, error) {
 	state, err := wire.Decode[deviceState](data)
 	if err == nil && state.Version != deviceStateVersion {
 		err = fmt.Errorf("device state has version %d, expected %d", state.Version, deviceStateVersion)
+	}
+	if offset := state.Console.Offset; err == nil && (offset < 0 || offset > math.MaxInt64/2) {
+		err = fmt.Errorf("device state has the invalid console offset %d", offset)
 	}
 	return state, err
 }
@@ -118,6 +123,9 @@ func (i *instance) saveState(ctx context.Context) (state deviceState, err error)
 }
 
 func (i *instance) saveMachine(ctx context.Context) ([]byte, error) {
+	if i.isStreamed {
+		return nil, i.monitor.executeCommands(ctx, command{Name: "stop"})
+	}
 	stream, err := i.monitor.openStream(ctx, "migrate", command{Name: "stop"})
 	if err != nil {
 		return nil, err
@@ -164,6 +172,9 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 }
 
 func (i *instance) loadMachine(state deviceState) error {
+	if i.isStreamed {
+		return i.continueMachine(i.ctx, state.Frames)
+	}
 	defer i.incoming.Close()
 	if _, err := i.incoming.Write(state.Machine); err != nil {
 		return fmt.Errorf("write QEMU's migration stream: %w", err)

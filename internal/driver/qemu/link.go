@@ -213,11 +213,13 @@ func (l *link) closeInput() {
 			if unreadBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ); err != nil || unreadBytes == 0 {
 				return
 			}
-			// time.Sleep would take at least a millisecond in an idle process.
-			_ = unix.Nanosleep(&unix.Timespec{Nsec: retryInterval.Nanoseconds()}, nil)
+			sleepBriefly()
 		}
 	})
 }
+
+// sleepBriefly avoids time.Sleep, which takes at least a millisecond in an idle process.
+func sleepBriefly() { _ = unix.Nanosleep(&unix.Timespec{Nsec: retryInterval.Nanoseconds()}, nil) }
 
 // collectFrames must follow the stop of the guest. It returns the input that the guest may not
 // have received, after the guest's output has been passed on.

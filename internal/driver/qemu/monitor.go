@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -182,7 +183,8 @@ func (m *monitor) openStream(ctx context.Context, name string, setup ...command)
 }
 
 func (s machineState) isMigrationOver() bool {
-	return s.migrationStatus == "completed" || s.migrationStatus == "failed" || s.migrationStatus == "cancelled" //nolint:misspell // QEMU's spelling.
+	// Nothing recovers a paused post-copy.
+	return slices.Contains([]string{"completed", "failed", "postcopy-paused", "cancelled"}, s.migrationStatus) //nolint:misspell // QEMU's spelling.
 }
 
 // waitForMigration returns nil if the migration ends with success.
