@@ -89,13 +89,16 @@ func (r *checkResult) checkRestarts(records []*record) {
 	}
 	for index := 1; index < len(boots); index++ {
 		previous, next := boots[index-1], boots[index]
-		isPermitted := slices.ContainsFunc(r.windows, func(w *window) bool {
+		windowIndex := slices.IndexFunc(r.windows, func(w *window) bool {
 			return w.permitsRestart && w.start <= next.first.End && w.end >= previous.last.End &&
 				(len(w.hosts) == 0 || slices.Contains(w.hosts, previous.lastHost) || causes[next.id] == "postcopy_failure")
 		})
-		r.judge(promiseNoRestart, isPermitted, next.first, "boot %s on host %s ended at %s, cause %q", previous.id, previous.lastHost, formatTime(previous.last.End), causes[next.id])
+		r.judge(promiseNoRestart, windowIndex >= 0, next.first, "boot %s on host %s ended at %s, cause %q", previous.id, previous.lastHost, formatTime(previous.last.End), causes[next.id])
 		r.judge(promiseRestartEvent, causes[next.id] != "", next.first, "boot %s has no restarted event with a cause", next.id)
 		w := r.findWindow(previous.last.End)
+		if windowIndex >= 0 {
+			w = r.windows[windowIndex]
+		}
 		w.restartTimes = append(w.restartTimes, time.Duration(next.first.End-previous.last.End)*time.Microsecond)
 	}
 	for _, entry := range records {
