@@ -16,8 +16,6 @@ const (
 	// startDelay keeps a first fill away from the boot or the evacuation that brought the guest.
 	startDelay    = 3 * time.Second
 	renewInterval = 10 * time.Second
-	// maxFailedRenewals is the number of consecutive timeouts after which a holder is replaced.
-	maxFailedRenewals = 2
 	// relocationDelay is how long a copy is kept outside the preferred zones, for example after
 	// its VM moved into the holder's zone. More notices are likely soon after a first one.
 	relocationDelay = 5 * time.Minute
@@ -153,8 +151,8 @@ func (c *Copy) isSuspended() bool {
 // holderState belongs to the maintainHolder goroutine.
 type holderState struct {
 	// stopUploader returns when the uploader has ended.
-	stopUploader       func()
-	failedRenewalCount int
+	stopUploader func()
+	renewTime    time.Time
 	// failedHolder is not chosen in the next attempt.
 	failedHolder   ids.HostID
 	relocationTime time.Time
@@ -165,7 +163,7 @@ func (c *Copy) maintainHolder() {
 	if workqueue.Sleep(c.ctx, startDelay) != nil {
 		return
 	}
-	state := holderState{stopUploader: c.startUploader(c.getLocation()), relocationTime: time.Now().Add(relocationDelay)}
+	state := holderState{stopUploader: c.startUploader(c.getLocation()), renewTime: time.Now(), relocationTime: time.Now().Add(relocationDelay)}
 	defer func() { state.stopUploader() }()
 	var publishedHolder ids.HostID
 	for isPublished := false; ; {
@@ -191,7 +189,8 @@ func (c *Copy) getLocation() location {
 	return c.location
 }
 
-// renewCopy extends the lease, or gives the copy up.
+// renewCopy extends the lease, or gives the copy up. Timeouts alone do that only when the lease has
+// ended, because new fills would add to the overload that is their usual cause.
 func (c *Copy) renewCopy(state *holderState) {
 	held := c.getLocation()
 	if held.Holder == 0 {
@@ -201,12 +200,11 @@ func (c *Copy) renewCopy(state *holderState) {
 	defer cancel()
 	reply, err := renewMethod.Call(ctx, c.manager.config.Transport, held.Holder, held.ID)
 	if err == nil || c.ctx.Err() != nil {
-		state.failedRenewalCount = 0
+		state.renewTime = time.Now()
 		c.updateLoadRate(held.Holder, reply)
 		return
 	}
-	state.failedRenewalCount++
-	if errors.Is(err, errUnknownCopy) || state.failedRenewalCount >= maxFailedRenewals || !c.manager.isHolderAvailable(held.Holder) {
+	if errors.Is(err, errUnknownCopy) || time.Since(state.renewTime) > leaseDuration || !c.manager.isHolderAvailable(held.Holder) {
 		// During a migration, a target that is the holder removes the copy on purpose.
 		if !c.isSuspended() {
 			c.manager.config.Logger.Info("standby copy lost", "vm", c.guest.Name, "holder", held.Holder, "error", err)
@@ -257,5 +255,5 @@ func (c *Copy) setLocation(state *holderState, next location) {
 	}
 	c.mu.Unlock()
 	c.manager.removeCopy(previous)
-	state.stopUploader, state.failedRenewalCount = c.startUploader(next), 0
+	state.stopUploader, state.renewTime = c.startUploader(next), time.Now()
 }

@@ -129,7 +129,7 @@ func TestHolderFaultDuringLoadCostsOnlyTime(t *testing.T) {
 					if sentFraction := attempt.finishAttempt(); sentFraction < maxHotFraction {
 						t.Errorf("the source sent only %.3f of the memory, so the fault had no effect", sentFraction)
 					}
-					time.Sleep(time.Minute)
+					time.Sleep(leaseDuration + 2*renewInterval)
 					requireOnlyHotPagesSent(t, guest.migrateGuest(guest.waitUntilFilled()))
 				})
 			})
