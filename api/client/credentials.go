@@ -40,13 +40,18 @@ func LoadCredentials(path string) (Credentials, error) {
 	return credentials, nil
 }
 
-// Save writes the credentials to path. A new file gets mode 0600.
+// Save writes the credentials to path and syncs the file. A new file gets mode 0600.
 func (c Credentials) Save(path string) error {
 	data, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode credentials: %w", err)
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(data, '\n'))
+	return errors.Join(err, file.Close())
 }
 
 // parseCertificatePool validates all fields and returns a pool with the CA certificate.

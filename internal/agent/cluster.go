@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/durable"
 	"evac/internal/pki"
 	"evac/internal/workqueue"
 )
@@ -54,7 +55,7 @@ func InitCluster(dataDirectory string, settings pki.Settings) (string, error) {
 	}
 	if err := errors.Join(
 		BootstrapCatalog(vfs.Default, dataDirectory),
-		os.WriteFile(filepath.Join(dataDirectory, JoinTokenFile), []byte(token+"\n"), 0o600),
+		durable.ReplaceFile(vfs.Default, filepath.Join(dataDirectory, JoinTokenFile), []byte(token+"\n")),
 		credentials.Save(filepath.Join(dataDirectory, CredentialsFile)),
 	); err != nil {
 		return "", err
@@ -63,7 +64,7 @@ func InitCluster(dataDirectory string, settings pki.Settings) (string, error) {
 }
 
 func createPrivateDirectory(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, path); err != nil {
 		return err
 	}
 	return os.Chmod(path, 0o700)

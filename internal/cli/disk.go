@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/durable"
 	"evac/internal/units"
 )
 
@@ -118,7 +120,7 @@ func (s *session) exportImage(ctx context.Context, name, path string) error {
 	if err := errors.Join(stream.Err(), file.Truncate(offset), file.Sync()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return durable.RenameFile(vfs.Default, file.Name(), path)
 }
 
 // createVMFromImage creates the VM stopped and imports the image. It never writes to the disk of a

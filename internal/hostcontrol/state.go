@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/durable"
 	"evac/internal/notice"
 )
 
@@ -144,20 +145,9 @@ func loadInputs(files vfs.FS, directory string, now time.Time) (stateInputs, err
 // saveInputs replaces the state file atomically and durably.
 func saveInputs(files vfs.FS, directory string, inputs stateInputs) error {
 	inputs.Version = stateFileVersion
-	path := files.PathJoin(directory, stateFileName)
-	file, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	data, err := json.Marshal(inputs)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(inputs), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := files.Rename(path+".new", path); err != nil {
-		return err
-	}
-	parent, err := files.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.ReplaceFile(files, files.PathJoin(directory, stateFileName), append(data, '\n'))
 }

@@ -7,13 +7,16 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/durable"
 	"evac/internal/wire"
 )
 
 const cacheFileName = "members"
 
-// cacheFile is the CBOR content of the cache. It is replaced atomically but not synced: after a
-// power loss that corrupts it, the node joins through its seeds or is contacted by its peers.
+// cacheFile is the CBOR content of the cache. It is synced, because after a power loss of every host
+// it may be the only way to find the cluster: the seeds may have been replaced long ago.
 type cacheFile struct {
 	Version int
 	Members []cachedMember
@@ -61,8 +64,5 @@ func (t *table) saveCache(path string) error {
 		}
 	}
 	t.mu.RUnlock()
-	if err := os.WriteFile(path+".tmp", wire.Encode(file), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return durable.ReplaceFile(vfs.Default, path, wire.Encode(file))
 }

@@ -20,6 +20,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/pki"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -104,6 +105,12 @@ func Start(config Config) (*Gossip, error) {
 		return nil, fmt.Errorf("start gossip on %s: %w", getGossipAddress(local.Address), err)
 	}
 	g.workers.Go(func() { g.runMaintenance(seeds) })
+	// A slow sync must not delay announcements.
+	g.workers.Go(func() {
+		for workqueue.Sleep(g.ctx, maintenanceInterval) == nil {
+			g.saveCacheIfDirty()
+		}
+	})
 	return g, nil
 }
 
@@ -176,6 +183,10 @@ func (g *Gossip) Resolve(id ids.HostID) (netip.AddrPort, bool) {
 	member, ok := g.table.getMember(id)
 	return member.Address, ok
 }
+
+// ListSupersededByName returns the older members at other addresses that have the local name and that
+// gossip does not yet take for dead.
+func (g *Gossip) ListSupersededByName() []Member { return g.table.listSupersededByName() }
 
 // Subscribe calls callback after a member is added or changes. The callback must not block; it may
 // call the Directory.
@@ -252,7 +263,6 @@ func (g *Gossip) runMaintenance(seeds []seed) {
 		if isSlowRound {
 			g.table.removeExpiredMembers()
 		}
-		g.saveCacheIfDirty()
 		for isWaiting := true; isWaiting; {
 			select {
 			case <-g.ctx.Done():

@@ -213,3 +213,21 @@ func BenchmarkConvergence400(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+func TestHostReclaimsItsIDAfterItsCopyStops(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	observer, original := c.startNode(1, 0, ""), c.startNode(2, 1, "", 0)
+	waitUntilConverged(t, observer, original)
+	isResolvedTo := func(index int) func() bool {
+		return func() bool {
+			member, _ := observer.GetMember(2)
+			return member.Alive && member.Address == c.getAddress(index)
+		}
+	}
+	duplicate := c.startNode(2, 2, "", 0, 1)
+	waitUntil(t, "the copy has superseded the original", isResolvedTo(2))
+	waitUntil(t, "the original knows the copy", func() bool { return original.list.NumMembers() == 3 })
+	duplicate.Leave()
+	waitUntil(t, "the original is alive again", isResolvedTo(1))
+}

@@ -80,7 +80,10 @@ func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.Hos
 	defer t.mu.Unlock()
 	id, local := reported.Member.ID, t.local
 	// The local process has bound its address, which proves that it is the newer one.
-	if reported.Member.Address == local.Member.Address && reported.Generation > local.Generation {
+	// So does the death of another process with the local ID, which peers would otherwise keep
+	// resolving the ID to.
+	isPredecessor := reported.Member.Address == local.Member.Address || id == local.Member.ID && !reachable
+	if isPredecessor && reported.Generation > local.Generation {
 		local.Generation = reported.Generation + 1
 		changed = append(changed, local.Member.ID)
 	}
@@ -170,6 +173,17 @@ func (t *table) listAliveMembers() []Member {
 		sortMembers(t.alive)
 	}
 	return t.alive
+}
+
+func (t *table) listSupersededByName() (members []Member) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, e := range t.entries {
+		if e.reachable && e.Generation < t.local.Generation && e.conflictsWith(t.local) && e.Member.Address != t.local.Member.Address {
+			members = append(members, e.Member)
+		}
+	}
+	return members
 }
 
 // isAddressAliveLocked reports whether an alive member has the node address.

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"evac/internal/durable"
 	"evac/internal/ids"
 	"evac/internal/wire"
 )
@@ -137,7 +138,7 @@ func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error)
 		fs = vfs.Default
 	}
 	path := fs.PathJoin(directory, "raft")
-	if err := createDirectory(fs, path); err != nil {
+	if err := durable.CreateDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create consensus store %s: %w", path, err)
 	}
 	// The store is read only at startup, so it needs almost no block cache.
@@ -157,25 +158,6 @@ func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error)
 		return nil, errors.Join(fmt.Errorf("consensus store %s: %w", path, err), db.Close())
 	}
 	return s, nil
-}
-
-// createDirectory creates path and its parents durably.
-func createDirectory(fs vfs.FS, path string) error {
-	parentPath := fs.PathDir(path)
-	if _, err := fs.Stat(path); err == nil || parentPath == path {
-		return nil
-	}
-	if err := createDirectory(fs, parentPath); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	parent, err := fs.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (s *store) loadHostRecord() error {

@@ -24,6 +24,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/durable"
 	"evac/internal/wire"
 )
 
@@ -121,33 +124,14 @@ func newAuthority(record authorityRecord) (*Authority, error) {
 
 // Save writes the Authority atomically and durably. It creates directory if necessary.
 func (a *Authority) Save(directory string) error {
-	if err := writeFileAtomically(directory, authorityFileName, wire.Encode(a.record)); err != nil {
+	err := durable.CreateDirectory(vfs.Default, directory)
+	if err == nil {
+		err = durable.ReplaceFile(vfs.Default, filepath.Join(directory, authorityFileName), wire.Encode(a.record))
+	}
+	if err != nil {
 		return fmt.Errorf("save cluster authority: %w", err)
 	}
 	return nil
-}
-
-func writeFileAtomically(directory, name string, data []byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directory, name+".*.tmp")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(directory, name)); err != nil {
-		return err
-	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // GetClusterID returns a public identifier: a prefix of the hash of the CA certificate.

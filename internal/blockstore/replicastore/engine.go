@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/durable"
 	"evac/internal/ids"
 )
 
@@ -55,7 +56,7 @@ func Open(config Config) (*Engine, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{})}
-	if err := e.directory.createDirectory(); err != nil {
+	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create replica directory %s: %w", config.Directory, err)
 	}
 	if err := e.recoverState(); err != nil {

@@ -1,0 +1,78 @@
+// Package durable changes files and directories so that the change survives a power loss.
+//
+// An fsync of a file does not cover its directory entry, so every function that creates, renames or
+// removes an entry also syncs the parent directory. Files get mode 0600 and directories 0700.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(files vfs.FS, path string) error {
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates path and its parents, unless they exist.
+func CreateDirectory(files vfs.FS, path string) error {
+	parent := files.PathDir(path)
+	if _, err := files.Stat(path); err == nil || parent == path {
+		return nil
+	}
+	if err := CreateDirectory(files, parent); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(files, parent)
+}
+
+// OpenFile opens or creates a file. The caller syncs the file and its directory.
+func OpenFile(files vfs.FS, path string) (vfs.File, error) {
+	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// vfs creates files with mode 0666.
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		if err := syscall.Fchmod(int(descriptor), 0o600); err != nil {
+			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), file.Close())
+		}
+	}
+	return file, nil
+}
+
+// ReplaceFile atomically creates or replaces a file. Calls for one path must not overlap.
+func ReplaceFile(files vfs.FS, path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	if err := files.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := OpenFile(files, temporaryPath)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return RenameFile(files, temporaryPath, path)
+}
+
+// RenameFile renames a file or directory within its parent directory.
+func RenameFile(files vfs.FS, oldPath, newPath string) error {
+	if err := files.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(files, files.PathDir(newPath))
+}
