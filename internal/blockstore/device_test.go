@@ -253,6 +253,18 @@ func TestCorruptBlockIsReadElsewhereAndRepaired(t *testing.T) {
 	})
 }
 
+func TestScrubRepairsBlocksThatAreNeverRead(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.corruptBlock(2, 4)
+		c.corruptBlock(2, testBlockCount-1)
+		time.Sleep(firstScrubDelay)
+		c.waitUntil("the blocks are repaired", func() bool { return c.hosts[2].store.GetUsage().CorruptBlocksRepaired == 2 })
+		c.requireIdenticalReplicas(device)
+	})
+}
+
 func TestReadNeverReturnsUnacknowledgedWrite(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(4, 1)

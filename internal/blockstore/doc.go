@@ -42,4 +42,5 @@
 // others are busy. A rebuild that waits for its turn moves to a host whose link is free.
 //
 // A block that fails its checksum is read from another replica and repaired in the background.
+// A slow scrub finds such blocks among those that no guest reads.
 package blockstore

@@ -122,6 +122,7 @@ func Open(config Config) (*Store, error) {
 		controllers: make(map[ids.VMID]*controller),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.runScrub)
 	s.registerHandlers()
 	s.subscriptions = []func(){
 		config.Groups.OnChange(ids.KindDisk, s.handleGroupChange),

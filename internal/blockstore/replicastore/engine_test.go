@@ -350,3 +350,15 @@ func TestOpenDiscardsTruncatedReplicaAndRejectsCorruptManifest(t *testing.T) {
 		t.Fatalf("error is %v, expected a checksum mismatch", err)
 	}
 }
+
+func TestMissingManifestKeepsReplicaFiles(t *testing.T) {
+	engine := openEngine(t, vfs.NewMem())
+	replica, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, State{})
+	requireNoError(t, err)
+	engine.Close()
+	requireNoError(t, engine.directory.removeFile(manifestName))
+	_, err = Open(engine.config)
+	requireError(t, err, fs.ErrNotExist)
+	_, err = engine.directory.readFile(getReplicaName(replica.fileID))
+	requireNoError(t, err)
+}

@@ -107,6 +107,23 @@ func (r *Replica) validateExtent(extent int64) error {
 	return nil
 }
 
+// FindAllocatedExtent returns the lowest written extent that is not less than first.
+func (r *Replica) FindAllocatedExtent(first int64) (int64, bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.blocks.findAllocatedExtent(first)
+}
+
+// ReadExtent returns the blocks of extent, with their checksums verified.
+func (r *Replica) ReadExtent(extent int64) ([]Block, error) {
+	if err := r.validateExtent(extent); err != nil {
+		return nil, err
+	}
+	first := extent * ExtentBlockCount
+	blocks, _, err := r.ReadBlocks(first, min(ExtentBlockCount, r.sizeBytes/BlockSize-first))
+	return blocks, err
+}
+
 // ListDigests returns the digests of the first maxCount allocated extents from first on.
 func (r *Replica) ListDigests(first int64, maxCount int) ([]ExtentDigest, error) {
 	if err := r.validateExtent(first); err != nil {
@@ -114,9 +131,7 @@ func (r *Replica) ListDigests(first int64, maxCount int) ([]ExtentDigest, error)
 	}
 	var digests []ExtentDigest
 	for len(digests) < maxCount {
-		r.mu.RLock()
-		extent, ok := r.blocks.findAllocatedExtent(first)
-		r.mu.RUnlock()
+		extent, ok := r.FindAllocatedExtent(first)
 		if !ok {
 			break
 		}
@@ -133,19 +148,15 @@ func (r *Replica) ListDigests(first int64, maxCount int) ([]ExtentDigest, error)
 // ReadDifference returns the blocks of extent whose stamps differ from peerStamps, which is a
 // result of ReadStamps. The stamp of a corrupt block is unreliable, so it is returned as zero.
 func (r *Replica) ReadDifference(extent int64, peerStamps []diskrecord.Stamp) ([]Block, error) {
-	if err := r.validateExtent(extent); err != nil {
-		return nil, err
-	}
 	if len(peerStamps) == 0 {
 		peerStamps = make([]diskrecord.Stamp, ExtentBlockCount)
 	}
 	if len(peerStamps) != ExtentBlockCount {
 		return nil, fmt.Errorf("stamp count is %d, expected %d: %w", len(peerStamps), ExtentBlockCount, ErrInvalidArgument)
 	}
-	first := extent * ExtentBlockCount
-	blocks, _, err := r.ReadBlocks(first, min(ExtentBlockCount, r.sizeBytes/BlockSize-first))
+	blocks, err := r.ReadExtent(extent)
 	blocks = slices.DeleteFunc(blocks, func(block Block) bool {
-		return block.Stamp == peerStamps[block.Index-first] && (!block.Corrupt || !block.Stamp.IsZero())
+		return block.Stamp == peerStamps[block.Index%ExtentBlockCount] && (!block.Corrupt || !block.Stamp.IsZero())
 	})
 	for position := range blocks {
 		if blocks[position].Corrupt {

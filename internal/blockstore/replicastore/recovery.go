@@ -77,15 +77,26 @@ func (e *Engine) recoverState() (err error) {
 	return nil
 }
 
-func (e *Engine) readManifest() (manifest, error) {
+// readManifest fails if replica files exist without a valid manifest. They cannot be used, but may be
+// the last copies, so only the operator removes them.
+func (e *Engine) readManifest() (stored manifest, err error) {
 	data, err := e.directory.readFile(manifestName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return manifest{}, nil
+	switch {
+	case err == nil:
+		stored, err = decodeManifest(data)
+	case errors.Is(err, fs.ErrNotExist):
+		// The first manifest is durable before the first replica is created.
+		names, listErr := e.directory.fs.List(e.directory.path)
+		if listErr != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, replicaNamePrefix) }) {
+			return stored, listErr
+		}
+	default:
+		return stored, err
 	}
 	if err != nil {
-		return manifest{}, err
+		return stored, fmt.Errorf("%w; if the disks have copies on other hosts, remove this directory and restart", err)
 	}
-	return decodeManifest(data)
+	return stored, nil
 }
 
 // loadReplica opens a replica of the manifest, unless its file is missing or truncated.
