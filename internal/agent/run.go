@@ -7,8 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +52,8 @@ type Config struct {
 	StandbyOptions   standby.Options
 	EnableFailpoints bool
 	MigrationOptions migration.Options
+	// AllowOvercommit accepts capacities in Member that exceed those of the machine.
+	AllowOvercommit bool
 	// Notices is nil unless the agent polls a cloud for revocation notices.
 	Notices *notice.Config
 	// Webhook and Metrics may be nil.
@@ -73,17 +73,27 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
+	lock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !config.AllowOvercommit {
+		if err := validateCapacities(config.Member, config.DataDirectory); err != nil {
+			return err
+		}
+	}
 	for {
+		if err := removeDisposableFiles(config.DataDirectory); err != nil {
+			return err
+		}
 		err := runIdentity(ctx, config, authority)
 		if !errors.Is(err, multiraft.ErrRolledBack) {
 			return err
 		}
-		// The disks go first: if this is interrupted, the Raft store still proves the rollback.
 		config.Logger.Error("the data directory is older than what this host has acknowledged; erasing it and rejoining as a new host", "error", err)
-		for _, directory := range []string{diskDirectory, raftDirectory} {
-			if err := removeAtomically(filepath.Join(config.DataDirectory, directory)); err != nil {
-				return err
-			}
+		if err := discardIdentity(config.DataDirectory); err != nil {
+			return err
 		}
 	}
 }
@@ -102,21 +112,15 @@ func joinUnlessDrained(ctx context.Context, config Config) (*pki.Authority, erro
 	return JoinCluster(ctx, config.DataDirectory, config.TokenFile, config.Seeds, config.Logger)
 }
 
-// removeAtomically never leaves a part of the directory under its name.
-func removeAtomically(directory string) error {
-	discarded := directory + ".discarded"
-	if err := errors.Join(os.RemoveAll(discarded), os.Rename(directory, discarded)); err != nil {
-		return err
-	}
-	return os.RemoveAll(discarded)
-}
-
 // runIdentity runs the agent under the host ID that the data directory has now.
 func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (err error) {
 	var cleanup cleanupStack
 	defer func() { err = errors.Join(err, cleanup.run()) }()
 	member, logger := config.Member, config.Logger
 	if member.ID, err = LoadHostID(vfs.Default, config.DataDirectory); err != nil {
+		return err
+	}
+	if err := recordAddress(ctx, config.DataDirectory, authority, member.ID, member.Address); err != nil {
 		return err
 	}
 	link := linksched.New(member.LinkBytesPerSecond)
@@ -156,7 +160,9 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	cleanup.pushFallible(node.Close)
 	cleanup.push(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
-		cleanup.push(startNoticeWatch(ctx, *config.Notices, node.Controller, logger))
+		cleanup.push(startTask(ctx, func(ctx context.Context) {
+			notice.Watch(ctx, *config.Notices, logger, func(current notice.Notice) { node.Controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
+		}))
 	}
 
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String())
@@ -165,8 +171,9 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	}
 	server := newHTTPServer(node, authority, logger)
 	cleanup.pushFallible(server.Close)
-	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.ServeTLS(listener, "", "") }()
+	failures := make(chan error, 2)
+	go func() { failures <- server.ServeTLS(listener, "", "") }()
+	cleanup.push(startTask(ctx, func(ctx context.Context) { failures <- watchName(ctx, gossip, authority, logger) }))
 	if config.Metrics != nil {
 		node.Metrics.Overlay = endpoint
 		cleanup.push(config.Metrics.SetSource(node.Metrics))
@@ -189,7 +196,7 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		return nil
 	case <-node.Groups.Failed():
 		return node.Groups.Err()
-	case err := <-serveErrors:
+	case err := <-failures:
 		return err
 	}
 }
@@ -203,12 +210,13 @@ func newHTTPServer(node *Node, authority *pki.Authority, logger *slog.Logger) *h
 	}
 }
 
-func startNoticeWatch(ctx context.Context, config notice.Config, controller *hostcontrol.Controller, logger *slog.Logger) (stop func()) {
+// startTask runs task in the background. stop cancels its context and waits for it.
+func startTask(ctx context.Context, task func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		notice.Watch(ctx, config, logger, func(current notice.Notice) { controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
+		task(ctx)
 	}()
 	return func() {
 		cancel()

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -129,7 +130,10 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
 			agent.LimitProcessors(config.Member.LinkBytesPerSecond)
-			return agent.Run(ctx, config)
+			if err = agent.Run(ctx, config); errors.Is(err, agent.ErrInvalidSetup) {
+				return exitError{err, exitUsage}
+			}
+			return err
 		},
 	}
 	node.register(command)
@@ -137,6 +141,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.StringVar(&config.Member.Zone, "zone", "default", "failure zone of this host")
 	flags.Var(newBytesFlag(&config.Member.MemoryBytes), "memory", "memory for guests, such as 180GiB")
 	flags.Var(newBytesFlag(&config.Member.DiskBytes), "disk", "space for disk replicas and standby files, such as 8TiB")
+	flags.BoolVar(&config.AllowOvercommit, "allow-overcommit", false, "accept a --memory or --disk above what the machine has; guests and disks fail if it runs out")
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
 	notices.register(command)

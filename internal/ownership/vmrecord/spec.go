@@ -8,11 +8,11 @@ import (
 	"evac/internal/wire"
 )
 
-// Limits of a Spec.
+// Limits of a Spec. The maximum sizes are those of a memory.Region and of a disk replica.
 const (
 	MinMemoryBytes = 1 << 20
-	MaxMemoryBytes = 4 << 40
-	MaxDiskBytes   = 64 << 40
+	MaxMemoryBytes = 1 << 40
+	MaxDiskBytes   = 8 << 40
 	maxMapEntries  = 64
 	maxKeyLength   = 128
 	maxValueLength = 1024
@@ -56,10 +56,10 @@ func (s Spec) findViolation() error {
 		return err
 	}
 	if s.MemoryBytes < MinMemoryBytes || s.MemoryBytes > MaxMemoryBytes {
-		return fmt.Errorf("memory of %d bytes is not between 1 MiB and 4 TiB", s.MemoryBytes)
+		return fmt.Errorf("memory of %d bytes is not between 1 MiB and 1 TiB", s.MemoryBytes)
 	}
 	if s.DiskBytes <= 0 || s.DiskBytes > MaxDiskBytes {
-		return fmt.Errorf("disk of %d bytes is not between 4 KiB and 64 TiB", s.DiskBytes)
+		return fmt.Errorf("disk of %d bytes is not between 4 KiB and 8 TiB", s.DiskBytes)
 	}
 	if s.AntiAffinityGroup != "" {
 		if err := ValidateName("anti-affinity group", s.AntiAffinityGroup); err != nil {
