@@ -104,6 +104,9 @@ func (s *Server) answerOption(option uint32, data []byte, clientFlags uint32) (r
 		return reply, true
 	case optionAbort:
 	case optionList:
+		if len(data) > 0 {
+			return appendOptionReply(nil, option, replyInvalid), false
+		}
 		reply = appendOptionReply(nil, option, replyServer, uint32(0))
 	case optionInfo, optionGo:
 		if !isValidInfoRequest(data) {

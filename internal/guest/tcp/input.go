@@ -108,7 +108,8 @@ func (s *Stack) handleSynchronizedSegment(id ConnectionID, received *segment) {
 		s.state.openCount++
 		s.recordProgress(id)
 	}
-	if isBefore(c.sendMaximum, received.acknowledgment) {
+	// RFC 5961, section 5.2: a segment of this connection trails by at most what can be in flight.
+	if isBefore(c.sendMaximum, received.acknowledgment) || isBefore(received.acknowledgment, c.sendUnacknowledged-maximumCongestionWindow) {
 		s.requestAck(id)
 		return
 	}

@@ -202,6 +202,16 @@ func TestInexactResetGetsChallengeAck(t *testing.T) {
 	p.expectState(stateClosed)
 }
 
+func TestDataWithImpossiblyOldAcknowledgmentGetsChallengeAck(t *testing.T) {
+	p := newTestPeer(t, 1)
+	p.sendSegment(flagACK, 0, -maximumCongestionWindow-1, []byte("stale"))
+	p.expectOneSegment(0, 0)
+	p.sendSegment(flagACK, 0, -1000, []byte("valid"))
+	if string(p.received) != "valid" {
+		t.Fatalf("received %q, expected \"valid\"", p.received)
+	}
+}
+
 func TestTimersExpireInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := New(arena.NewLayout(make([]byte, 512<<10)), Config{})
