@@ -183,6 +183,8 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 		"-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,dump=off,size=%d,mem-path=/proc/self/fd/%d", config.MemoryBytes, memoryDescriptor),
 		// The target must run after loading although the source was stopped.
 		"-global", "migration.store-global-state=off",
+		// Nothing would wake a suspended guest.
+		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorDescriptor), "-mon", "chardev=monitor,mode=control",
 		"-chardev", fmt.Sprintf("socket,id=console,fd=%d", consoleDescriptor), "-serial", "chardev:console",
 		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d", diskDescriptor),

@@ -168,6 +168,13 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 	if i.state != statePaused || !bytes.Equal(encoded, i.pausedState) {
 		return i.wrapError("resume", errors.New("it is not paused with this device state"))
 	}
+	// QEMU restarts a guest that it has stopped itself when its migration is canceled. Requests
+	// that the suspended disk has failed since then would stop the guest again after "cont".
+	if i.isStreamed {
+		if err := i.monitor.executeCommands(ctx, command{Name: "stop"}); err != nil {
+			return i.wrapError("resume", err)
+		}
+	}
 	return i.wrapError("resume", i.continueMachine(ctx, state.Frames))
 }
 

@@ -184,7 +184,7 @@ func (m *monitor) openStream(ctx context.Context, name string, setup ...command)
 
 func (s machineState) isMigrationOver() bool {
 	// Nothing recovers a paused post-copy.
-	return slices.Contains([]string{"completed", "failed", "postcopy-paused", "cancelled"}, s.migrationStatus) //nolint:misspell // QEMU's spelling.
+	return slices.Contains([]string{"completed", "failed", "postcopy-paused", "cancelled"}, s.migrationStatus)
 }
 
 // waitForMigration returns nil if the migration ends with success.
