@@ -58,4 +58,5 @@ the life of the failed boot.
 
 One `repeated-waves` run failed the byte cross-check with 34.9 GB reported against 24.9 GB counted. Polls
 of one host that were 0.03 to 7 ms apart had been recorded in the wrong order, and each small decrease
-was taken for a restart of the counter. The limits are unchanged; only a fall by half is a restart now.
+was taken for a restart of the counter. The limits are unchanged. The first fix ignored every fall of less
+than half; a review found that too lenient, so the samples must also be within 100 ms.

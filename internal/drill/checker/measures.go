@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"evac/internal/drill/history"
 )
@@ -113,9 +114,9 @@ type counterSeries struct {
 }
 
 func (s *counterSeries) addSample(t history.Time, value int64, restarted bool) {
-	// Two concurrent polls can be answered in one order and recorded in the other. A counter that
-	// has started again, as after a rollback, falls much further.
-	if !restarted && value >= s.lastValue/2 {
+	// Two concurrent polls can be answered in one order and recorded in the other.
+	const maxReorderTime = 100 * time.Millisecond
+	if !restarted && len(s.times) > 0 && t.Sub(s.times[len(s.times)-1]) <= maxReorderTime && value >= s.lastValue/2 {
 		value = max(value, s.lastValue)
 	}
 	total := s.getTotal(endOfTime) + value

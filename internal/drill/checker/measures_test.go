@@ -194,4 +194,8 @@ func TestReorderedPollsAreNotCountedTwice(t *testing.T) {
 	if total := series.getTotal(endOfTime); total != 1020 {
 		t.Errorf("total is %d, expected 1020", total)
 	}
+	series.addSample(convertSeconds(1), 1000, false)
+	if total := series.getTotal(endOfTime); total != 2020 {
+		t.Errorf("total is %d after a late fall, expected 2020", total)
+	}
 }

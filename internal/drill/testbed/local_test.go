@@ -155,7 +155,7 @@ func TestLinkIsCappedInBothDirections(t *testing.T) {
 			t.Helper()
 			for _, connection := range []net.Conn{sending, receiving} {
 				// A token bucket lets its burst through at once, and HTB one whole GSO packet on credit.
-				creditBytes := int64(computeBurstBytes(limit)) + 64<<10
+				creditBytes := max(limit/250, 3<<10) + 64<<10
 				length := limit/2 + creditBytes
 				measured := measureRate(t, connection, length) * float64(length-creditBytes) / float64(length)
 				if t.Logf("cap %d: %.0f bytes per second", limit, measured); measured > float64(limit) {
