@@ -112,6 +112,18 @@ func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
 	}, nil
 }
 
+// IsExpectingDisplacedVM reports whether a displaced VM has a reservation.
+func (l *Ledger) IsExpectingDisplacedVM() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, reservation := range l.reservations {
+		if reservation.demand.Displaced && time.Now().Before(reservation.expiry) {
+			return true
+		}
+	}
+	return false
+}
+
 // GetMemoryLoad returns the ledger's current state.
 func (l *Ledger) GetMemoryLoad() MemoryLoad {
 	l.mu.Lock()

@@ -117,7 +117,7 @@ func newBlockStream(ctx context.Context, connection io.ReadWriteCloser) *blockSt
 func (m *Manager) openStream(ctx context.Context, host ids.HostID, name string, class linksched.Class, header streamHeader, pageCount uint32) (*blockStream, error) {
 	openCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	connection, err := m.config.Transport.OpenStream(openCtx, host, name, linksched.ClassControl)
+	connection, err := m.config.Transport.OpenStream(openCtx, host, name, class)
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s to host %s: %w", name, host, err)
 	}
@@ -131,7 +131,6 @@ func (m *Manager) openStream(ctx context.Context, host ids.HostID, name string, 
 		// Hashes are 0.2% of the pages that they replace, so they precede every migration's pages.
 		connection.SetRank(-1)
 	}
-	connection.SetClass(class)
 	return stream, nil
 }
 

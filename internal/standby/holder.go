@@ -12,6 +12,7 @@ import (
 	"evac/internal/placement"
 	"evac/internal/transport"
 	"evac/internal/wire"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -245,6 +246,11 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 
 // storePages drops the copy if the disk fails or is full.
 func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer []byte) error {
+	for m.isYielding() {
+		if err := workqueue.Sleep(m.ctx, quietDelay/4); err != nil {
+			return err
+		}
+	}
 	m.writeSlots <- struct{}{}
 	err := held.file.writePages(pages, contents, buffer)
 	<-m.writeSlots
@@ -257,6 +263,7 @@ func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer [
 }
 
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
+	defer m.yieldToMigration()()
 	held, err := m.getHeldCopy(header.Location.ID)
 	if err != nil {
 		return err

@@ -22,13 +22,14 @@ type Load struct {
 	pageCount uint32
 	ctx       context.Context
 	cancel    context.CancelFunc
+	release   func()
 	// location is guarded by manager.mu. It is set when the source's stream arrives.
 	location location
 }
 
 // AcceptLoad lets the source of the migration of receiver delegate pages of region.
 func (m *Manager) AcceptLoad(key migration.Key, region *memory.Region, receiver *migration.Receiver) *Load {
-	l := &Load{manager: m, key: key, receiver: receiver, pageCount: region.GetPageCount()}
+	l := &Load{manager: m, key: key, receiver: receiver, pageCount: region.GetPageCount(), release: m.yieldToMigration()}
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -39,6 +40,7 @@ func (m *Manager) AcceptLoad(key migration.Key, region *memory.Region, receiver 
 // Close ends the load without waiting for it: a closed Receiver refuses its pages.
 func (l *Load) Close() {
 	l.cancel()
+	l.release()
 	l.manager.mu.Lock()
 	defer l.manager.mu.Unlock()
 	if l.manager.loads[l.key] == l {

@@ -27,7 +27,7 @@ type readProbe struct {
 // updateReadRate measures the rate if that is due and no first fill would disturb it.
 func (m *Manager) updateReadRate() {
 	uploadRate := float64(m.probe.uploadedBytes.Swap(0)) / maintenanceInterval.Seconds()
-	if time.Now().Before(m.probe.nextTime) || uploadRate > maxQuietLinkFraction*float64(m.getLinkRate()) {
+	if time.Now().Before(m.probe.nextTime) || m.isYielding() || uploadRate > maxQuietLinkFraction*float64(m.getLinkRate()) {
 		return
 	}
 	var file *pageFile

@@ -34,6 +34,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +57,8 @@ const (
 	maxWorkerCount = 24
 
 	maxConcurrentWrites = 2
+	// quietDelay bridges the gaps between the migrations of one evacuation.
+	quietDelay = 2 * time.Second
 )
 
 var errClosed = errors.New("standby manager is closed")
@@ -112,7 +115,10 @@ type Manager struct {
 	held      map[copyID]*heldCopy
 	// removingBytes counts the dropped copies whose space is still reserved.
 	removingBytes int64
-	loads         map[migration.Key]*Load
+	// migrationCount counts the loads and fetch streams, and quietTime follows the last one's end.
+	migrationCount int
+	quietTime      time.Time
+	loads          map[migration.Key]*Load
 }
 
 // copyID identifies one file on one holder. It is random and never reused.
@@ -178,6 +184,30 @@ func (m *Manager) isHostLeaving() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.isLeaving
+}
+
+// yieldToMigration suspends the uploads from and to this host until release is called. Priority
+// alone is not enough: many streams of the lowest class still fill the link's queues and the disk.
+func (m *Manager) yieldToMigration() (release func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.migrationCount++
+	return sync.OnceFunc(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.migrationCount, m.quietTime = m.migrationCount-1, time.Now().Add(quietDelay)
+	})
+}
+
+// isYielding is true from an evacuee's reservation on, so that the uploads in flight have drained
+// when its migration begins.
+func (m *Manager) isYielding() bool {
+	if m.config.Ledger.IsExpectingDisplacedVM() {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.migrationCount > 0 || time.Now().Before(m.quietTime)
 }
 
 // startTask runs task in a goroutine, unless the manager is closed.

@@ -12,6 +12,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/memory"
+	"evac/internal/placement"
 )
 
 // maxHotFraction bounds the share of memory that a migration with a complete copy sends.
@@ -277,4 +278,20 @@ func TestDisabledHostsSendNothingAhead(t *testing.T) {
 			t.Errorf("the migration sent %.3f of the memory after %d standby bytes", sentFraction, c.hosts[1].link.GetSentBytes(linksched.ClassStandby))
 		}
 	})
+}
+
+func TestUploadsYieldToExpectedEvacuee(t *testing.T) {
+	for name, host := range map[string]ids.HostID{"on the owner": 1, "on the holder": 2} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+				guest := c.bootGuest(1)
+				requireSuccess(t, c.hosts[host].config.Ledger.Reserve(placement.Demand{VM: 9, MemoryBytes: 1, Displaced: true}))
+				time.Sleep(placement.ReservationTTL - time.Second)
+				if sentBytes := guest.host.link.GetSentBytes(linksched.ClassStandby); sentBytes > testSizeBytes/2 {
+					t.Errorf("%d bytes were uploaded", sentBytes)
+				}
+				guest.waitUntilFilled()
+			})
+		})
+	}
 }

@@ -77,7 +77,7 @@ func (c *Copy) takeGrant() refreshGrant {
 	return grant
 }
 
-// uploadPages makes one pass over set. It ends early if the copy is suspended.
+// uploadPages makes one pass over set. It ends early for the sake of a migration.
 func (u *uploader) uploadPages(ctx context.Context, set *memory.Bitmap, grant refreshGrant) error {
 	for first := uint32(0); first < set.GetWordCount() && grant.pageCount > 0; first += segmentBlocks {
 		var masks [segmentBlocks]uint64
@@ -91,7 +91,7 @@ func (u *uploader) uploadPages(ctx context.Context, set *memory.Bitmap, grant re
 			if mask == 0 {
 				continue
 			}
-			if u.isSuspended() {
+			if u.isSuspended() || u.manager.isYielding() {
 				return nil
 			}
 			if err := u.uploadBlock(ctx, set, selection{block: first + uint32(offset), mask: mask}); err != nil {
