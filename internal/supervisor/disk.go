@@ -16,7 +16,7 @@ type lazyDisk struct {
 
 func newLazyDisk() *lazyDisk { return &lazyDisk{attached: make(chan struct{})} }
 
-// setDevice and close are called only by the instance's run goroutine.
+// setDevice is called at most once. It precedes close, which only the run goroutine calls.
 func (d *lazyDisk) setDevice(device *blockstore.Device) {
 	d.device = device
 	close(d.attached)
