@@ -142,14 +142,18 @@ func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error)
 		return nil, fmt.Errorf("create consensus store %s: %w", path, err)
 	}
 	// The store is read only at startup, so it needs almost no block cache.
-	db, err := pebble.Open(path, &pebble.Options{
+	options := &pebble.Options{
 		FS:                 fs,
 		CacheSize:          1 << 20,
 		MemTableSize:       1 << 20,
 		MaxOpenFiles:       64,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             libraryLogger{logger},
-	})
+	}
+	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
+	// Here the limit is always one, and the end of each compaction starts the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	db, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, fmt.Errorf("open consensus store %s: %w", path, err)
 	}

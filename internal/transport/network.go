@@ -115,10 +115,16 @@ func (c *systemConn) explainError(err error) error {
 	return err
 }
 
+// getAckCheckDelay is about ackCheckInterval, and makes the checks of all connections share a wake-up.
+func getAckCheckDelay() time.Duration {
+	now := time.Now()
+	return now.Add(ackCheckInterval).Round(ackCheckInterval).Sub(now)
+}
+
 func (c *systemConn) startMonitoring() {
 	if !c.isMonitoring.Swap(true) {
 		busyTime := time.Now()
-		time.AfterFunc(ackCheckInterval, func() { c.checkAcknowledgments(busyTime) })
+		time.AfterFunc(getAckCheckDelay(), func() { c.checkAcknowledgments(busyTime) })
 	}
 }
 
@@ -136,7 +142,7 @@ func (c *systemConn) checkAcknowledgments(busyTime time.Time) {
 		_ = c.SetLinger(0) // discards the pending data
 		c.Close()
 	default:
-		time.AfterFunc(ackCheckInterval, func() { c.checkAcknowledgments(busyTime) })
+		time.AfterFunc(getAckCheckDelay(), func() { c.checkAcknowledgments(busyTime) })
 	}
 }
 
