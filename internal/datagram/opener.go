@@ -28,6 +28,8 @@ type Opener struct {
 
 	mu       sync.RWMutex
 	sessions map[[timestampOffset]byte]*openSession
+	// lastExpiryTime, in Unix seconds, limits the scans of sessions to one per second.
+	lastExpiryTime uint32
 }
 
 type openSession struct {
@@ -88,12 +90,15 @@ func (o *Opener) addSession(prefix [timestampOffset]byte, session *openSession, 
 	if existing := o.sessions[prefix]; existing != nil {
 		return existing
 	}
-	maps.DeleteFunc(o.sessions, func(_ [timestampOffset]byte, other *openSession) bool {
-		other.mu.Lock()
-		defer other.mu.Unlock()
-		// The factor 2 tolerates a backward step of the local clock by MaxClockSkew.
-		return int32(now-other.newestTimestamp) > 2*maxSkewSeconds
-	})
+	if o.lastExpiryTime != now {
+		o.lastExpiryTime = now
+		maps.DeleteFunc(o.sessions, func(_ [timestampOffset]byte, other *openSession) bool {
+			other.mu.Lock()
+			defer other.mu.Unlock()
+			// The factor 2 tolerates a backward step of the local clock by MaxClockSkew.
+			return int32(now-other.newestTimestamp) > 2*maxSkewSeconds
+		})
+	}
 	o.sessions[prefix] = session
 	return session
 }

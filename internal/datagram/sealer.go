@@ -61,6 +61,8 @@ type Sealer struct {
 
 	mu       sync.RWMutex
 	sessions map[ids.HostID]*sealSession
+	// lastExpiryTime, in Unix seconds, limits the scans of sessions to one per second.
+	lastExpiryTime int64
 }
 
 type sealSession struct {
@@ -98,9 +100,12 @@ func (s *Sealer) replaceSession(to ids.HostID, previous *sealSession, now int64)
 	if current := s.sessions[to]; current != nil && current != previous {
 		return current
 	}
-	maps.DeleteFunc(s.sessions, func(_ ids.HostID, session *sealSession) bool {
-		return now-session.creationTime > sealSessionLifetime
-	})
+	if s.lastExpiryTime != now {
+		s.lastExpiryTime = now
+		maps.DeleteFunc(s.sessions, func(_ ids.HostID, session *sealSession) bool {
+			return now-session.creationTime > sealSessionLifetime
+		})
+	}
 	session := &sealSession{creationTime: now}
 	session.prefix[0] = version
 	binary.BigEndian.PutUint64(session.prefix[senderOffset:], uint64(s.host))

@@ -41,10 +41,11 @@ type delaySample struct {
 
 // pathTable chooses the peers to probe and turns round-trip times into queue delays.
 type pathTable struct {
-	byPeer    map[ids.HostID]*path
-	rotation  []*path
-	nextIndex int
-	samples   []delaySample // of the current interval
+	byPeer         map[ids.HostID]*path
+	rotation       []*path
+	nextIndex      int
+	lastExpiryTime time.Time
+	samples        []delaySample // of the current interval
 }
 
 // claimBaselineProbe adds peer and reports whether a probe is due.
@@ -86,7 +87,12 @@ func (t *pathTable) claimNextProbe(now time.Time) (ids.HostID, bool) {
 	return 0, false
 }
 
+// expirePaths scans at most once per second, so that adding many peers takes linear time.
 func (t *pathTable) expirePaths(now time.Time) {
+	if now.Sub(t.lastExpiryTime) < time.Second {
+		return
+	}
+	t.lastExpiryTime = now
 	t.rotation = slices.DeleteFunc(t.rotation, func(p *path) bool {
 		isExpired := now.Sub(p.replyTime) > baselineLifetime
 		if isExpired {
