@@ -16,6 +16,8 @@ const (
 	rankDelayTicks = 2
 	// maxEarlyCampaignCount campaigns are attempted before Raft's election timeout takes over.
 	maxEarlyCampaignCount = 5
+	// splitVoteTicks lets the remaining voters decide between two candidates before one tries again.
+	splitVoteTicks = 3
 	// probeIntervalTicks is the period at which a replica without a leader requests reports.
 	probeIntervalTicks = 10
 	// idleTicks must pass without a request before a leader quiesces.
@@ -132,11 +134,25 @@ func (r *replica) startCampaign() {
 	if r.processReady(); !r.isActive() || r.leaderID != 0 || !r.isVoter() {
 		return
 	}
-	if r.raw.BasicStatus().RaftState != raft.StateCandidate {
+	if status := r.raw.BasicStatus(); status.RaftState != raft.StateCandidate || status.GetTerm() == r.splitVoteTerm {
 		_ = r.raw.Campaign() // Stepping MsgHup returns no error.
 	}
 	if r.campaignCount++; r.campaignCount < maxEarlyCampaignCount {
 		r.campaignTicks = r.campaignCount + rand.IntN(2)
+	}
+}
+
+// resolveSplitVote schedules another campaign if r and the sender of request are candidates of one
+// term. Raft would wait 1 to 2 s for its election timeout. Only the candidate with the later log, or
+// else the lower ID, does so, and the other one can vote for it.
+func (r *replica) resolveSplitVote(request *pb.Message) {
+	status := r.raw.BasicStatus()
+	if request.GetType() != pb.MsgVote || status.RaftState != raft.StateCandidate || status.GetTerm() != request.GetTerm() {
+		return
+	}
+	last, rivalLast := r.storage.getLastPosition(), logPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if rivalLast.isBefore(last) || rivalLast == last && r.id < request.GetFrom() {
+		r.splitVoteTerm, r.campaignTicks = status.GetTerm(), splitVoteTicks
 	}
 }
 

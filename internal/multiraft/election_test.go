@@ -3,9 +3,11 @@ package multiraft
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"evac/internal/ids"
 )
@@ -46,6 +48,30 @@ func TestLaggingQuiescedFollowerDoesNotBlockElection(t *testing.T) {
 			c.incrementRegister(lagging, 1)
 		})
 	}
+}
+
+func TestSplitVoteDoesNotWaitForElectionTimeout(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		c.network.Isolate(c.hosts[0].id)
+		c.waitUntil(3*time.Second, "a follower leads", func() bool { return c.findLeader(1, 2) >= 0 })
+		time.Sleep(time.Second)
+		// MsgTimeoutNow skips the pre-vote, so both become candidates of the next term at once.
+		term := uint64(10)
+		for _, index := range []int{1, 2} {
+			node := c.getNode(index)
+			node.postTask(func() {
+				for _, r := range node.replicas {
+					r.stepMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(1)), To: new(r.id), Term: new(term)})
+					r.wakeReplica()
+				}
+			})
+		}
+		synctest.Wait()
+		c.waitUntil((electionTicks-2)*tickInterval, "a candidate leads", func() bool { return c.findLeader(1, 2) >= 0 })
+	})
 }
 
 func TestFollowerWithoutLinkToLeaderDoesNotDisruptIt(t *testing.T) {

@@ -162,6 +162,7 @@ func (r *replica) handleVoteRequest(from ids.HostID, e *envelope) {
 	if r.canSupportCandidate(logPosition{Term: e.message.GetLogTerm(), Index: e.message.GetIndex()}) {
 		r.stepMessage(e.message)
 	}
+	r.resolveSplitVote(e.message)
 }
 
 func (r *replica) handleProbe(e *envelope) {
