@@ -31,6 +31,7 @@ import (
 	"evac/internal/multiraft"
 	"evac/internal/ownership/diskrecord"
 	"evac/internal/transport/simnet"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -254,7 +255,7 @@ func rankHosts(directory membership.Directory, keep []ids.HostID) (hosts []ids.H
 
 // reconcileGroups keeps three voters of each group on the hosts of its replicas.
 func reconcileGroups(ctx context.Context, groups *multiraft.Node, directory membership.Directory) {
-	for sleep(ctx, 200*time.Millisecond) {
+	for workqueue.Sleep(ctx, 200*time.Millisecond) == nil {
 		for _, info := range groups.ListLocalGroups() {
 			record, _, ok := diskrecord.Type.GetLocal(groups, ids.VMID(info.Group.Key))
 			hosts := filterHosts(record.ListHosts(), func(host ids.HostID) bool {

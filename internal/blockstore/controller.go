@@ -10,6 +10,7 @@ import (
 	"evac/internal/multiraft"
 	"evac/internal/ownership/diskrecord"
 	"evac/internal/wire"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 type controller struct {
 	store   *Store
 	disk    ids.VMID
-	wake    signal
+	wake    workqueue.Signal
 	watches watchSet
 
 	// published is the last record that was sent to the owner and the replicas.
@@ -43,7 +44,7 @@ type controller struct {
 
 func newController(s *Store, disk ids.VMID) *controller {
 	return &controller{
-		store: s, disk: disk, wake: newSignal(),
+		store: s, disk: disk, wake: workqueue.NewSignal(),
 		inspected: make(map[ids.HostID]ids.Incarnation), backoffs: make(map[ids.HostID]backoff),
 	}
 }
@@ -73,7 +74,7 @@ func (c *controller) run() {
 				delay = c.improvePlacement(s.ctx, record, info)
 			}
 		}
-		if !c.wake.wait(s.ctx, delay) {
+		if !c.wake.Wait(s.ctx, delay) {
 			return
 		}
 	}

@@ -126,7 +126,7 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 		record = c.commitAdditions(ctx, record, subtractHosts(ready, 0), stableLimit)
 	}
 	if len(hosts) > 0 {
-		c.wake.notify() // Other hosts replace those that refused.
+		c.wake.Notify() // Other hosts replace those that refused.
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"evac/internal/driver"
 	"evac/internal/ids"
 	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -39,7 +40,7 @@ type Device struct {
 	failed  chan struct{}
 	stopped chan struct{}
 	// submitted reports new requests, and changed reports a new record or liveness status.
-	submitted, changed signal
+	submitted, changed workqueue.Signal
 	watches            watchSet
 	watchedVersion     diskrecord.Version
 	calls              sync.WaitGroup
@@ -72,7 +73,7 @@ func (s *Store) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device 
 	d := &Device{
 		store: s, disk: disk, sizeBytes: sizeBytes, epoch: epoch,
 		ready: make(chan struct{}), failed: make(chan struct{}), stopped: make(chan struct{}),
-		submitted: newSignal(), changed: newSignal(),
+		submitted: workqueue.NewSignal(), changed: workqueue.NewSignal(),
 	}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	s.mu.Lock()
@@ -115,7 +116,7 @@ func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	d.mu.Lock()
 	d.writes = append(d.writes, writes...)
 	d.mu.Unlock()
-	d.submitted.notify()
+	d.submitted.Notify()
 	for _, write := range writes {
 		if err := d.waitUntilClosed(ctx, write.done); err != nil {
 			return err
@@ -150,7 +151,7 @@ func (d *Device) requestRound() <-chan struct{} {
 	defer d.mu.Unlock()
 	if d.nextRound == nil {
 		d.nextRound = make(chan struct{})
-		d.submitted.notify()
+		d.submitted.Notify()
 	}
 	return d.nextRound
 }
@@ -168,7 +169,7 @@ func (d *Device) adoptRecord(record diskrecord.Record) {
 	version, known := record.GetVersion(), d.record.GetVersion()
 	if known.AttachCount != 0 && version.CompareWriter(known) == 0 && version.SetVersion > known.SetVersion {
 		d.record = record
-		d.changed.notify()
+		d.changed.Notify()
 	}
 }
 
@@ -197,7 +198,7 @@ func (d *Device) run() {
 // serveRounds replicates one batch at a time. A round without writes is a probe.
 func (d *Device) serveRounds() error {
 	blockLimit := minBatchBlockCount
-	for d.submitted.wait(d.ctx, 0) {
+	for d.submitted.Wait(d.ctx, 0) {
 		writes, round, isFull := d.takeRequests(blockLimit)
 		if len(writes) == 0 && round == nil {
 			continue
@@ -238,7 +239,7 @@ func (d *Device) takeRequests(blockLimit int) (writes []pendingWrite, round chan
 		}
 	}
 	if isFull = len(d.writes) > 0; isFull {
-		d.submitted.notify()
+		d.submitted.Notify()
 	}
 	round, d.nextRound = d.nextRound, nil
 	return writes, round, isFull

@@ -9,6 +9,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/multiraft"
 	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
 )
 
 // attachRetryInterval is the delay before a step of an attachment is repeated.
@@ -49,7 +50,7 @@ func (d *Device) commitAttachment() error {
 			continue
 		}
 		d.store.config.Logger.Debug("disk group is unavailable", "disk", d.disk, "error", err)
-		if !sleep(d.ctx, attachRetryInterval) {
+		if workqueue.Sleep(d.ctx, attachRetryInterval) != nil {
 			return d.Err()
 		}
 	}
@@ -76,7 +77,7 @@ func (d *Device) reconcileReplicas() (head diskrecord.Stamp, err error) {
 		} else if record.Lost {
 			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
 		}
-		d.changed.wait(d.ctx, attachRetryInterval)
+		d.changed.Wait(d.ctx, attachRetryInterval)
 		if _, err := d.refreshRecord(); err != nil {
 			return head, err
 		}

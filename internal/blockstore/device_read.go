@@ -9,6 +9,7 @@ import (
 	"evac/internal/blockstore/replicastore"
 	"evac/internal/ids"
 	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -86,7 +87,7 @@ func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicas
 		if err := d.waitUntilClosed(ctx, d.requestRound()); err != nil {
 			return nil, err
 		}
-		if !sleep(ctx, readRetryInterval) {
+		if workqueue.Sleep(ctx, readRetryInterval) != nil {
 			return nil, ctx.Err()
 		}
 	}

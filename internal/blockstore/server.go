@@ -180,7 +180,7 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 		})
 	}
 	if worker := s.getWorker(request.Disk); worker != nil {
-		worker.wake.notify()
+		worker.wake.Notify()
 	}
 	if errors.Is(err, replicastore.ErrNotFound) {
 		err = nil

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/ids"
+	"evac/internal/workqueue"
 )
 
 var (
@@ -115,7 +116,7 @@ func simulateFaults(t *testing.T, c *testCluster) {
 		for range 3 {
 			random := rand.New(rand.NewPCG(c.random.Uint64(), 0))
 			clients.Go(func() {
-				for device.Err() == nil && sleep(ctx, 1+time.Duration(random.Int64N(1<<random.IntN(31)))) {
+				for device.Err() == nil && workqueue.Sleep(ctx, 1+time.Duration(random.Int64N(1<<random.IntN(31)))) == nil {
 					// The history records the outcome.
 					_ = history.performOperation(ctx, device, simulatedBlocks[random.IntN(len(simulatedBlocks))], random.IntN(2) == 0)
 				}

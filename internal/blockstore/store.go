@@ -195,10 +195,10 @@ func (s *Store) handleGroupChange(group ids.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if worker := s.workers[disk]; worker != nil && !exists {
-		worker.wake.notify()
+		worker.wake.Notify()
 	}
 	if existing := s.controllers[disk]; existing != nil {
-		existing.wake.notify()
+		existing.wake.Notify()
 	} else if exists && info.IsLeader {
 		started := newController(s, disk)
 		if s.startGoroutineLocked(started.run) {
@@ -225,16 +225,16 @@ func (s *Store) handleLivenessChange(host ids.HostID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for device := range s.devices {
-		device.changed.notify()
+		device.changed.Notify()
 	}
 	for _, controller := range s.controllers {
 		if controller.watches.hasHost(host) {
-			controller.wake.notify()
+			controller.wake.Notify()
 		}
 	}
 	for _, worker := range s.workers {
 		if host == s.host || worker.watches.hasHost(host) {
-			worker.wake.notify()
+			worker.wake.Notify()
 		}
 	}
 }
@@ -251,33 +251,3 @@ func (s *Store) proposeCommand(ctx context.Context, disk ids.VMID, command diskr
 	defer cancel()
 	return diskrecord.Type.Propose(ctx, s.config.Groups, disk, command)
 }
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns after a notification or timeout, or false if ctx has ended. A timeout of zero
-// never expires.
-func (s signal) wait(ctx context.Context, timeout time.Duration) bool {
-	var expired <-chan time.Time
-	if timeout > 0 {
-		expired = time.After(timeout)
-	}
-	select {
-	case <-s:
-	case <-expired:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// sleep returns after a positive duration, or false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool { return signal(nil).wait(ctx, duration) }

@@ -10,6 +10,7 @@ import (
 	"evac/internal/blockstore/replicastore"
 	"evac/internal/ids"
 	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
 )
 
 // suspicionCheckInterval is how often a pending request is compared with its host's liveness.
@@ -99,7 +100,7 @@ func (s *Store) cancelOnSuspicion(ctx context.Context, host ids.HostID) (context
 	}
 	go func() {
 		defer cancel()
-		for sleep(ctx, suspicionCheckInterval) {
+		for workqueue.Sleep(ctx, suspicionCheckInterval) == nil {
 			if s.isSuspect(host) {
 				return
 			}

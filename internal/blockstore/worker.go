@@ -14,6 +14,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/multiraft"
 	"evac/internal/ownership/diskrecord"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 type replicaWorker struct {
 	store   *Store
 	disk    ids.VMID
-	wake    signal
+	wake    workqueue.Signal
 	watches watchSet
 
 	// copiedBytes counts what rebuilds have received since the replica was last prepared.
@@ -60,7 +61,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	defer s.mu.Unlock()
 	worker := s.workers[disk]
 	if worker == nil {
-		worker = &replicaWorker{store: s, disk: disk, wake: newSignal(), corruptBlocks: make(map[int64]struct{})}
+		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), corruptBlocks: make(map[int64]struct{})}
 		s.workers[disk] = worker
 		defer s.startGoroutineLocked(worker.run)
 	}
@@ -68,7 +69,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	defer worker.mu.Unlock()
 	worker.preparedAt = time.Now()
 	worker.copiedBytes.Store(0)
-	worker.wake.notify()
+	worker.wake.Notify()
 }
 
 func (s *Store) getWorker(disk ids.VMID) *replicaWorker {
@@ -82,7 +83,7 @@ func (w *replicaWorker) adoptRecord(record diskrecord.Record) {
 	defer w.mu.Unlock()
 	if record.GetVersion().Compare(w.record.GetVersion()) > 0 {
 		w.record = record
-		w.wake.notify()
+		w.wake.Notify()
 	}
 }
 
@@ -107,7 +108,7 @@ func (w *replicaWorker) run() {
 	defer w.watches.setHosts(s.config.Liveness, nil)
 	// The first record usually arrives by itself, from the local group replica or its leader.
 	<-w.wake
-	for delay := workerRetryInterval; w.wake.wait(s.ctx, delay); {
+	for delay := workerRetryInterval; w.wake.Wait(s.ctx, delay); {
 		// The lookup and the removal are atomic, because startWorker follows every creation.
 		s.mu.Lock()
 		replica, err := s.engine.GetReplica(w.disk)
@@ -196,7 +197,7 @@ func (w *replicaWorker) deleteReplica(ctx context.Context, replica *replicastore
 	err := replica.Delete(ctx, func(current replicastore.Status) error { return current.ValidateGeneration(status.Generation) })
 	if err == nil {
 		w.store.config.Logger.Debug("deleted disk replica", "disk", w.disk)
-		w.wake.notify()
+		w.wake.Notify()
 	}
 	return workerRetryInterval
 }
@@ -212,10 +213,10 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	}
 	var monitor sync.WaitGroup
 	monitor.Go(func() {
-		for w.wake.wait(ctx, 0) {
+		for w.wake.Wait(ctx, 0) {
 			if s.planRebuild(w.getRecord()) != plan {
 				release()
-				w.wake.notify()
+				w.wake.Notify()
 				return
 			}
 		}
@@ -275,7 +276,7 @@ func (s *Store) reportCorruptBlocks(disk ids.VMID, blocks []replicastore.Block) 
 			if _, isKnown := worker.corruptBlocks[block.Index]; !isKnown && len(worker.corruptBlocks) < maxCorruptBlockCount {
 				s.config.Logger.Warn("block checksum mismatch", "disk", disk, "block", block.Index)
 				worker.corruptBlocks[block.Index] = struct{}{}
-				worker.wake.notify()
+				worker.wake.Notify()
 			}
 			worker.mu.Unlock()
 		}

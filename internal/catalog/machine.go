@@ -128,7 +128,7 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	default:
 		result, err = shard.getEntry(request.Name)
 	}
-	return s2.Encode(nil, wire.Encode(result)), err
+	return s2.Encode(nil, wire.Encode(result)), err //nolint:staticcheck // s2 is deprecated, but its format is stable.
 }
 
 type shardState struct{ *multiraft.State }

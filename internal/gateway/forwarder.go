@@ -10,6 +10,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/overlay/tunnel"
 	"evac/internal/routelease"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -79,7 +80,7 @@ func (f *forwarder) handleDeviceBatch(packets [][]byte) {
 func (f *forwarder) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
 	if f.inboundHeld.hasPackets(destination) || !f.tryInboundLocked(destination, message) {
 		f.inboundHeld.holdPacket(destination, message)
-		f.signalPacketHeld()
+		workqueue.Notify(f.packetHeld)
 	}
 }
 
@@ -113,7 +114,7 @@ func (f *forwarder) handleSocketBatch(messages []tunnel.Message) {
 		case tunnel.KindFromGuest:
 			if f.outboundHeld.hasPackets(message.VM) || !f.tryOutboundLocked(message.VM, message) {
 				f.outboundHeld.holdPacket(message.VM, message)
-				f.signalPacketHeld()
+				workqueue.Notify(f.packetHeld)
 			}
 		case tunnel.KindAnnounce:
 			if route, verdict := f.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict == routelease.VerdictStale {
@@ -193,13 +194,6 @@ func (f *forwarder) flushRepliesLocked() {
 func (f *forwarder) countForwarded(packet []byte) {
 	f.forwardedPacketCount.Add(1)
 	f.forwardedByteCount.Add(int64(len(packet)))
-}
-
-func (f *forwarder) signalPacketHeld() {
-	select {
-	case f.packetHeld <- struct{}{}:
-	default:
-	}
 }
 
 // runRetries releases held packets until ctx ends. It is idle while none are held.

@@ -232,10 +232,7 @@ func (g *Gossip) handleEvent(node *memberlist.Node, reachable bool) {
 
 func (g *Gossip) publishChange(id ids.HostID) {
 	if id == g.config.Local.ID {
-		select {
-		case g.localChanged <- struct{}{}:
-		default:
-		}
+		workqueue.Notify(g.localChanged)
 	} else {
 		g.cacheDirty.Store(true)
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"evac/internal/ids"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -58,10 +59,7 @@ func (n *Node) postTask(task func()) {
 	n.taskMu.Lock()
 	n.tasks = append(n.tasks, task)
 	n.taskMu.Unlock()
-	select {
-	case n.taskSignal <- struct{}{}:
-	default:
-	}
+	workqueue.Notify(n.taskSignal)
 }
 
 func (n *Node) getQueuedTaskCount() int {

@@ -13,6 +13,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/overlay/tunnel"
 	"evac/internal/routelease"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -201,10 +202,7 @@ func (p *Port) handleRedirectAck(gateway ids.HostID, epoch ids.Epoch) {
 		return
 	}
 	p.redirectedGateways = append(p.redirectedGateways, gateway)
-	select {
-	case p.redirectAcknowledged <- struct{}{}:
-	default:
-	}
+	workqueue.Notify(p.redirectAcknowledged)
 }
 
 func (p *Port) handleStaleReport(currentEpoch ids.Epoch) {

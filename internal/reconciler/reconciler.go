@@ -72,7 +72,7 @@ type Reconciler struct {
 	fleetChanged  chan struct{}
 
 	watchQueue, ownershipQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
-	shardQueue, janitorQueue                              *workqueue.Queue[catalog.Shard]
+	shardQueue, cleanupQueue                              *workqueue.Queue[catalog.Shard]
 
 	mu  sync.Mutex
 	vms map[ids.VMID]*vmState
@@ -91,7 +91,7 @@ func Start(config Config) *Reconciler {
 	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
-	r.janitorQueue = newQueue(r, "janitor", r.removeAbandonedEntries)
+	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
 	}
@@ -116,7 +116,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.janitorQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue} {
 		queue.Close()
 	}
 }
@@ -152,7 +152,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 func (r *Reconciler) enqueueGroup(group ids.GroupID) {
 	if group.Kind == ids.KindCatalog {
 		r.shardQueue.Add(catalog.Shard(group.Key))
-		r.janitorQueue.Add(catalog.Shard(group.Key))
+		r.cleanupQueue.Add(catalog.Shard(group.Key))
 		return
 	}
 	r.watchQueue.Add(ids.VMID(group.Key))

@@ -8,6 +8,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/membership"
 	"evac/internal/transport"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -84,7 +85,7 @@ func (c *Client) runTicks() {
 		members := c.members.ListMembers()
 		c.mu.Lock()
 		for _, trigger := range c.triggers {
-			sendSignal(trigger)
+			workqueue.Notify(trigger)
 		}
 		for _, member := range members {
 			if member.Role == membership.RoleAgent && c.triggers[member.ID] == nil {
@@ -113,7 +114,7 @@ func (c *Client) triggerHeartbeatLocked(agent ids.HostID) {
 		c.triggers[agent] = trigger
 		c.workers.Go(func() { c.runHeartbeats(agent, trigger) })
 	}
-	sendSignal(trigger)
+	workqueue.Notify(trigger)
 }
 
 func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
@@ -145,6 +146,6 @@ func (c *Client) sendHeartbeat(agent ids.HostID) error {
 		return err
 	}
 	c.table.applyReply(agent, sendTime, reply)
-	sendSignal(c.updated)
+	workqueue.Notify(c.updated)
 	return nil
 }

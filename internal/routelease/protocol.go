@@ -81,11 +81,3 @@ type heartbeatReply struct {
 	Updated    []vouch    `cbor:"3,keyasint,omitempty"`
 	Withdrawn  []ids.VMID `cbor:"4,keyasint,omitempty"`
 }
-
-// sendSignal makes a channel of capacity one ready without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

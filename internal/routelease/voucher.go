@@ -12,6 +12,7 @@ import (
 	"evac/internal/multiraft"
 	"evac/internal/ownership/addressrecord"
 	"evac/internal/transport"
+	"evac/internal/workqueue"
 )
 
 // minNudgeInterval batches the changes of many groups into one heartbeat per gateway.
@@ -75,7 +76,7 @@ func (v *Voucher) Close() {
 
 func (v *Voucher) markDirty(group ids.GroupID) {
 	v.dirty.Store(ids.VMID(group.Key), nil)
-	sendSignal(v.changed)
+	workqueue.Notify(v.changed)
 }
 
 func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request heartbeatRequest) (heartbeatReply, error) {
@@ -116,7 +117,7 @@ func (v *Voucher) refreshLocked() {
 		})
 		if isNew {
 			v.needsNudge = true
-			sendSignal(v.changed)
+			workqueue.Notify(v.changed)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/ids"
 	"evac/internal/linksched"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -114,7 +115,7 @@ func (c *clientConnection) runConnection() {
 	t, startTime := c.transport, time.Now()
 	secure, err := t.dialPeer(c.ctx, c.key.peer, frameHello, "", c.key.class)
 	if err != nil {
-		sleepWithContext(c.ctx, minDialDuration-time.Since(startTime))
+		_ = workqueue.Sleep(c.ctx, minDialDuration-time.Since(startTime))
 		c.failConnection(err)
 		return
 	}

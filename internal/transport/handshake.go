@@ -12,6 +12,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/pki"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -109,16 +110,7 @@ func (t *Transport) waitAfterSocketError(operation string, err error) bool {
 		return false
 	}
 	t.config.Logger.Warn("socket operation failed", "operation", operation, "error", err)
-	return sleepWithContext(t.ctx, acceptRetryDelay)
-}
-
-func sleepWithContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return workqueue.Sleep(t.ctx, acceptRetryDelay) == nil
 }
 
 // authenticatePeer returns the peer and its first frame. It serves a join request by itself and

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"evac/internal/workqueue"
 )
 
 // maxQueuedBytes is the queue size at which calls wait and messages are dropped. One frame may
@@ -12,7 +14,7 @@ const maxQueuedBytes = 8 << 20
 
 // frameQueue passes frames from many producers to one consumer, which takes them in batches.
 type frameQueue struct {
-	nonEmpty signal
+	nonEmpty workqueue.Signal
 
 	mu        sync.Mutex
 	frames    []frame
@@ -20,19 +22,7 @@ type frameQueue struct {
 	drained   chan struct{} // non-nil while a producer waits; closed by takeFrames
 }
 
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func newFrameQueue() *frameQueue { return &frameQueue{nonEmpty: newSignal()} }
+func newFrameQueue() *frameQueue { return &frameQueue{nonEmpty: workqueue.NewSignal()} }
 
 // tryPush queues f and returns nil, or returns a channel that is closed when the queue has drained.
 // It always accepts frameCancel, whose number is bounded by the requests sent before.
@@ -47,7 +37,7 @@ func (q *frameQueue) tryPush(f frame) <-chan struct{} {
 	}
 	q.frames = append(q.frames, f)
 	q.byteCount += f.getSize()
-	q.nonEmpty.notify()
+	q.nonEmpty.Notify()
 	return nil
 }
 

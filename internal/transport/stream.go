@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/ids"
 	"evac/internal/linksched"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -49,8 +50,8 @@ type Stream struct {
 
 	readLock, writeLock semaphore // held for a whole Read or Write
 	socketLock          semaphore // held for one writeFrames
-	readable, writable  signal
-	controlChanged      signal // wakes writeControlFrames
+	readable, writable  workqueue.Signal
+	controlChanged      workqueue.Signal // wakes writeControlFrames
 
 	mu                          sync.Mutex
 	unread                      blockQueue
@@ -83,7 +84,7 @@ func (t *Transport) newStream(conn *secureConn, peer ids.HostID, class linksched
 		sendFlow:    scheduler.NewFlow(linksched.Egress, peer, class),
 		receiveFlow: scheduler.NewFlow(linksched.Ingress, peer, class),
 		readLock:    make(semaphore, 1), writeLock: make(semaphore, 1), socketLock: make(semaphore, 1),
-		readable: newSignal(), writable: newSignal(), controlChanged: newSignal(),
+		readable: workqueue.NewSignal(), writable: workqueue.NewSignal(), controlChanged: workqueue.NewSignal(),
 		sendCredit: initialCreditBytes, grantedCredit: initialCreditBytes,
 	}
 	conn.socket.readBuffer = bufio.NewReaderSize(conn.socket.Conn, readBufferBytes)
@@ -115,8 +116,8 @@ func (s *Stream) terminateStream(err error) {
 	s.mu.Unlock()
 	s.cancel()
 	s.conn.Close()
-	s.readable.notify()
-	s.writable.notify()
+	s.readable.Notify()
+	s.writable.Notify()
 }
 
 // Close interrupts Read and Write and returns at once. The peer still receives all written data,
@@ -127,8 +128,8 @@ func (s *Stream) Close() error {
 	s.isClosed = true
 	s.readDeadline.setTime(time.Time{}, nil)
 	s.writeDeadline.setTime(time.Time{}, nil)
-	s.readable.notify()
-	s.controlChanged.notify()
+	s.readable.Notify()
+	s.controlChanged.Notify()
 	s.interruptWriteLocked()
 	return nil
 }
@@ -166,7 +167,7 @@ func (s *Stream) applyPriorityLocked(class linksched.Class, rank int32) {
 	s.class, s.rank = class, rank
 	s.sendFlow.SetPriority(class, int(rank))
 	s.receiveFlow.SetPriority(class, int(rank))
-	s.controlChanged.notify()
+	s.controlChanged.Notify()
 }
 
 // GetPeer returns the host at the other end.
@@ -188,7 +189,7 @@ func (s *Stream) SetDeadline(expiration time.Time) error {
 func (s *Stream) SetReadDeadline(expiration time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.readDeadline.setTime(expiration, s.readable.notify)
+	s.readDeadline.setTime(expiration, s.readable.Notify)
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (s *Stream) readUnread(buffer []byte) (int, error) {
 	wasLimited := s.unread.length > maxUnreadBytes
 	length := s.unread.consumeBytes(buffer)
 	if wasLimited && s.getDueCreditLocked() > 0 {
-		s.controlChanged.notify()
+		s.controlChanged.Notify()
 	}
 	return length, nil
 }
@@ -83,10 +83,10 @@ func (s *Stream) receiveData(length int) error {
 		s.grantedCredit -= len(space)
 		s.receivedBytes += len(space)
 		length -= len(space)
-		s.readable.notify()
+		s.readable.Notify()
 	}
 	if s.getDueCreditLocked() > 0 {
-		s.controlChanged.notify()
+		s.controlChanged.Notify()
 	}
 	return nil
 }
@@ -100,7 +100,7 @@ func (s *Stream) handleControlFrame(f frame) error {
 			return fmt.Errorf("credit %d + %d exceeds %d bytes", s.sendCredit, f.value, math.MaxInt32)
 		}
 		if s.sendCredit == 0 {
-			s.writable.notify()
+			s.writable.Notify()
 		}
 		s.sendCredit += int(f.value)
 	case framePriority:
@@ -113,7 +113,7 @@ func (s *Stream) handleControlFrame(f frame) error {
 		if s.readErr == nil {
 			s.readErr = io.EOF
 		}
-		s.readable.notify()
+		s.readable.Notify()
 		if f.value == endStream {
 			return errors.New("the peer closed the stream")
 		}

@@ -118,7 +118,7 @@ func (s *Stream) writeDataFrame(f frame) error {
 // interruptWriteLocked wakes Write. A socket write cannot be resumed in the middle of a TLS record,
 // so one that stays blocked terminates the stream.
 func (s *Stream) interruptWriteLocked() {
-	s.writable.notify()
+	s.writable.Notify()
 	if !s.isInSocketWrite {
 		return
 	}

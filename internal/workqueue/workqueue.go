@@ -2,6 +2,8 @@
 //
 // At most one call runs per key. A key that is added during its call is handled again afterwards,
 // and a call that fails is repeated with exponential backoff. An idle queue has no goroutines.
+//
+// The package also has the waiting primitives that other event loops share.
 package workqueue
 
 import (
@@ -94,23 +96,5 @@ func (q *Queue[Key]) removeIfIdle(key Key, signal chan struct{}) bool {
 	default:
 		delete(q.signals, key)
 		return true
-	}
-}
-
-// Notify leaves a value in signal, which must have a buffer, unless one is there already.
-func Notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-// Sleep waits for duration, or returns the cause of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"evac/internal/workqueue"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -54,7 +56,7 @@ func (j *journal) enqueue(entry journalEntry) error {
 		return j.err
 	}
 	j.queue = append(j.queue, entry)
-	j.notify()
+	workqueue.Notify(j.wake)
 	return nil
 }
 
@@ -68,20 +70,13 @@ func (j *journal) stop(cause error) {
 	if j.err == nil {
 		j.err = fmt.Errorf("%w: %w", ErrStorageFailed, cause)
 	}
-	j.notify()
+	workqueue.Notify(j.wake)
 }
 
 func (j *journal) getError() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.err
-}
-
-func (j *journal) notify() {
-	select {
-	case j.wake <- struct{}{}:
-	default:
-	}
 }
 
 // run commits entries until the journal stops. All entries have completed when it returns.

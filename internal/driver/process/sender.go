@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/guest/protocol"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -150,10 +151,7 @@ func (s *sender) flushLocked() {
 		return
 	}
 	s.queued = s.queued[max(count, 0):]
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	workqueue.Notify(s.wakeup)
 }
 
 // run writes the backlog until ctx ends or the socket fails, which the receiver also notices.

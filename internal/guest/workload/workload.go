@@ -19,6 +19,7 @@ import (
 	"unsafe"
 
 	"evac/internal/guest/arena"
+	"evac/internal/workqueue"
 )
 
 // settings is the part of the state that only the network goroutine writes.
@@ -173,8 +174,5 @@ func (w *Workload) updatePlan(update func(*plan)) {
 }
 
 func (w *Workload) wakeWorker() {
-	select {
-	case w.wakeup <- struct{}{}:
-	default:
-	}
+	workqueue.Notify(w.wakeup)
 }

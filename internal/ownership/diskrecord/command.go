@@ -25,8 +25,7 @@ type Operation uint8
 
 // The values are part of the disk and wire formats.
 const (
-	operationSetOwner Operation = iota + 1
-	operationAttach
+	operationAttach Operation = iota + 2
 	operationAddReplicas
 	operationRemoveReplicas
 	operationPromoteReplica
@@ -49,14 +48,9 @@ type Command struct {
 	Lost         bool `cbor:",omitempty"`
 }
 
-// SetOwner records the owner of epoch. It is rejected with ErrStaleEpoch if the record has a
-// higher epoch, or the same epoch with another owner.
-func SetOwner(owner ids.HostID, epoch ids.Epoch) Command {
-	return Command{Operation: operationSetOwner, Owner: owner, Epoch: epoch}
-}
-
-// Attach is SetOwner followed by the registration of the device attachID as the only writer.
-// It is rejected with ErrVersionMismatch unless epoch has had attachCount attachments.
+// Attach records the owner of epoch and registers the device attachID as the only writer. It is
+// rejected with ErrStaleEpoch if the record has a higher epoch, or the same epoch with another owner,
+// and with ErrVersionMismatch unless epoch has had attachCount attachments.
 func Attach(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64) Command {
 	return Command{Operation: operationAttach, Owner: owner, Epoch: epoch, AttachID: attachID, AttachCount: attachCount}
 }
@@ -117,8 +111,6 @@ func (r *Record) applyCommand(command Command) error {
 		return nil
 	case r.Deleted:
 		return ErrDeleted
-	case command.Operation == operationSetOwner:
-		return r.setOwner(command.Owner, command.Epoch)
 	case command.Operation == operationAttach:
 		return r.attachDevice(command)
 	case command.Expected != r.GetVersion():

@@ -24,10 +24,9 @@ func TestApplyRejectsInvalidCommands(t *testing.T) {
 		command  Command
 		expected error
 	}{
-		"repeated owner":         {SetOwner(1, 5), nil},
 		"repeated attachment":    {Attach(1, 5, 77, 0), nil},
-		"lower epoch":            {SetOwner(1, 4), ErrStaleEpoch},
-		"second owner of epoch":  {SetOwner(2, 5), ErrStaleEpoch},
+		"lower epoch":            {Attach(1, 4, 78, 0), ErrStaleEpoch},
+		"second owner of epoch":  {Attach(2, 5, 78, 1), ErrStaleEpoch},
 		"delayed attachment":     {Attach(1, 5, 78, 0), ErrVersionMismatch},
 		"old set version":        {RemoveReplicas(Version{Epoch: 5, AttachCount: 1, SetVersion: 1}, Stamp{}, 2), ErrVersionMismatch},
 		"old epoch":              {PromoteReplica(Version{Epoch: 4, AttachCount: 1, SetVersion: 2}, 3), ErrVersionMismatch},
@@ -51,7 +50,7 @@ func TestApplyKeepsInvariantsAndIgnoresRepeatedCommands(t *testing.T) {
 			host, version := ids.HostID(rapid.IntRange(1, 6).Draw(t, "host")), record.GetVersion()
 			epoch := ids.Epoch(rapid.IntRange(1, 8).Draw(t, "epoch"))
 			command := rapid.SampledFrom([]Command{
-				SetOwner(host, epoch), Attach(host, epoch, uint64(step+1), uint64(step%2)), AddReplicas(version, host),
+				Attach(host, epoch, uint64(step+1), uint64(step%2)), AddReplicas(version, host),
 				RemoveReplicas(version, Stamp{Epoch: epoch}, host), PromoteReplica(version, host), ClearFormerHosts(version),
 			}).Draw(t, "command")
 			before := record
