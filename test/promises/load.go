@@ -15,6 +15,8 @@ import (
 const (
 	blocksPerWriter  = 256
 	writersPerClient = 2
+	// sweepStep blocks are read before each write, so that all are read within 128 writes.
+	sweepStep = 2
 	// The static range follows the blocks of four clients. It is written once, so that a replica
 	// that was rebuilt incompletely cannot be hidden by later writes.
 	staticFirstBlock = "4096"
@@ -37,7 +39,7 @@ type vmLoad struct {
 }
 
 // exchangeFunc performs one round of requests. An error ends the connection.
-type exchangeFunc func(connection *guestConnection, isFirst bool) error
+type exchangeFunc func(connection *guestConnection) error
 
 func (l *vmLoad) runClients(ctx context.Context, config loadConfig) {
 	var group sync.WaitGroup
@@ -45,17 +47,17 @@ func (l *vmLoad) runClients(ctx context.Context, config loadConfig) {
 		group.Go(func() { l.runConnections(ctx, interval, exchange) })
 	}
 	group.Go(func() { l.pollInfo(ctx) })
-	startClient(config.probeInterval, func(c *guestConnection, _ bool) error { return l.exchangeSequence(c, kindProbe, 1, 16) })
+	startClient(config.probeInterval, func(c *guestConnection) error { return l.exchangeSequence(c, kindProbe, 1, 16) })
 	for index := range config.connectionCount {
 		// Connection 0 is busy and carries payloads of several segments; the last one is nearly idle.
-		startClient(time.Duration(1+index*index)*100*time.Millisecond, func(c *guestConnection, _ bool) error {
+		startClient(time.Duration(1+index*index)*100*time.Millisecond, func(c *guestConnection) error {
 			return l.exchangeSequence(c, kindSequence, 4, 4000)
 		})
 	}
-	startClient(100*time.Millisecond, func(c *guestConnection, _ bool) error {
+	startClient(100*time.Millisecond, func(c *guestConnection) error {
 		return l.exchangeCommand(c, kindIncrement, "INCR", fmt.Sprint("counter-", config.clientIndex))
 	})
-	startClient(10*time.Second, func(c *guestConnection, _ bool) error {
+	startClient(10*time.Second, func(c *guestConnection) error {
 		if err := l.exchangeCommand(c, kindVerify, "VM.VERIFY"); err != nil {
 			return err
 		}
@@ -64,15 +66,18 @@ func (l *vmLoad) runClients(ctx context.Context, config loadConfig) {
 	for index := range writersPerClient {
 		firstBlock := int64((config.clientIndex*writersPerClient + index) * blocksPerWriter)
 		group.Go(func() {
-			l.runConnections(ctx, 50*time.Millisecond, func(c *guestConnection, isFirst bool) error {
-				if isFirst {
-					return l.readBlocks(c, firstBlock, blocksPerWriter)
-				}
-				if err := l.readBlocks(c, firstBlock+rand.Int64N(blocksPerWriter), 1); err != nil {
+			var sweepIndex int64
+			l.runConnections(ctx, 50*time.Millisecond, func(c *guestConnection) error {
+				// The minimum of two draws makes low blocks the busiest. No block is overwritten unread.
+				block := firstBlock + min(rand.Int64N(blocksPerWriter), rand.Int64N(blocksPerWriter))
+				sweepIndex = (sweepIndex + sweepStep) % blocksPerWriter
+				if err := l.readBlocks(c, firstBlock+sweepIndex, sweepStep); err != nil {
 					return err
 				}
-				// The minimum of two draws makes low blocks the busiest.
-				return l.writeBlock(c, firstBlock+min(rand.Int64N(blocksPerWriter), rand.Int64N(blocksPerWriter)))
+				if err := l.readBlocks(c, block, 1); err != nil {
+					return err
+				}
+				return l.writeBlock(c, block)
 			})
 			l.readBack(context.WithoutCancel(ctx), firstBlock)
 		})
@@ -102,10 +107,10 @@ func (l *vmLoad) runConnections(ctx context.Context, interval time.Duration, exc
 		connectionCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		go l.closeWhenSuperseded(connectionCtx, connection)
 		// One more exchange follows the end of ctx, so that an idle connection proves that it is open.
-		err = exchange(connection, true)
+		err = exchange(connection)
 		for isActive := true; err == nil && isActive; {
 			isActive = sleepFor(ctx, interval)
-			err = exchange(connection, false)
+			err = exchange(connection)
 		}
 		cancel()
 		if err != nil {
