@@ -362,3 +362,38 @@ func TestMissingManifestKeepsReplicaFiles(t *testing.T) {
 	_, err = engine.directory.readFile(getReplicaName(replica.fileID))
 	requireNoError(t, err)
 }
+
+func TestReplayStopsAtDamagedFrameOfEarlierSegment(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	var isCheckpointBlocked atomic.Bool
+	// The checkpoint syncs no replica file, so the blocks exist only in the two segments.
+	released := make(chan struct{})
+	engine := openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isCheckpointBlocked.Load() && operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, replicaNamePrefix) {
+			<-released
+		}
+		return nil
+	})))
+	defer engine.Close()
+	defer close(released)
+	isCheckpointBlocked.Store(true)
+	replica, err := engine.CreateReplica(t.Context(), 1, testSizeBytes, State{})
+	requireNoError(t, err)
+	for sequence := range uint64(engine.config.SegmentBytes/BlockSize + 1) {
+		requireNoError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(sequence+1, int64(sequence+1)), true))
+	}
+	crashed := directory{memory.CrashClone(vfs.CrashCloneCfg{}), engine.directory.path}
+	content, err := crashed.readFile(getJournalName(0))
+	requireNoError(t, err)
+	content[engine.config.SegmentBytes/2] ^= 1
+	requireNoError(t, crashed.replaceFile(getJournalName(0), content))
+
+	recovered := openEngine(t, crashed.fs)
+	defer recovered.Close()
+	replica, err = recovered.GetReplica(1)
+	requireNoError(t, err)
+	status, _ := replica.GetStatus()
+	if sequences := readSequences(t, replica); uint64(len(sequences)) != status.Progress.Sequence || len(sequences) == 0 {
+		t.Fatalf("replica claims progress %s, but has the blocks %v", status.Progress, sequences)
+	}
+}

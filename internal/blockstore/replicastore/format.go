@@ -20,9 +20,11 @@ const (
 
 // manifest is the state of all replicas at a time not earlier than the start of Segment.
 type manifest struct {
-	Salt     uint64
-	Segment  uint64
-	Replicas []manifestReplica
+	Salt    uint64
+	Segment uint64
+	// SegmentBytes is the length that Segment reaches before its successor begins.
+	SegmentBytes int64
+	Replicas     []manifestReplica
 }
 
 type manifestReplica struct {

@@ -56,8 +56,14 @@ func (e *Engine) recoverState() (err error) {
 		}
 	}
 	for _, segment := range []uint64{stored.Segment, stored.Segment + 1} {
-		if err := e.replaySegment(replicas, next, segment, stored.Salt); err != nil {
+		length, err := e.replaySegment(replicas, next, segment, stored.Salt)
+		if err != nil {
 			return fmt.Errorf("replay journal segment %d: %w", segment, err)
+		}
+		// Only a full segment has a successor. After a damaged frame, later records would give a
+		// replica a progress that its blocks do not have; without them it is merely behind its peers.
+		if length < stored.SegmentBytes {
+			break
 		}
 	}
 	if err := e.writeCheckpoint(slices.Collect(maps.Values(replicas)), next.salt, next.segment); err != nil {
@@ -124,15 +130,17 @@ func (e *Engine) loadReplica(replicas map[uint64]*Replica, journal *journal, des
 	return nil
 }
 
-func (e *Engine) replaySegment(replicas map[uint64]*Replica, journal *journal, segment, salt uint64) error {
+// replaySegment returns the length of the valid frames.
+func (e *Engine) replaySegment(replicas map[uint64]*Replica, journal *journal, segment, salt uint64) (length int64, err error) {
 	data, err := e.directory.readFile(getJournalName(segment))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, payload := range splitFrames(data, salt+segment) {
+		length += int64(frameHeaderSize + len(payload))
 		change, err := wire.Decode[mutation](payload)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		replica := replicas[change.FileID]
 		if replica == nil {
@@ -143,21 +151,21 @@ func (e *Engine) replaySegment(replicas map[uint64]*Replica, journal *journal, s
 			replicas[change.FileID] = replica
 		}
 		if err := validateBlocks(change.Blocks, replica.sizeBytes); err != nil {
-			return err
+			return 0, err
 		}
 		if err := replica.applyMutation(change, nil); err != nil {
-			return err
+			return 0, err
 		}
 		if change.Kind == mutationDelete {
 			delete(replicas, change.FileID)
 		}
 	}
-	return nil
+	return length, nil
 }
 
 // writeCheckpoint requires that every record before segment has been applied to replicas.
 func (e *Engine) writeCheckpoint(replicas []*Replica, salt, segment uint64) error {
-	content := manifest{Salt: salt, Segment: segment}
+	content := manifest{Salt: salt, Segment: segment, SegmentBytes: e.config.SegmentBytes}
 	for _, replica := range replicas {
 		description, exists, err := replica.syncFile()
 		if err != nil {
