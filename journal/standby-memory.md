@@ -1,0 +1,124 @@
+# Standby memory
+
+## Problem
+
+A host holds 150 GB and gets 30 to 120 s. The target is an evacuation in at most 0.25 of the time
+that its link needs for its non-zero memory.
+
+With a working set of 15%, 10% zero pages, a compression ratio of 0.78 and 9% overhead, sending the
+working set once gives 0.15 / 0.9 x 0.78 x 1.09 = 0.14. The cold pages are five times as many. If they
+cross any one link in sequence, the ratio is 0.8 again, so they must load on many hosts at once.
+
+All drills below ran on 32 cores that others kept at load averages of 100 to 450. Each figure is one
+run unless it says otherwise, and pauses are not reliable. Unless noted, the scale is 1/256 and the
+data directories are on tmpfs.
+
+## Decisions
+
+**Hashes are computed at the notice.** Stored hashes would be 8 bytes x 4 Mi pages x 15 VMs = 480 MiB,
+twice the tracking budget, and would be only as right as the dirty tracking of every earlier owner.
+The source instead hashes its live pages during the migration. The bitmap of current pages thus became
+a hint, and so did the file: no sync, no recovery, and a copy passes to the next owner as one bitmap.
+The price is one read of all cold memory at the notice, and hashes of 0.2% of its size on the link.
+
+**The file is the memory image, with direct I/O.** A log of compressed frames would be 22% smaller but
+needs an index and compaction (not built). Blocks of 256 KiB are read and written whole.
+
+**All loads start at the notice; the link is still used in turn.** Such a migration is queued until the
+evacuator gives it a rank, loaded VMs first.
+
+**An idle source reclaims pages** from the top of memory while the load works from the bottom, behind
+every other sender. A slow or silent holder therefore needs no tuned timeout: with an isolated holder,
+a simulated migration stays within 25% of its link time.
+
+**A holder is the best of 10 sampled hosts** by held bytes, with bytes of the same zone counted 3 times
+and of the same owner 9 times, and a penalty if it lacks memory for the VM. In `wave`, 59 of 60 VMs
+landed on their holder, and a host's first fill (457 MB) took about 50 s of the 120 s warm-up.
+
+## Each mechanism alone
+
+10 hosts, 143 VMs shaped like those of `wave`, 120 s of warm-up. The host with the 4 GiB/s VM is revoked.
+
+| Variant | Ratio | Seconds | Projected | Load average |
+|---|---|---|---|---|
+| `--no-standby` | 0.910 | 42.3 | 43.3 | 170 |
+| Standby | 0.107, 0.107 | 4.99, 4.99 | 4.33, 3.95 | 170, 120 |
+| Refresh budget 0 | 0.137 | 6.50 | 4.63 | 170 |
+| Holder not preferred as target | 0.247 | 11.9 | 4.25 | 450 |
+| Loads start only at the VM's turn | 0.205 | 9.48 | 4.70 | 450 |
+| Neither of the last two | 0.444 | 21.2 | 4.41 | 450 |
+
+The last three ran under much more load, which exaggerates their loss; their order is as expected. The
+two variants are one line each: the call of `reserveOnHolders`, and `maxStartedCount = 0`. The ratio
+is below 0.14 because part of a Zipf working set is not written within two minutes; the projection was
+still rising at the notice. In the second standby run the link was 94% busy except in the last
+post-copy, which used 40% of it for 1.8 s. That is the whole error of the projection.
+
+`wave` itself, on the real disk, moved its last VM after 6.2 s (ratio 0.14), but at load 260 the gateways
+had been seconds behind since the warm-up. Forwarding then waited for their leases, the ratio was 0.27,
+and the run failed with unresponsive connections. `short-notice` moved its 29 VMs in 17.9 and 20.1 s at
+load 400, and was interrupted because its disks did not converge. Both need a quiet machine.
+
+## Full size: a miss
+
+`full-size` needs 14 GiB loaded in 1.9 s, or at least 6 GB/s from the holder's disk beside a full link.
+This machine's disk reads 1.3 to 2.0 GB/s with `dd iflag=direct` at any depth and request size, and
+all holders share it, so striping over holders (not built) could not show a gain. The roofline is a
+ratio of 0.63 to 0.75. Measured at load 60: 6.1 s, ratio 1.14, with 4.9 GiB from the disk and the rest
+from the source. On tmpfs at load 170 it was 9.2 s, so on this machine the target's rate of filling
+new memory is a limit too.
+
+## Where standby cannot help
+
+6 hosts with 6 VMs of 8 GiB each; seconds, on and off at the same time.
+
+| Case | On | Off |
+|---|---|---|
+| Every page hot | 13.30 | 13.26 |
+| Notice 1 s after boot, first version | 15.66 | 13.04 |
+| Uploads yield during a migration | 14.79, 14.68, 15.08 | 14.02 |
+| Uploads yield from the reservation on | 13.51, 13.87, 14.01 | 13.31, 13.47, 13.35 |
+
+I had assumed that the lowest link priority was enough. Targets that were in their first fill received
+migrations at 25 to 70% of the link. A unit test later showed one reason: upload streams were opened
+unpaced and kept 4 MiB of credit. That fix came after these runs.
+
+## Quiet times
+
+Both runs at the same time, 75 to 115 s after the start:
+
+| | On | Off |
+|---|---|---|
+| Page writes achieved / requested | 1.000 | 1.001 |
+| `VM.INFO` p50, p99 in ms | 1.17, 6.64 | 1.05, 5.85 |
+| Agent CPU, % of a core | 6.0 | 5.5 |
+| Standby traffic, % of the link | 1.25 | 0 |
+
+Standby adds no scans, so guests take no more faults. The p99 differs by 13%, and by 0% in the run with
+budget 0; this machine cannot resolve 3%. The traffic is 1% of refresh and 0.25% of first uploads, which
+end when every page has been sent once. Unscaled, refresh is 112 GB per hour. Disk space equals memory.
+
+## Same zone or another zone
+
+13 hosts, 165 VMs; 2 of the 5 hosts of one zone get 12 s, which equals 30 s at 10 Gbit/s.
+
+| Holders | Live | Ratio | Cost per host and day at 3 revocations, $0.02 per GB |
+|---|---|---|---|
+| Other zones | 25 of 25 | 0.086 | $54 refresh + $14 fills |
+| Same zone | 26 of 28 | 0.288 at the deadline | $0 |
+
+A quarter of the same-zone holders were revoked with their owners, as in `wave` (3 of 13), and the rest
+lacked room. Other zones are the default because only they meet the deadline. But $68 exceeds the $55
+of an on-demand host, so docs/standby.md tells operators when to choose otherwise. With this workload
+the default budget also falls behind the drift at 10 Gbit/s, which needs 1.7%.
+
+## Failures on the way
+
+- Starting 15 migrations in one instant stalled all guests of the source for 170 to 350 ms. I suspected
+  hashing, then the growth of the descriptor table. A trace showed the agent's four threads busy with
+  TLS handshakes and Raft, and descheduled. With one start per 20 ms and bulk work on half of the
+  threads, the delay was 60 ms at load 340 and 10 ms at load 120.
+- Unlinking 4 GiB delayed other syncs by 75 ms; truncating in steps of 64 MiB, by 26 ms.
+- In the overloaded `short-notice`, 438 copies were lost and filled again. I blamed renewal timeouts and
+  made them more tolerant, but the logs show that the holders had dropped the copies, probably because
+  abandoned disk replicas filled their disks. The tolerance stays, since refills add to any overload.
