@@ -72,7 +72,8 @@ type Instance interface {
 	// sent has been passed to SendPackets. The guest then writes no memory. Memory and
 	// deviceState together hold all of its state, including incomplete disk requests, which
 	// it issues again after Resume, and packets that DeliverPackets accepted before the call.
-	// Pause does not wait for the disk.
+	// Pause does not wait for the disk. After an error the guest has ended or still runs; Resume
+	// without deviceState succeeds only in the second case.
 	Pause(ctx context.Context) (deviceState []byte, err error)
 	// Resume continues from the memory and the deviceState of a Pause of this or another
 	// instance. It does not wait for the guest to access memory.

@@ -158,6 +158,22 @@ func TestRoundTripWithAbortedAttemptKeepsMemoryAndShortPauses(t *testing.T) {
 	})
 }
 
+func TestGuestThatDoesNotPauseKeepsRunningOnItsSource(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		source := getVMHosts(c, subjectVM).owner
+		target := getAPIHost(c, source)
+		c.SetPauseIgnored(subjectVM, true)
+		if err := source.MigrateVM(subjectVM, target); !errors.Is(err, supervisor.ErrAborted) {
+			t.Errorf("migration returned %v, expected %v", err, supervisor.ErrAborted)
+		}
+		c.SetPauseIgnored(subjectVM, false)
+		c.WaitUntilConverged()
+		moveVM(c, subjectVM, target)
+		requireBootCount(c, subjectVM, 1)
+	})
+}
+
 // requireShortPacketGaps compares virtual time, which no load on the machine affects.
 func requireShortPacketGaps(c *Cluster, limit time.Duration, names ...string) {
 	c.t.Helper()

@@ -131,8 +131,12 @@ func (g *guest) runLocked(boot *bootModel) {
 	g.boot, boot.running = boot, g
 }
 
-func (g *guest) Pause(context.Context) ([]byte, error) {
+func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 	g.process.recordStep("Instance.Pause")
+	if g.vm.ignoresPause.Load() {
+		<-ctx.Done()
+		return nil, context.Cause(ctx)
+	}
 	g.verifyMemory()
 	g.oracle.packetMu.Lock()
 	defer g.oracle.packetMu.Unlock()
@@ -152,6 +156,9 @@ func (g *guest) Resume(_ context.Context, deviceState []byte) error {
 	defer g.oracle.mu.Unlock()
 	if g.ctx.Err() != nil {
 		return errGuestEnded
+	}
+	if deviceState == nil && g.isRunningLocked() {
+		return nil
 	}
 	var boot *bootModel
 	if len(deviceState) == 16 {

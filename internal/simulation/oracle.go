@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/driver"
@@ -38,6 +39,8 @@ type vmModel struct {
 	disk   diskModel
 	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
 	mayRestart bool
+	// ignoresPause makes Pause wait until its context ends.
+	ignoresPause atomic.Bool
 
 	packetEpoch    ids.Epoch
 	lastPacketTime time.Time
@@ -214,4 +217,9 @@ func (c *Cluster) ListGuestHosts(name string) (hosts []*Host) {
 		}
 	})
 	return hosts
+}
+
+// SetPauseIgnored makes the guests of a VM keep running when they are asked to pause.
+func (c *Cluster) SetPauseIgnored(name string, isIgnored bool) {
+	c.oracle.forEachVM(name, func(vm *vmModel) { vm.ignoresPause.Store(isIgnored) })
 }

@@ -47,12 +47,10 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
 		if err = i.runPrecopy(outgoing.ctx, sender); err == nil {
 			pauseStart = time.Now()
-			if deviceState, err = i.parkGuest(outgoing); err != nil {
-				i.abandonTarget(outgoing, key, err)
-				outgoing.err = err
-				return &stopReason{cause: vmrecord.CauseGuestExit, message: fmt.Sprintf("pause: %v", err)}
+			// After a failed pause the abort resumes the guest, if it is still alive.
+			if deviceState, err = i.parkGuest(outgoing); err == nil {
+				err = i.handOver(outgoing, deviceState, committed)
 			}
-			err = i.handOver(outgoing, deviceState, committed)
 		}
 	}
 	if err != nil {
