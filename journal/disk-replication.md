@@ -56,5 +56,5 @@ and the scripted tests carry that load. With all safeguards, 500 seeds passed
 ## Not built
 
 A rebuilding replica's live writes are not merged with an older copy from a former replica. It
-would help only if every complete replica is lost during a rebuild. There is no background scrub:
-checksums are verified by reads and by rebuilds.
+would help only if every complete replica is lost during a rebuild. Checksums are verified by reads,
+by rebuilds and by a slow scrub.
