@@ -107,10 +107,15 @@ end when every page has been sent once. Unscaled, refresh is 112 GB per hour. Di
 | Other zones | 25 of 25 | 0.086 | $54 refresh + $14 fills |
 | Same zone | 26 of 28 | 0.288 at the deadline | $0 |
 
-A quarter of the same-zone holders were revoked with their owners, as in `wave` (3 of 13), and the rest
-lacked room. Other zones are the default because only they meet the deadline. But $68 exceeds the $55
+A quarter of the same-zone holders were revoked with their owners, as in `wave` (3 of 13), and two
+others lacked room. Other zones are the default because only they meet the deadline. But $68 exceeds the $55
 of an on-demand host, so docs/standby.md tells operators when to choose otherwise. With this workload
 the default budget also falls behind the drift at 10 Gbit/s, which needs 1.7%.
+
+## A holder that crashes
+
+One VM was revoked three times, at 0, 25 and 60 s. Its holder crashed with the second notice and came back
+on an old disk. All 20 moves were live and verified, with ratios of 0.068, 0.259 and 0.071.
 
 ## Failures on the way
 
