@@ -3,7 +3,8 @@
 //
 // A gateway keeps no connection state and no durable routes. It finds agents by gossip and leases
 // its routes from them (package routelease), so gateways can be added, restarted and lost freely. A
-// packet without a valid route is held for up to 3 s, within 4 MiB per VM and 64 MiB per direction.
+// packet without a valid route is held for up to 3 s, within 4 MiB per VM and 64 MiB per direction
+// and shard.
 // A packet with a stale epoch is dropped, counted and reported to its sender. Packets between VMs
 // pass the same checks without entering the kernel.
 //
@@ -126,7 +127,15 @@ func Run(ctx context.Context, config Config) error {
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return device.receive(f.handleDeviceBatch) })
-	workers.Go(func() error { return socket.Receive(f.handleSocketBatch) })
+	workers.Go(func() error {
+		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
+	})
+	for _, shard := range f.shards {
+		workers.Go(func() error {
+			shard.runShard(workerCtx)
+			return nil
+		})
+	}
 	workers.Go(func() error {
 		f.runRetries(workerCtx)
 		return nil
