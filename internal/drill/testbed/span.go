@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ const (
 	tunnelLinkName = "span0"
 	fabricTunnelID = 1
 	clientTunnelID = 2
+	// tunnelReleaseTimeout is how long the kernel may keep the devices of a drill that has ended.
+	tunnelReleaseTimeout = time.Minute
 	// tunnelOverheadBytes covers the outer IPv4, UDP and VXLAN headers and the inner Ethernet header.
 	tunnelOverheadBytes = 50
 	// A node's MTU is at least that of Ethernet, which the overlay needs, and at most a jumbo frame.
@@ -123,7 +126,13 @@ func (t *spanTunnels) createDevice(tunnelID int, destination *namespace) error {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.MTU, attributes.HardwareAddr = tunnelLinkName, t.mtu, getMachineHardwareAddress(t.span.Index)
 	attributes.Namespace = netlink.NsFd(destination.getDescriptor())
-	if err := netlink.LinkAdd(&netlink.Vxlan{LinkAttrs: attributes, VxlanId: tunnelID, Port: int(t.span.Port)}); err != nil {
+	device := &netlink.Vxlan{LinkAttrs: attributes, VxlanId: tunnelID, Port: int(t.span.Port)}
+	err := netlink.LinkAdd(device)
+	for deadline := time.Now().Add(tunnelReleaseTimeout); errors.Is(err, unix.EEXIST) && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+		err = netlink.LinkAdd(device)
+	}
+	if err != nil {
 		return fmt.Errorf("create VXLAN device %d (it needs the kernel option VXLAN and a port that no other drill uses): %w", tunnelID, err)
 	}
 	return nil
