@@ -39,11 +39,12 @@ var scoreAfterWrite = func() (table [256]uint8) {
 
 // history is guarded by Region.mu.
 type history struct {
-	scores              []uint8
-	lastScanTime        time.Time
-	lastDecayTime       time.Time
-	lastRewriteCount    int
-	isIdle              bool
+	scores           []uint8
+	lastScanTime     time.Time
+	lastDecayTime    time.Time
+	lastRewriteCount int
+	// idleScanCount counts the consecutive scans that found the guest idle.
+	idleScanCount       int
 	dirtyPagesPerSecond float64
 	workingSetPageCount int
 	compression         compressionSample

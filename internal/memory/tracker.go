@@ -14,10 +14,11 @@ const (
 	scanIntervalPerRewrite = 60 * time.Microsecond
 	// scanIntervalPerPage keeps a walk of 2 ns per page below 0.1% of one core.
 	scanIntervalPerPage = 2 * time.Microsecond
-	// A guest is idle if a scan finds less than one page in idlePageRatio written. The walks of 15
-	// idle guests then cost 0.4% of one core.
-	idlePageRatio           = 4096
-	idleScanIntervalPerPage = 4 * scanIntervalPerPage
+	// A guest is idle if a scan finds less than one page in idlePageRatio written. A walk takes about
+	// 10 ns per page with cold caches, so each idle scan doubles scanIntervalPerPage, within limits.
+	idlePageRatio        = 4096
+	maxIdleDoublingCount = 4
+	maxIdleScanInterval  = time.Minute
 )
 
 var processID = os.Getpid()
@@ -74,7 +75,11 @@ func (r *Region) Scan() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.recordScan(r.written, r.populated)
-	r.history.isIdle = int(r.written.GetCount()) < int(r.pageCount/idlePageRatio)
+	if r.written.GetCount() < int(r.pageCount/idlePageRatio) {
+		r.history.idleScanCount++
+	} else {
+		r.history.idleScanCount = 0
+	}
 	r.populated.AddAll(r.written)
 	for tracker := range r.trackers {
 		tracker.dirty.AddAll(r.written)
@@ -112,10 +117,7 @@ func (r *Region) runBackgroundScan() {
 	}
 	r.updateProfile()
 	r.mu.Lock()
-	interval := computeScanInterval(r.pageCount, r.history.lastRewriteCount)
-	if r.history.isIdle {
-		interval = max(interval, time.Duration(r.pageCount)*idleScanIntervalPerPage)
-	}
+	interval := max(computeScanInterval(r.pageCount, r.history.lastRewriteCount), computeIdleScanInterval(r.pageCount, r.history.idleScanCount))
 	r.mu.Unlock()
 	r.scheduleScan(alignScanInterval(interval))
 }
@@ -126,6 +128,10 @@ func alignScanInterval(interval time.Duration) time.Duration {
 	const phaseStep = 618 * time.Millisecond
 	dueTime := time.Now().Add(interval + time.Duration(processID)*phaseStep%minScanInterval)
 	return interval + dueTime.Round(minScanInterval).Sub(dueTime)
+}
+
+func computeIdleScanInterval(pageCount uint32, idleScanCount int) time.Duration {
+	return min(time.Duration(pageCount)*scanIntervalPerPage<<min(idleScanCount, maxIdleDoublingCount), maxIdleScanInterval)
 }
 
 func computeScanInterval(pageCount uint32, rewriteCount int) time.Duration {
