@@ -50,8 +50,8 @@ func recordContract(ctx context.Context, agents agentClients, history *historyWr
 		{&evacv1.VMSpec{Name: "-name", MemoryBytes: 8 << 20, DiskBytes: 1 << 20}, "invalid_argument"},
 		{&evacv1.VMSpec{Name: strings.Repeat("n", 64), MemoryBytes: 8 << 20, DiskBytes: 1 << 20}, "invalid_argument"},
 		{&evacv1.VMSpec{Name: "negative", MemoryBytes: -1, DiskBytes: 1 << 20}, "invalid_argument"},
-		{&evacv1.VMSpec{Name: "oversized", MemoryBytes: 8 << 20, DiskBytes: 65 << 40}, "invalid_argument"},
-		{&evacv1.VMSpec{Name: "largest", MemoryBytes: 4 << 40, DiskBytes: 1 << 20}, "resource_exhausted"},
+		{&evacv1.VMSpec{Name: "oversized", MemoryBytes: 8 << 20, DiskBytes: 8<<40 + 1}, "invalid_argument"},
+		{&evacv1.VMSpec{Name: "largest", MemoryBytes: 1 << 40, DiskBytes: 1 << 20}, "resource_exhausted"},
 	} {
 		_, err := createVM(test.spec)
 		history.recordCall(fmt.Sprint("CreateVM ", test.spec), test.expected, formatCode(err))
@@ -103,7 +103,7 @@ func recordContract(ctx context.Context, agents agentClients, history *historyWr
 	runCLI(3, "vm", "show", name)
 	runCLI(3, "host", "revoke", "no-such-host")
 	runCLI(2, "vm", "create", name, "--memory", "4G")
-	runCLI(5, "vm", "create", name, "--memory", "4TiB")
+	runCLI(5, "vm", "create", name, "--memory", "1TiB")
 	if created, err = createVM(spec); err != nil {
 		return fmt.Errorf("reuse the name %s: %w", name, err)
 	}
