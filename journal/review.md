@@ -40,15 +40,15 @@ scheduling, overlay, most of the transport, the CLI and the drill.
 | A block that nobody read could lose all its copies unnoticed. | A scrub at 8 MiB/s. |
 | `--memory` and `--disk` could exceed the machine. | Refused without `--allow-overcommit`, which drills pass. |
 | A copy of a running agent's data directory, as from a machine image, took over its ID. | The copy finds the original at the recorded address and exits. |
-| A second agent with the same name hid the first. Three hosts named `localhost` looked like one, so disks got one copy. | The newer one exits during its first 10 s, and logs an error after that. |
+| A second agent with the same name hid the first. The newest of three hosts named `localhost` would see only itself and create disks with one copy. | The newer one exits during its first 10 s, and logs an error after that. |
 | Only Pebble's lock, which is released in between, kept two agents out of one directory. | A lock for the life of the agent. |
 
 ## Design
 
 `deadcode` found nothing unreachable; `diskrecord.SetOwner` had only its own tests as callers. Of the
 40 largest duplicates, nearly all are generated code, import blocks and test setup. Private copies of
-`Notify`, `Sleep` and `Signal` now use `workqueue`, except in `migration` and `drill`. The supervisor's
-source side is three files. The package table had `gateway` above its importers and lacked five
+`Notify`, `Sleep` and `Signal` now use `workqueue`, except in `drill`. The supervisor's
+source side is three files. The package table had `gateway` above its importers and lacked several
 packages; `test/layers` now checks it.
 
 ## Left as it is

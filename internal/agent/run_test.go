@@ -69,7 +69,8 @@ func startAgent(t *testing.T, config Config) (stop func()) {
 	return stop
 }
 
-func requireRefusal(t *testing.T, config Config, expected string) error {
+// requireRefusal reports whether the error is of class ErrInvalidSetup.
+func requireRefusal(t *testing.T, config Config, expected string) bool {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -77,7 +78,7 @@ func requireRefusal(t *testing.T, config Config, expected string) error {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("error is %v, expected one with %q", err, expected)
 	}
-	return err
+	return errors.Is(err, ErrInvalidSetup)
 }
 
 func TestCapacitiesAboveTheMachineNeedAnOption(t *testing.T) {
@@ -85,8 +86,8 @@ func TestCapacitiesAboveTheMachineNeedAnOption(t *testing.T) {
 	config.Member.DiskBytes = 1 << 60
 	requireRefusal(t, config, "--disk")
 	config.Member.MemoryBytes = 1 << 60
-	if err := requireRefusal(t, config, "--memory"); !errors.Is(err, ErrInvalidSetup) {
-		t.Errorf("error %v is not of class ErrInvalidSetup", err)
+	if !requireRefusal(t, config, "--memory") {
+		t.Error("the error is not of class ErrInvalidSetup")
 	}
 	config.AllowOvercommit = true
 	startAgent(t, config)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/memory"
+	"evac/internal/workqueue"
 )
 
 // Delegation lets another component supply pages to the target, for example from a copy on a
@@ -49,7 +50,7 @@ func (s *Sender) updateReclaimingLocked() bool {
 			s.session.setRank(s.getRankLocked())
 		}
 		s.wakeSessionLocked()
-		notify(s.changed)
+		workqueue.Notify(s.changed)
 	}
 	return isReclaiming
 }
@@ -101,7 +102,7 @@ func (s *Sender) ResolveDelegated(pages []uint32, isInstalled bool) {
 		s.wakeSessionLocked()
 	}
 	if s.pages.delegated.GetCount() == 0 {
-		notify(s.changed)
+		workqueue.Notify(s.changed)
 	}
 }
 

@@ -150,14 +150,6 @@ func (e *Engine) removeReceiver(receiver *Receiver, outcome receiverOutcome) {
 	}
 }
 
-// notify wakes the goroutine that receives from wake, which has capacity 1.
-func notify(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 // closeOnce closes event. The caller must hold the mutex that guards it.
 func closeOnce(event chan struct{}) {
 	if !isClosed(event) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/memory"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -191,7 +192,7 @@ func (s *Sender) advanceRounds() action {
 	isLast := next == actionPause || next == actionPostcopy
 	if !s.isEnding && (isLast || state.remainingCount <= countPages(state.linkRate, endingDuration)) {
 		s.isEnding = true
-		notify(s.session.flows[controlIndex].wake)
+		workqueue.Notify(s.session.flows[controlIndex].wake)
 	}
 	if isLast {
 		s.isPrecopying = false

@@ -9,6 +9,7 @@ import (
 	"evac/internal/linksched"
 	"evac/internal/transport"
 	"evac/internal/wire"
+	"evac/internal/workqueue"
 )
 
 // receiveSession is the set of streams of one generation.
@@ -27,7 +28,7 @@ type receiveSession struct {
 func (session *receiveSession) enqueueLocked(kind messageType, payload []byte) {
 	if session.ctx.Err() == nil {
 		session.outbox = appendMessage(session.outbox, kind, payload)
-		notify(session.wake)
+		workqueue.Notify(session.wake)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/memory"
 	"evac/internal/wire"
+	"evac/internal/workqueue"
 )
 
 // errComplete is the cause with which the context of a successful Sender ends.
@@ -297,7 +298,7 @@ func (s *Sender) Close() {
 func (s *Sender) wakeSessionLocked() {
 	if s.session != nil {
 		for _, flow := range s.session.flows {
-			notify(flow.wake)
+			workqueue.Notify(flow.wake)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/memory"
+	"evac/internal/workqueue"
 )
 
 // These thread identifiers label the faults that a sender raises on a region with missing pages.
@@ -56,7 +57,7 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 		if !flow.isBulk {
 			session.urgentWriterCount--
 			if s.handoff != nil && session.urgentWriterCount+s.pages.urgent.pages.GetCount() == 0 {
-				notify(s.changed)
+				workqueue.Notify(s.changed)
 			}
 		}
 		s.mu.Unlock()
@@ -116,7 +117,7 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 		session.urgentWriterCount++
 		session.urgentFrameCount++
 	} else if !isFinal && queue.pages.GetCount() == 0 {
-		notify(s.changed)
+		workqueue.Notify(s.changed)
 	}
 	return pages, isFinal, true
 }
@@ -130,12 +131,12 @@ func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow) {
 	flow.unacknowledged = slices.Delete(flow.unacknowledged, 0, 1)
 	s.progress.LastProgress = time.Now()
 	if flow.isBulk {
-		notify(flow.wake)
+		workqueue.Notify(flow.wake)
 	} else if session.urgentFrameCount--; session.urgentFrameCount == 0 && s.handoff != nil {
 		s.wakeSessionLocked()
 	}
 	if s.pages.countQueued() == 0 && s.pages.inFlight.GetCount() == 0 {
-		notify(s.changed)
+		workqueue.Notify(s.changed)
 	}
 }
 
@@ -190,7 +191,7 @@ func (s *Sender) writeHandoff(session *sendSession, handoff *pendingHandoff) err
 	defer s.mu.Unlock()
 	session.isHandoffWritten = true
 	s.wakeSessionLocked()
-	notify(s.changed)
+	workqueue.Notify(s.changed)
 	return nil
 }
 

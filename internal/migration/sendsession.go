@@ -12,6 +12,7 @@ import (
 	"evac/internal/memory"
 	"evac/internal/transport"
 	"evac/internal/wire"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -105,7 +106,7 @@ func (s *Sender) runSession(generation uint64) error {
 		s.queueFinalLocked(targetMissing)
 	}
 	s.mu.Unlock()
-	notify(s.changed)
+	workqueue.Notify(s.changed)
 
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.Go(func() error { return s.readControl(session) })
@@ -258,7 +259,7 @@ func (s *Sender) handleControlMessage(session *sendSession, kind messageType, pa
 		}
 		session.faults.pending = append(session.faults.pending, fault)
 		s.pages.bulk.pages.Remove(fault.Page)
-		notify(session.flows[controlIndex].wake)
+		workqueue.Notify(session.flows[controlIndex].wake)
 	case messageComplete:
 		return s.acceptCompletionLocked()
 	case messageHeartbeat:
