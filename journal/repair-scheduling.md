@@ -35,3 +35,15 @@ last one has its own test on the simulated network.
 
 A moved rebuild has to keep its position in the record. Removing it and adding another would make the
 disk's other waiting rebuild the urgent one, and leave the one on the free link in the background.
+
+## A disk lost to one crash
+
+In a drill on a machine at load 200, a disk with three complete replicas was lost when its owner's host
+crashed. The logs show that the other two replicas had just been removed. The owner's own log ends before
+that, so the cause is inferred: starved of CPU, it took both for unresponsive, and committed their removal
+in favor of its local replica. No write had been acknowledged without them, but removed replicas are not
+trusted again.
+
+A removal that leaves one complete replica now needs more than lateness: a suspect host must also ignore
+a fresh request for 0.5 s, and one that answers heartbeats gets 10 s. Trusting a removed replica again,
+by merging it with the writes of a rebuilding one, would close the rest of the window and is not built.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"evac/internal/blockstore/replicastore"
@@ -20,6 +22,8 @@ const (
 	failingTickLimit = int(time.Second / roundTickInterval)
 	// silentTickLimit applies to a replica whose host answers heartbeats, as on a slow link.
 	silentTickLimit = int(10 * time.Second / roundTickInterval)
+	// confirmationTimeout bounds the last request to a suspect host that has a disk's second copy.
+	confirmationTimeout = 500 * time.Millisecond
 	// refreshTickCount is the period of record reads while a round is blocked.
 	refreshTickCount = int(500 * time.Millisecond / roundTickInterval)
 )
@@ -40,6 +44,10 @@ type delivery struct {
 	retryTick int
 	// firstLagTick is the round's lagTickCount when the replica joined the round.
 	firstLagTick int
+}
+
+func (d *delivery) isReplicaUnusable() bool {
+	return errors.Is(d.err, replicastore.ErrNotFound) || errors.Is(d.err, replicastore.ErrDiverged)
 }
 
 type deliveryResult struct {
@@ -189,7 +197,7 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 			continue
 		}
 		lagTickCount := r.lagTickCount - state.firstLagTick
-		if errors.Is(state.err, replicastore.ErrNotFound) || errors.Is(state.err, replicastore.ErrDiverged) ||
+		if state.isReplicaUnusable() ||
 			state.err != nil && lagTickCount >= failingTickLimit || lagTickCount >= silentTickLimit ||
 			r.device.store.isSuspect(replica.Host) {
 			hosts = append(hosts, replica.Host)
@@ -208,6 +216,37 @@ func (r *round) mustDelayRemoval(record diskrecord.Record, failedHosts []ids.Hos
 		r.removalTick = r.tick + failingTickLimit
 	}
 	return r.tick < r.removalTick
+}
+
+// spareSecondCopy returns the failed hosts that may be removed now. A disk with one complete replica
+// does not survive a crash, so a removal that leaves it there needs more than lateness: a replica
+// that is gone or has diverged, a suspect host that also ignores a fresh request, or silentTickLimit.
+func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.HostID) []ids.HostID {
+	s := r.device.store
+	if len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) >= minStableReplicaCount {
+		return failedHosts
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
+	defer cancel()
+	confirmed := slices.Clone(failedHosts)
+	var probes sync.WaitGroup
+	for index, host := range failedHosts {
+		replica, _ := record.GetReplica(host)
+		state := r.getDelivery(replica)
+		switch {
+		case !replica.Complete, state.isReplicaUnusable(), r.lagTickCount-state.firstLagTick >= silentTickLimit:
+		case !s.isSuspect(host):
+			confirmed[index] = 0
+		default:
+			probes.Go(func() {
+				if _, err := backlogMethod.Call(ctx, s.config.Transport, host, backlogRequest{}); err == nil {
+					confirmed[index] = 0
+				}
+			})
+		}
+	}
+	probes.Wait()
+	return subtractHosts(confirmed, 0)
 }
 
 // updateRecord reads the record if it may be outdated, and commits the removal of failed
@@ -235,7 +274,7 @@ func (r *round) updateRecord() error {
 		}
 		return nil
 	}
-	if len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
+	if failedHosts = r.spareSecondCopy(record, failedHosts); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
 		return nil
 	}
 	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))

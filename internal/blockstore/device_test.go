@@ -314,3 +314,17 @@ func TestSupersededWriterCannotVerifyRolledBackReplica(t *testing.T) {
 		c.requireBlock(device, 0, 2)
 	})
 }
+
+func TestBriefStallOfTwoReplicasLeavesNoSingleCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.hosts[2].isStalled.Store(true)
+		c.hosts[3].isStalled.Store(true)
+		requireError(t, device.WriteAt(c.newContext(5*time.Second), makeBlock(2), blockSize), context.DeadlineExceeded)
+		c.crashHost(1)
+		c.hosts[2].isStalled.Store(false)
+		c.hosts[3].isStalled.Store(false)
+		c.requireBlock(c.attachDisk(2, 2), 0, 1)
+	})
+}

@@ -162,7 +162,7 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	case !w.repairCorruptBlocks(ctx, replica, record):
 		return 5 * retryDelay
 	}
-	return auditInterval
+	return workqueue.AlignDelay(auditInterval)
 }
 
 func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, err error) time.Duration {
