@@ -4,7 +4,7 @@ GOLANGCI_LINT := .tools/golangci-lint
 # Network namespaces, TUN devices and traffic control need root.
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI env "PATH=$$PATH")
 
-.PHONY: build demo test lint unit-test cluster-test test-packages generate release clean
+.PHONY: build demo test lint unit-test simulation-test cluster-test test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -12,7 +12,7 @@ build:
 demo: build
 	$(SUDO) bin/evac drill run scenarios/demo.yaml --output-dir drill-output/demo
 
-test: lint unit-test cluster-test
+test: lint unit-test simulation-test cluster-test
 
 lint: $(GOLANGCI_LINT)
 	@unformatted=$$(gofmt -l api cmd internal test); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
@@ -20,7 +20,14 @@ lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags cluster ./...
 
 unit-test: test-packages
-	$(SUDO) go test -race -timeout 15m ./...
+	$(SUDO) go test -race -timeout 15m $$(go list ./... | grep -v /simulation)
+
+# Under the race detector a simulation has one thread (see internal/racetest), so only one test of
+# each kind runs that way.
+simulation-test:
+	go test -timeout 20m ./internal/simulation
+	go test -race -timeout 20m ./internal/simulation -run \
+		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
 # test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
 # One package runs at a time, because each of them uses all the cores of a small machine.
