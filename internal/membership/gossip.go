@@ -242,8 +242,6 @@ func (g *Gossip) publishChange(id ids.HostID) {
 }
 
 func (g *Gossip) runMaintenance(seeds []seed) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	memberCount, remainingExchangeCount := 0, 0
 	for round := 0; ; round++ {
 		members := g.ListMembers()
@@ -260,6 +258,7 @@ func (g *Gossip) runMaintenance(seeds []seed) {
 		if isSlowRound {
 			g.table.removeExpiredMembers()
 		}
+		nextRound := time.After(workqueue.AlignDelay(maintenanceInterval))
 		for isWaiting := true; isWaiting; {
 			select {
 			case <-g.ctx.Done():
@@ -267,7 +266,7 @@ func (g *Gossip) runMaintenance(seeds []seed) {
 			case <-g.localChanged:
 				// The only error is the timeout, after which the broadcast continues.
 				_ = g.list.UpdateNode(time.Nanosecond)
-			case <-ticker.C:
+			case <-nextRound:
 				isWaiting = false
 			}
 		}

@@ -175,7 +175,7 @@ func (c *Copy) maintainHolder() {
 			cancel()
 		}
 		select {
-		case <-time.After(renewInterval):
+		case <-time.After(workqueue.AlignDelay(renewInterval)):
 		case <-c.uploadFailed:
 		case <-c.ctx.Done():
 			return
