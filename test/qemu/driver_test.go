@@ -213,8 +213,12 @@ func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
 	deviceState, err := m.guest.Pause(t.Context())
 	requireNoError(t, err)
 	requireNoError(t, m.guest.Resume(t.Context(), deviceState))
+	requireNoError(t, m.guest.Resume(t.Context(), nil))
 	m.typeLine("reboot -f")
 	waitUntilEnded()
+	if m.guest.Resume(t.Context(), nil) == nil {
+		t.Fatal("an instance that has ended was resumed")
+	}
 
 	m.startInstance(true)
 	requireNoError(t, m.guest.Resume(t.Context(), bytes.Replace(deviceState, []byte("QEVM"), []byte("XXXX"), 1)))
@@ -224,11 +228,15 @@ func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
 // The source must survive an abort between the start of QEMU's post-copy and the commit.
 func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
 	m := bootMachine(t, "qemu")
-	for _, step := range []string{"precopy", "paused", "postcopy", "precopy"} {
+	for _, step := range slices.Repeat([]string{"precopy", "paused", "postcopy", "converged", "switching"}, 5) {
 		stream, err := m.guest.(driver.StreamMigrator).OpenOutgoingStream(t.Context())
 		requireNoError(t, err)
 		var reader sync.WaitGroup
 		var deviceState []byte
+		if step == "converged" || step == "switching" {
+			reader.Go(func() { _, _ = io.Copy(io.Discard, stream) })
+			requireNoError(t, stream.WaitUntilConverged(t.Context()))
+		}
 		if step != "precopy" {
 			deviceState, err = m.guest.Pause(t.Context())
 			requireNoError(t, err)
@@ -246,6 +254,12 @@ func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
 			// The connection breaks in the middle of a message from the target.
 			_, err = stream.Write([]byte{0, 4, 0})
 			requireNoError(t, err)
+		}
+		if step == "switching" {
+			// Without a target, a switchover that ends a pre-copy does not finish.
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+			_, _ = stream.SwitchOver(ctx)
+			cancel()
 		}
 		stream.Close()
 		reader.Wait()

@@ -26,7 +26,7 @@ type plainSettings struct {
 
 const tunedParameters = `{"max-bandwidth": 10000000000, "downtime-limit": 10, "announce-initial": 5, "announce-step": 5, "announce-rounds": 10}`
 
-// tunedSettings gave the shortest gaps; see journal/qemu-migration.md.
+// tunedSettings aim at the shortest gap. journal/qemu-migration.md has the alternatives.
 var tunedSettings = map[string]plainSettings{
 	"calm": {parameters: tunedParameters},
 	"hot":  {parameters: tunedParameters, hasPostcopy: true},

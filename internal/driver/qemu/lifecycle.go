@@ -144,16 +144,13 @@ func (i *instance) saveMachine(ctx context.Context) ([]byte, error) {
 
 // Resume of a migration target returns before QEMU has loaded the state, which reads guest
 // memory. A failure to load it ends the instance. An instance that has run accepts only the state
-// of its own last Pause.
+// of its own last Pause, or no state while it runs.
 func (i *instance) Resume(ctx context.Context, encoded []byte) error {
-	state, err := decodeDeviceState(encoded)
-	if err == nil {
-		err = i.acquireTurn(ctx)
-	}
-	if err != nil {
+	if err := i.acquireTurn(ctx); err != nil {
 		return i.wrapError("resume", err)
 	}
-	if i.state == stateNew && i.config.IsMigrationTarget {
+	state, err := decodeDeviceState(encoded)
+	if err == nil && i.state == stateNew && i.config.IsMigrationTarget {
 		i.state = stateRunning
 		i.restoreLog(state.Console)
 		i.workers.Go(func() {
@@ -165,6 +162,12 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 		return nil
 	}
 	defer i.releaseTurn()
+	if i.state == stateRunning && len(encoded) == 0 {
+		return i.wrapError("resume", context.Cause(i.ctx))
+	}
+	if err != nil {
+		return i.wrapError("resume", err)
+	}
 	if i.state != statePaused || !bytes.Equal(encoded, i.pausedState) {
 		return i.wrapError("resume", errors.New("it is not paused with this device state"))
 	}

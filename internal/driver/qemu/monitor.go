@@ -163,6 +163,16 @@ func (m *monitor) waitForState(ctx context.Context, isExpected func(machineState
 	}
 }
 
+// waitForRunStateChange polls until QEMU has a run state other than current, and returns it.
+func (m *monitor) waitForRunStateChange(ctx context.Context, current string) (string, error) {
+	for ; ; sleepBriefly() {
+		var result struct{ Status string }
+		if err := m.executeCommands(ctx, command{Name: "query-status", result: &result}); err != nil || result.Status != current {
+			return result.Status, err
+		}
+	}
+}
+
 // openStream executes the commands in setup and then name, which is migrate or migrate-incoming,
 // and returns the agent's end of the migration stream.
 func (m *monitor) openStream(ctx context.Context, name string, setup ...command) (*net.UnixConn, error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"evac/internal/driver"
 )
@@ -16,7 +17,8 @@ const (
 	// downtimeLimitMilliseconds is the remaining transfer time at which QEMU stops the guest.
 	downtimeLimitMilliseconds = 10
 	// returnHeaderBytes are the type and the length of a message from the target.
-	returnHeaderBytes = 4
+	returnHeaderBytes   = 4
+	finalizationTimeout = 10 * time.Second
 )
 
 // returnSuccess is MIG_RP_MSG_SHUT without an error, with which a target ends a migration.
@@ -145,6 +147,12 @@ func (s *outgoingStream) Close() {
 	}
 	<-drained
 	_, _ = i.monitor.waitForState(i.ctx, machineState.isMigrationOver)
+	// A canceled migration can report its end while QEMU still refuses to continue the guest.
+	ctx, cancel := context.WithTimeout(i.ctx, finalizationTimeout)
+	defer cancel()
+	if _, err := i.monitor.waitForRunStateChange(ctx, "finish-migrate"); err != nil {
+		i.cancel(fmt.Errorf("wait for QEMU to end its migration: %w", err))
+	}
 }
 
 type incomingStream struct {
@@ -154,20 +162,11 @@ type incomingStream struct {
 
 // WaitUntilLoaded polls, because no event marks the end of the load in a post-copy.
 func (s incomingStream) WaitUntilLoaded(ctx context.Context) error {
-	for {
-		var result struct{ Status string }
-		if err := s.monitor.executeCommands(ctx, command{Name: "query-status", result: &result}); err != nil {
-			return err
-		}
-		switch result.Status {
-		case "paused":
-			return nil
-		case "inmigrate":
-			sleepBriefly()
-		default:
-			return fmt.Errorf("QEMU has status %s, expected inmigrate or paused", result.Status)
-		}
+	runState, err := s.monitor.waitForRunStateChange(ctx, "inmigrate")
+	if err == nil && runState != "paused" {
+		err = fmt.Errorf("QEMU has run state %s after the load, expected paused", runState)
 	}
+	return err
 }
 
 func (s incomingStream) WaitUntilComplete(ctx context.Context) error {
