@@ -45,3 +45,20 @@ a deadline, and for a target that is leaving while the source has twice the time
   target had probably received a notice at the same moment.
 - One pause of 212 ms on a small machine suggested a lost packet and a retransmission timeout. The
   cause was not found. No completed migration in the quiet runs after these changes exceeded 115 ms.
+
+## Spreading voter replacements over the notice
+
+In one `wave-cold` run at load 19 the pause p99 was 125 ms, although no cutover took more than 21 ms on its
+source. Nine of the ten longest gaps belonged to migrations that began within a second of a notice. Three
+`demo` runs per variant, each on two cores of a busy machine, compared what starts at that moment:
+
+| Variant | Pause p99, ms |
+|---|---|
+| Everything at once | 122, 176, 161 |
+| Background disk copies wait 4 s | 137, 167, 109 |
+| Voter replacements wait 1 to 2.5 s | 99, 88, 78 |
+| Both | 158, 132, 77 |
+
+The guess had been the disk copies. The runs are noisy, and the last row contradicts the third, so the gain is
+likely rather than shown. A group whose only problem is one voter under notice now waits for 2 to 10% of the
+notice, at most 8 s. A group with a second leaving, silent or missing voter is repaired at once.
