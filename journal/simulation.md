@@ -79,3 +79,9 @@ run, because the leaders' positions vary. A planted loss of dirty bits fails the
 - Deleting a VM that has lost a majority, but not all, of its voters needs `RecoverGroups` first.
 - A freeze is simulated as isolation: timers keep running. Gossip sees crashes but not partitions.
   Guest input is not simulated, so lossless cutover is left to the gateway's tests and the drill.
+
+## The full sweep
+
+The sweep of every step, fault and party ran once and broke no invariant. One of its cases failed the test's
+own precondition: after many faults, the final undisturbed handoff of the pre-copy sweep chose post-copy.
+The kind of migration is now checked on the cluster before its first fault.

@@ -40,6 +40,8 @@ var stepFaults = []stepFault{
 type stepOperation struct {
 	parties []string
 	prepare func(c *Cluster) (hosts []*Host, run func() error)
+	// checkPath, if set, checks on a cluster without faults that the operation takes the intended path.
+	checkPath func(c *Cluster)
 }
 
 // sweepSteps injects each fault into each party before each step of operation.
@@ -61,6 +63,9 @@ func sweepSteps(t *testing.T, operation stepOperation) {
 				t.Parallel()
 				RunCluster(t, Options{Seed: seed}, func(t *testing.T, c *Cluster) {
 					createVMs(c, 2)
+					if operation.checkPath != nil {
+						operation.checkPath(c)
+					}
 					stepIndex := offset % stride
 					for injectAtStep(c, operation, partyIndex, fault, stepIndex) {
 						stepIndex += stride
@@ -103,8 +108,16 @@ func (h vmHosts) listFollowers() []*Host {
 	return slices.DeleteFunc(slices.Clone(h.replicas), func(host *Host) bool { return host == h.leader })
 }
 
+// newHandoff expects its kind of migration only before the first fault. Afterwards the sender may
+// choose the other kind, from what it has measured.
 func newHandoff(workload Workload, expectedMessage string) stepOperation {
-	return stepOperation{
+	var operation stepOperation
+	operation = stepOperation{
+		checkPath: func(c *Cluster) {
+			hosts, run := operation.prepare(c)
+			c.RequireNoError(run())
+			c.RequireNoError(checkLastEvent(hosts[1], subjectVM, vmrecord.EventMigrated, expectedMessage))
+		},
 		parties: []string{"source", "target", "leader", "replica"},
 		prepare: func(c *Cluster) ([]*Host, func() error) {
 			// The owner stays where the last step left it, so the roles overlap in varying ways.
@@ -118,20 +131,21 @@ func newHandoff(workload Workload, expectedMessage string) stepOperation {
 				if err := hosts.owner.MigrateVM(subjectVM, target); err != nil {
 					return err
 				}
-				return checkLastEvent(target, subjectVM, vmrecord.EventMigrated, expectedMessage)
+				return checkLastEvent(target, subjectVM, vmrecord.EventMigrated, "", "post-copy")
 			}
 		},
 	}
+	return operation
 }
 
-func checkLastEvent(host *Host, name string, eventType vmrecord.EventType, message string) error {
+func checkLastEvent(host *Host, name string, eventType vmrecord.EventType, messages ...string) error {
 	time.Sleep(time.Second)
 	events, err := host.ListEvents(name)
 	if err != nil {
 		return err
 	}
-	if last := events[len(events)-1]; last.Type != string(eventType) || last.Message != message {
-		return fmt.Errorf("the last event is %v, expected type %s and message %q", last, eventType, message)
+	if last := events[len(events)-1]; last.Type != string(eventType) || !slices.Contains(messages, last.Message) {
+		return fmt.Errorf("the last event is %v, expected type %s and a message among %q", last, eventType, messages)
 	}
 	return nil
 }
