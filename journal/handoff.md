@@ -47,3 +47,16 @@ A VM that is still arriving may begin its next pre-copy, so the two transfers ov
 directions of the host's link. Its next cutover waits for the last page. A chain of page sources was
 left out: it would make the VM depend on two hosts under notice instead of one. A VM with standby
 pages waits for the last page before it begins.
+
+## An election inside the pause
+
+With standby pages all of a host's VMs cut over within two seconds of the notice. In `faults`, three of four
+runs then failed the pause limit, for two reasons:
+
+- The crashed target also led another VM's group. That VM was parked for 684 ms until the election ended. The
+  source now has the target reach a leader with a quorum just before it parks, and continues the pre-copy if
+  that took long. A remaining gap of 240 ms in the first regression test looked like a stale leader hint,
+  but was the packet interval of its idle guest.
+  Only a leader that dies in the remaining milliseconds can stretch the pause.
+- The checker charged a retry with the 1.2 s pause of the attempt whose target had crashed, because the retry
+  starts as the guest resumes. That gap now counts only for the failed attempt, which is listed apart.

@@ -334,3 +334,21 @@ func TestMigrationToRejoinedHostDuringRebuildFailsNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestCrashOfGroupLeaderBeforeCutoverDoesNotStretchPause(t *testing.T) {
+	runParallelCluster(t, Options{Workload: BusyWorkload, ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		leader := getVMHosts(c, subjectVM).leader
+		if getVMHosts(c, subjectVM).owner == leader {
+			moveVM(c, subjectVM, listOtherHosts(c, leader)[0])
+		}
+		source := getVMHosts(c, subjectVM).owner
+		result := make(chan error, 1)
+		go func() { result <- source.MigrateVM(subjectVM, listOtherHosts(c, source, leader)[0]) }()
+		waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.SentBytes > 0 })
+		leader.Crash()
+		c.RequireNoError(<-result)
+		requireShortPacketGaps(c, 50*time.Millisecond, subjectVM)
+		c.WaitUntilConverged()
+	})
+}

@@ -117,8 +117,12 @@ func (s *Sender) openStreams(ctx context.Context) error {
 	return nil
 }
 
-// Precopy returns nil when the guest should be paused. It may be called once.
+// Precopy returns nil when the guest should be paused. A further call returns at once,
+// because the guest's monitor keeps copying by itself.
 func (s *Sender) Precopy(ctx context.Context) error {
+	if s.guest != nil {
+		return context.Cause(s.ctx)
+	}
 	if err := s.openStreams(ctx); err != nil {
 		return err
 	}

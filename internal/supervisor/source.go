@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 		committed := i.awaitCommit(outgoing, key)
 		outgoing.waitUntilDequeued()
 		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
-		if err = i.runPrecopy(outgoing.ctx, sender); err == nil {
+		if err = i.runPrecopy(outgoing.ctx, sender, outgoing.Target.Host); err == nil {
 			pauseStart = time.Now()
 			// After a failed pause the abort resumes the guest, if it is still alive.
 			if deviceState, err = i.parkGuest(outgoing); err == nil {
@@ -73,22 +74,37 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	return errDeparted
 }
 
+// A pre-copy that ended more than maxPrecopyAge ago is continued before the pause, because the guest
+// has written more pages since. A group that is always that slow gets maxPrecopyAttempts.
+const (
+	maxPrecopyAge      = 20 * time.Millisecond
+	maxPrecopyAttempts = 3
+)
+
 // runPrecopy returns nil when the guest should be paused. A VM that is still arriving sends its
 // pages onward as they come, but is handed over only when it has all of them: the record names one
 // page source, and a VM never depends on more than two hosts.
-func (i *instance) runPrecopy(ctx context.Context, sender memorySender) error {
-	err := sender.Precopy(ctx)
-	incoming := i.getIncoming()
-	if err != nil || incoming == nil {
-		return err
+func (i *instance) runPrecopy(ctx context.Context, sender memorySender, target ids.HostID) error {
+	for attempt := 1; ; attempt++ {
+		if err := sender.Precopy(ctx); err != nil {
+			return err
+		}
+		start := time.Now()
+		if incoming := i.getIncoming(); incoming != nil {
+			if err := cmp.Or(i.waitForSignal(ctx, incoming.ended), context.Cause(i.ctx)); err != nil {
+				return err
+			}
+		}
+		// The target commits inside the pause, so it waits out an election while the guest runs.
+		if _, err := retryUntilDecided(ctx, func(ctx context.Context) (struct{}, error) {
+			return findLeaderMethod.Call(ctx, i.Transport, target, i.key.VM)
+		}); err != nil {
+			return err
+		}
+		if time.Since(start) < maxPrecopyAge || attempt == maxPrecopyAttempts {
+			return nil
+		}
 	}
-	if err := i.waitForSignal(ctx, incoming.ended); err != nil {
-		return err
-	}
-	if err := context.Cause(i.ctx); err != nil {
-		return err
-	}
-	return sender.Precopy(ctx)
 }
 
 // cancelOnTargetFailure returns a function that ends the watch.

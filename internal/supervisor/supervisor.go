@@ -104,6 +104,7 @@ func Start(config Config) *Supervisor {
 	syncMethod.Handle(s.Transport, s.handleSync)
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
+	findLeaderMethod.Handle(s.Transport, s.handleFindLeader)
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
 	ConsoleMethod.Handle(s.Transport, s.handleConsole)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)

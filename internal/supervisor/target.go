@@ -27,10 +27,11 @@ type abandonRequest struct {
 	Message string
 }
 
-// The source calls the first three on the target; the target calls the last on the source.
+// The source calls the first four on the target; the target calls the last on the source.
 var (
 	prepareMethod     = transport.Method[prepareRequest, struct{}]{Name: "supervisor.prepare", Class: linksched.ClassControl}
 	awaitCommitMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.await-commit", Class: linksched.ClassControl}
+	findLeaderMethod  = transport.Method[ids.VMID, struct{}]{Name: "supervisor.find-leader", Class: linksched.ClassControl}
 	abandonMethod     = transport.Method[abandonRequest, struct{}]{Name: "supervisor.abandon", Class: linksched.ClassControl}
 	probeSourceMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.probe-source", Class: linksched.ClassControl}
 )
@@ -75,6 +76,12 @@ func (s *Supervisor) handleAwaitCommit(ctx context.Context, _ ids.HostID, key mi
 		return struct{}{}, fmt.Errorf("epoch %d does not belong to a migration: %w", key.Epoch, ErrNoInstance)
 	}
 	return struct{}{}, i.waitForSignal(ctx, i.committed)
+}
+
+// handleFindLeader returns when this host has reached a leader of the VM's group that has a quorum.
+func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
+	_, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
+	return struct{}{}, err
 }
 
 func (s *Supervisor) handleAbandon(_ context.Context, _ ids.HostID, request abandonRequest) (struct{}, error) {
