@@ -153,6 +153,8 @@ func listProbeGaps(requests []history.Request) []probeGap {
 // measurePauses takes one sample per migration.
 func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 	gaps := listProbeGaps(requests)
+	// failedAttempt is the previous migration if a fault of its own hosts aborted it.
+	var failedAttempt *migration
 	for _, m := range vm.migrations {
 		window := interval{m.start, m.end.Add(pauseWindowExtension)}
 		result := MigrationResult{
@@ -161,7 +163,10 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 		}
 		var cutoverProbed bool
 		for _, gap := range gaps {
-			if gap.overlaps(window) {
+			// A retry starts as the guest resumes, so its window touches the failed attempt's pause.
+			isEarlierPause := failedAttempt != nil && gap.overlaps(failedAttempt.interval) && gap.start < m.start &&
+				gap.epochAfter != 0 && gap.epochAfter < m.epoch
+			if gap.overlaps(window) && !isEarlierPause {
 				raiseMaximum(&result.PauseMS, convertToMilliseconds(gap.end.Sub(gap.start)))
 				cutoverProbed = cutoverProbed || gap.epochBefore != 0 && gap.epochBefore < m.epoch && m.epoch <= gap.epochAfter
 			}
@@ -174,6 +179,9 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 				vm.name, m.source, m.target, m.epoch, c.formatTime(m.start), c.formatTime(m.end))
 		case result.PauseMS != nil:
 			c.pauses = append(c.pauses, *result.PauseMS)
+		}
+		if failedAttempt = nil; result.Fault != "" && !m.completed {
+			failedAttempt = m
 		}
 		c.result.Migrations = append(c.result.Migrations, result)
 	}
