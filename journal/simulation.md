@@ -85,3 +85,11 @@ run, because the leaders' positions vary. A planted loss of dirty bits fails the
 The sweep of every step, fault and party ran once and broke no invariant. One of its cases failed the test's
 own precondition: after many faults, the final undisturbed handoff of the pre-copy sweep chose post-copy.
 The kind of migration is now checked on the cluster before its first fault.
+A review found that weaker than before: later handoffs may be of either kind. It also narrowed two earlier
+exemptions. Only the random test lets VMs wait for room, and only a group's latest configuration can excuse a
+restart in a partition.
+
+Two more test errors showed in repeated runs. The sweep could start a second 2 s outage before any
+heartbeat had followed the first, which is one outage of 4 s; it now waits in between. The test of
+a withdrawn notice missed its precondition in 3 of 22 runs on 8 cores, because transfers ended
+before the next one was queued.

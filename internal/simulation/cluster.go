@@ -54,6 +54,8 @@ type Options struct {
 	Seed uint64
 	// HostCount (6) hosts are assigned to ZoneCount (3) zones round-robin.
 	HostCount, ZoneCount int
+	// AllowWaitingVMs lets a VM for which no host has room count as converged.
+	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
 	GatewayCount int
 	// MemoryBytes (8 MiB), DiskBytes (2 MiB) and LinkBytesPerSecond (8 MB/s) are per host.

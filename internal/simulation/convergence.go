@@ -31,7 +31,7 @@ var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 // WaitUntilConverged fails the test fatally unless, within ConvergenceTimeout:
 //   - Every VM is in a state that the results of the API calls allow, in GetVM and in ListVMs.
 //   - A running VM has exactly one guest, whose packets pass and whose disk requests complete.
-//   - A VM that should run and does not says why, and no host has room for it.
+//   - Every VM that should run does, or, with Options.AllowWaitingVMs, says why not and fits nowhere.
 //   - Every boot of a VM has an event.
 //   - Disks, VM groups and catalog shards are at full strength on hosts that stay, spread over zones.
 //   - No host has a guest, port, reservation, disk replica, Raft replica or pending catalog entry
@@ -231,7 +231,7 @@ func (s *clusterSnapshot) checkVM(record vmrecord.Record) (expectation, error) {
 	if record.Intent == vmrecord.IntentStopped && !record.HasOwner() {
 		return expectStopped, nil
 	}
-	if record.Intent == vmrecord.IntentRunning && !record.HasOwner() && record.WaitReason != "" && !s.hasRoom(record) {
+	if s.options.AllowWaitingVMs && record.Intent == vmrecord.IntentRunning && !record.HasOwner() && record.WaitReason != "" && !s.hasRoom(record) {
 		return expectRunning, nil
 	}
 	if record.Intent != vmrecord.IntentRunning || !record.Booted || record.Migration != nil || record.PageSource.Host != 0 || s.staying[record.Owner.Host] == nil {

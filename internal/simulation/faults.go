@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/multiraft"
 	"evac/internal/ownership/vmrecord"
 )
 
@@ -71,17 +72,23 @@ func (c *Cluster) Partition(hosts ...*Host) {
 
 // allowEvictionsBy permits the restart of the VMs that have a majority of their voters on side.
 func (c *Cluster) allowEvictionsBy(side []ids.HostID) {
+	latest := map[string]multiraft.GroupInfo{}
 	for _, host := range c.ListHosts() {
 		p := host.process.Load()
 		if p == nil {
 			continue
 		}
-		for _, info := range p.node.Groups.ListLocalGroups() {
-			outside := slices.DeleteFunc(slices.Clone(info.Voters), func(voter ids.HostID) bool { return slices.Contains(side, voter) })
-			if info.Group.Kind == ids.KindVM && 2*len(outside) < len(info.Voters) {
-				record, _, _ := vmrecord.Type.GetLocal(p.node.Groups, ids.VMID(info.Group.Key))
-				c.AllowRestart(record.Spec.Name)
+		for _, group := range p.node.Groups.ListLocalGroups() {
+			record, info, ok := vmrecord.Type.GetLocal(p.node.Groups, ids.VMID(group.Group.Key))
+			if ok && info.ConfigIndex >= latest[record.Spec.Name].ConfigIndex {
+				latest[record.Spec.Name] = info
 			}
+		}
+	}
+	for name, info := range latest {
+		outside := slices.DeleteFunc(slices.Clone(info.Voters), func(voter ids.HostID) bool { return slices.Contains(side, voter) })
+		if 2*len(outside) < len(info.Voters) {
+			c.AllowRestart(name)
 		}
 	}
 }

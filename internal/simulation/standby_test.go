@@ -109,12 +109,15 @@ func TestWithdrawnNoticeEndsQueuedMigrations(t *testing.T) {
 		for _, name := range names {
 			waitUntilStandbyFilled(c, name)
 		}
+		// A transfer then outlasts the interval between starts, which depends on the processor count.
+		c.network.SetLatency(100*time.Millisecond, 100*time.Millisecond)
 		controller := source.GetNode().Controller
 		controller.ApplyChange(hostcontrol.Change{Drain: true})
 		waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool {
 			return status.Queued && status.Phase == supervisor.PhasePrecopy
 		})
 		controller.ApplyChange(hostcontrol.Change{Uncordon: true})
+		c.network.SetLatency(100*time.Microsecond, time.Millisecond)
 		c.WaitUntilConverged()
 		if status := controller.GetStatus(hostcontrol.StatusRequest{}); status.VMCount == 0 || len(status.Migrations) > 0 {
 			t.Errorf("%s has %d VMs and the migrations %+v", source.Name, status.VMCount, status.Migrations)

@@ -9,6 +9,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/failpoint"
+	"evac/internal/liveness"
 	"evac/internal/ownership/vmrecord"
 )
 
@@ -100,6 +101,8 @@ func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault ste
 		c.RequireNoError(err)
 	}
 	restoreCluster(c)
+	// Without a heartbeat in between, two short outages would be one long one.
+	time.Sleep(liveness.SuspectTimeout)
 	return trigger.HasFired()
 }
 
