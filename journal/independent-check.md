@@ -1,0 +1,65 @@
+# The independent check
+
+## Problem
+
+The drill was written with the product, so both can share a blind spot. `test/promises` was written from the
+requirements and `docs/` alone. Its author read neither the product nor, until it was finished, the drill's checker.
+
+## Design
+
+- Faults come from outside and are only *marked* in the history, so the same program serves any testbed.
+- Each disk block has one sequential writer. Linearizability is then a set of candidate values, not a search.
+- A restart is judged by itself (was its host marked? is there an event?), and a broken connection only by whether
+  its boot ended. Judging breaks by time fails, because TCP backoff reports a reset up to a minute late.
+- One recorder per gateway. With one, a partitioned old owner has no client and fencing is never tested.
+
+## Runs
+
+"Namespaces" is 11 nodes on one 32-core machine at a load average of 70 to 330, where a power loss is only a SIGKILL
+and clocks are not changed. No run found a lost write, a second instance, a corrupt stream or overcommitment.
+
+| Run | Commit | Where | Faults | Result |
+|---|---|---|---|---|
+| 1, 2 | e6a3118, 29e8bd7 | `evac dev` | Revocation, creates past capacity; in run 2 also a freeze and a crash | **Failed.** `api.md` allowed 4 TiB of memory and the API 1 TiB (page fixed). `evac vm disk` was documented before it was committed. |
+| 3 | de5dd34 | Namespaces | | **Did not start.** The Go client rejects the port-less `EVAC_SERVER` of `deployment.md` (page fixed). |
+| 4 | de5dd34 | Namespaces | Most of the full schedule; 65 restarts | **Failed.** Pause p99 299 ms of 128; the 4 TiB limit; one VM without a write (A). |
+| 5 | 77dcfa4 | Namespaces | 8 faults amid 685 migrations; 34 restarts | Passed. Pause p99 90 ms of 80. |
+| 6 | 842af17 | Namespaces | Rollback, two zones revoked at once, a crash or a total crash during a notice, a frozen gateway; 34 restarts | Passed. Pause p99 179 ms of 50. |
+| 7 | 4e3f006 | `evac dev` | As run 2 | Passed. |
+| 8 | 9f0043a | 11 machines | As run 5, with 468 migrations; 36 restarts | **Failed.** 62 connections were reset (B). Pause p99 186 ms of 44. |
+| 9 | ad3fdba | 11 machines | Full schedule; 71 restarts | **Failed.** Outage after the total power loss (C), so events and final reads are incomplete, and only recorder 0 was judged. Pause p99 356 ms of 181 (D). One partition hit an empty host (E). |
+| 10 | 678bda3 | 11 machines | Full schedule; 212 migrations, 75 restarts | **Failed.** Pause p99 238 ms of 153, again only in manual moves of three VMs at once (D). Two VMs and 13 catalog shards waited for the withheld host, and recovered with it (C). All else held. |
+
+**A. The client's fault.** After a reconnect each writer read all its 256 blocks before it wrote. That took 20 s on the
+overloaded machine, and no write was attempted. A writer now reads each block just before it overwrites it, and sweeps
+the others. The limits are unchanged.
+
+**B. The testbed's fault.** Both gateway machines chose the same source address for their clients, and 52 of the resets
+came within 0.3 s of a migration, after which replies can use the other gateway, whose kernel then resets them. With
+distinct addresses no connection was reset in later runs. `deployment.md` now states the requirement.
+
+**C. Found by accident.** The rollback step restored a data directory without fsync, and the power loss 76 s later
+emptied a file, so that host could not start. With 8 of 9 hosts back, 13 of 16 catalog shards and one VM stayed down,
+although `guarantees.md` asked only for a majority: a restarted voter waits for the others to rule out a rollback. The
+page now states this limit; the code is unchanged. Run 10 syncs the copy and withholds the host on purpose; it also
+moves the creates past capacity before that outage.
+
+**D. Post-copy.** All four windows with a pause over 200 ms moved three VMs to one host at once, shortly after a
+failure, and 15 of their 18 migrations switched to post-copy. The sources measured at most 124 ms. The check also counts
+the gaps in the five replies after the cutover, so page faults are the likely difference. That was not confirmed.
+
+**E. A deadline follows the wall clock across a restart,** it seems. A host got a notice while its clock was 120 s
+ahead, was set back and restarted, and then accepted no VM two minutes later. Run 10 withdraws the notice first.
+
+## Deployment page
+
+Followed with the Debian package and without systemd. `evac doctor --role gateway` failed where the page ran it,
+before forwarding was enabled. Without systemd the page named no user and no limits, and the package's sysctls were
+not applied. With the port and the source address above, these are fixed.
+
+## Review of two test changes
+
+| Change | Finding | Outcome |
+|---|---|---|
+| 924e428, token-bucket bound | The allowance called the code under test, so an oversized burst raised its own limit. | A literal since 4a979df. Approved. A sustained excess is caught from 5.2% at 3 MB/s and 1.9% at 12 MB/s (5% before); at 300 kB/s only from up to 46%, but there the old bound failed correct code. |
+| 664ce1d, reordered polls | Any fall of a counter by up to half, at any interval, was hidden. | Limited to samples 100 ms apart in 4a979df. Approved. |
