@@ -93,3 +93,7 @@ Two more test errors showed in repeated runs. The sweep could start a second 2 s
 heartbeat had followed the first, which is one outage of 4 s; it now waits in between. The test of
 a withdrawn notice missed its precondition in 3 of 22 runs on 8 cores, because transfers ended
 before the next one was queued.
+
+The test of a lost disk counted the Raft syncs of the catalog's elections, which follow its three reboots, as
+work for the waiting VM, and failed about one run in ten. It now lets those end first; the limit is the same.
+That change has had no independent review.

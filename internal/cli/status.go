@@ -59,7 +59,7 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 		}
 	}
 	addProblem(status.CatalogShardCount-status.AvailableCatalogShardCount,
-		"catalog shards without a majority: %d, so the VM figures are incomplete; restart their hosts, or see evac catalog recover --help")
+		"catalog shards without a majority, or whose restarted voters wait for a missing one: %d, so the VM figures are incomplete; restart their hosts, or see evac catalog recover --help")
 	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one; see evac vm list --state disk_lost")
 	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")

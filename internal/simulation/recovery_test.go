@@ -213,6 +213,8 @@ func TestVMWithLostDiskStaysDownAndCanBeDeleted(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		loseDisk(c)
 		waitUntilEvent(c, subjectVM, vmrecord.EventDiskLost, "")
+		// The catalog shards elect leaders after the three reboots, which is not the VM's doing.
+		time.Sleep(restartLimit)
 		before := c.stepCount.Load()
 		time.Sleep(restartLimit)
 		if count := c.stepCount.Load() - before; count > 100 {
