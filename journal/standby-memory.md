@@ -127,3 +127,32 @@ on an old disk. All 20 moves were live and verified, with ratios of 0.068, 0.259
 - In the overloaded `short-notice`, 438 copies were lost and filled again. I blamed renewal timeouts and
   made them more tolerant, but the logs show that the holders had dropped the copies, probably because
   abandoned disk replicas filled their disks. The tolerance stays, since refills add to any overload.
+
+## `wave` on a quiet machine: a miss
+
+`bin/evac drill run scenarios/wave.yaml --seed SEED --output-dir DIR`, unchanged, at scale 1/256, on 32
+AMD EPYC vCPUs with ext4 and no other work. The baseline 1e610ff with `--no-standby` alternated with
+4e3f006 with defaults, in this order. All six runs failed.
+
+| Commit | Seed | Live | Seconds | Ratio | Pause p50 / p99, ms | Latency p99, ms | Load at the end | Failure |
+|---|---|---|---|---|---|---|---|---|
+| 1e610ff | 101 | 62 of 62 | 44.1 | 0.96 | 25 / 186 | 167 | 38 | Ratio, pause, latency |
+| 4e3f006 | 101 | | | | | | 141 | Killed by a 520 s timeout, no report; 583 disks degraded, 621 VMs of 630 listed |
+| 1e610ff | 102 | 57 of 57 | 46.6 | 1.03 | 29 / 186 | 323 | 51 | Ratio, pause, latency |
+| 4e3f006 | 102 | 58 of 58 | 25.0 | 0.52 | No sample | 115,194 | 16 (5 min: 100) | Ratio, pause, latency, 41 violations |
+| 1e610ff | 103 | 59 of 59 | 45.5 | 1.00 | 24 / 118 | 93 | 33 | Ratio, pause |
+| 4e3f006 | 103 | | | | | | 157 | Killed by a 520 s timeout, no report; 548 disks degraded |
+
+The baseline had no violations, and its 12 projections were within 11% of the actual time. All four
+reports have a guest write fraction of 1.00.
+
+With standby and seed 102, the projected and actual seconds were 18.2 and 23.8, 21.3 and 25.0, 20.3 and
+23.2, and 13.7 and 14.5: 6 to 24% too low. Standby sent 41.0 GB, 26.6 GB of it before the notice,
+although 42 first fills are about 19 GB. There were 503 elections. Only the first two violations were
+kept; both are missing probe replies around a cutover. In both killed runs the disks' replicas were still
+being replaced, and some disks had one complete replica.
+
+The cause was not isolated: the two sides differ in both commit and standby, and the logs were not kept.
+Killed runs may have left processes that affected later runs. These failures also show that other work
+on the machine does not explain the earlier failure of `wave`. `short-notice` and `full-size` were not
+run in this series.
