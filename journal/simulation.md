@@ -97,3 +97,17 @@ before the next one was queued.
 The test of a lost disk counted the Raft syncs of the catalog's elections, which follow its three reboots, as
 work for the waiting VM, and failed about one run in ten. It now lets those end first; the limit is the same.
 That change has had no independent review.
+
+## Ten thousand seeds
+
+Seeds 100000 to 110239 of `TestRandomFaultsKeepInvariants` ran at commit fb5c07d, one process each, on 64
+machines of 8 cores, in under 3 minutes. 10,235 passed and **five failed**, so the target of no violation is
+missed. All five had not converged 2 minutes after their faults; none reported a lost write or a stale epoch.
+An earlier 300 clean seeds were too few to show a rate of 1 in 2,000. Neither cause has been traced or fixed.
+
+| Seeds | State at the timeout |
+|---|---|
+| 100151, 101637, 105764, 107007 | A voter has no replica, while the leader reports the group as settled, with nobody unverified. Two address groups and a disk group were in their first configuration; the other was a catalog shard. |
+| 100422 | A disk group exists without its VM group. |
+
+The first state matters more than a leak: such a group tolerates one failure fewer than it reports.
