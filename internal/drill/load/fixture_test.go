@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/drill/checker"
 	"evac/internal/drill/history"
 	"evac/internal/driver"
 	"evac/internal/driver/process"
+	"evac/internal/driver/process/processtest"
 	"evac/internal/ids"
 )
 
@@ -69,7 +68,7 @@ func startFixture(t testing.TB, memoryBytes int64, load Load) *fixture {
 		Name: testVMName, Address: netip.AddrFrom4([4]byte{10, 200, subnet, 2}), MemoryBytes: memoryBytes, Disk: f.disk, DiskBytes: testDiskBytes,
 		SendPackets: f.sendPackets, Options: map[string]string{"dirty_rate": "1MiB/s"},
 	}
-	f.tun = createTUN(t, subnet)
+	f.tun = processtest.CreateTUN(t, subnet)
 	f.bootGuest()
 	go f.readPackets()
 
@@ -89,27 +88,6 @@ func startFixture(t testing.TB, memoryBytes int64, load Load) *fixture {
 	f.writer.Append(history.Phase{Time: history.Now(), Name: history.PhaseStart})
 	f.waitForWrites(20)
 	return f
-}
-
-func createTUN(t testing.TB, subnet byte) *os.File {
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if os.IsPermission(err) || os.IsNotExist(err) {
-		t.Skipf("open /dev/net/tun: %v", err)
-	}
-	requireNoError(t, err)
-	request, err := unix.NewIfreq(fmt.Sprintf("guest%d", subnet))
-	requireNoError(t, err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	requireNoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
-	tun := os.NewFile(uintptr(descriptor), "tun")
-	t.Cleanup(func() { tun.Close() })
-	link, err := netlink.LinkByName(request.Name())
-	requireNoError(t, err)
-	requireNoError(t, netlink.LinkSetMTU(link, driver.MTU))
-	requireNoError(t, netlink.LinkSetTxQLen(link, 10000))
-	requireNoError(t, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: net.IPv4(10, 200, subnet, 1), Mask: net.CIDRMask(24, 32)}}))
-	requireNoError(t, netlink.LinkSetUp(link))
-	return tun
 }
 
 func (f *fixture) readPackets() {
@@ -167,7 +145,7 @@ func (f *fixture) startInstance(image []byte) driver.Instance {
 	requireNoError(f.t, err)
 	f.config.Epoch++
 	f.config.Memory, f.config.HostName = memory, fmt.Sprintf("host-%d", f.config.Epoch)
-	instance, err := process.New(os.Getenv(guestPathVariable)).Start(f.t.Context(), f.config)
+	instance, err := process.New(processtest.GetGuestPath()).Start(f.t.Context(), f.config)
 	requireNoError(f.t, err)
 	f.t.Cleanup(func() { instance.Close() })
 	return instance

@@ -19,6 +19,7 @@ import (
 
 	"evac/internal/driver"
 	"evac/internal/driver/process"
+	"evac/internal/driver/process/processtest"
 	"evac/internal/guest/protocol"
 )
 
@@ -154,7 +155,7 @@ func TestBlockedWorkerDoesNotBlockNetwork(t *testing.T) {
 
 // runAgentProcess starts a guest, stops it so that it cannot see its socket close, and prints its PID.
 func runAgentProcess() error {
-	instance, err := process.New(os.Getenv(guestPathVariable)).Start(context.Background(), driver.Config{
+	instance, err := process.New(processtest.GetGuestPath()).Start(context.Background(), driver.Config{
 		Address: netip.MustParseAddr("10.200.0.2"), Memory: os.NewFile(3, "memory"), MemoryBytes: 1 << 20,
 	})
 	if err != nil {

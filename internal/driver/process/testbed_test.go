@@ -3,9 +3,7 @@ package process_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"sync"
@@ -13,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/driver"
 	"evac/internal/driver/process"
+	"evac/internal/driver/process/processtest"
 	"evac/internal/ids"
 )
 
@@ -73,7 +71,7 @@ func startVM(t testing.TB, memoryBytes int64, lossRate float64, options map[stri
 		MemoryBytes: memoryBytes, Disk: vm.disk, DiskBytes: testDiskBytes, SendPackets: vm.sendPackets, Options: options,
 	}
 	vm.address = netip.AddrPortFrom(vm.config.Address, 6379).String()
-	vm.tun = createTUN(t, subnet)
+	vm.tun = processtest.CreateTUN(t, subnet)
 	vm.instance = vm.startInstance(createMemory(t, memoryBytes))
 	requireNoError(t, vm.instance.Boot(t.Context(), testBootID))
 	go func() {
@@ -88,27 +86,6 @@ func startVM(t testing.TB, memoryBytes int64, lossRate float64, options map[stri
 	return vm
 }
 
-func createTUN(t testing.TB, subnet byte) *os.File {
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if os.IsPermission(err) || os.IsNotExist(err) {
-		t.Skipf("open /dev/net/tun: %v", err)
-	}
-	requireNoError(t, err)
-	request, err := unix.NewIfreq(fmt.Sprintf("guest%d", subnet))
-	requireNoError(t, err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	requireNoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
-	tun := os.NewFile(uintptr(descriptor), "tun")
-	t.Cleanup(func() { tun.Close() })
-	link, err := netlink.LinkByName(request.Name())
-	requireNoError(t, err)
-	requireNoError(t, netlink.LinkSetMTU(link, driver.MTU))
-	requireNoError(t, netlink.LinkSetTxQLen(link, 10000))
-	requireNoError(t, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: net.IPv4(10, 200, subnet, 1), Mask: net.CIDRMask(24, 32)}}))
-	requireNoError(t, netlink.LinkSetUp(link))
-	return tun
-}
-
 func createMemory(t testing.TB, size int64) *os.File {
 	descriptor, err := unix.MemfdCreate("evac-test", unix.MFD_CLOEXEC)
 	requireNoError(t, err)
@@ -121,7 +98,7 @@ func createMemory(t testing.TB, size int64) *os.File {
 func (vm *testVM) startInstance(memory *os.File) driver.Instance {
 	vm.config.Memory = memory
 	vm.config.Epoch++
-	instance, err := process.New(os.Getenv(guestPathVariable)).Start(vm.t.Context(), vm.config)
+	instance, err := process.New(processtest.GetGuestPath()).Start(vm.t.Context(), vm.config)
 	requireNoError(vm.t, err)
 	vm.t.Cleanup(func() {
 		if err := instance.Err(); err != nil && vm.t.Failed() {
