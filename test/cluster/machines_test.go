@@ -78,7 +78,7 @@ const testSecret = "0123456789abcdef"
 func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 	runInSandbox(t, func(directory string) {
 		const gatewayCount, hostCount = 2, 7
-		m := createMachines(t, directory, gatewayCount+hostCount)
+		m := createMachines(t, directory, 1+gatewayCount+hostCount)
 		var waitFunctions []func(int) string
 		for index := range m.addresses {
 			waitFunctions = append(waitFunctions, m.startDrill(index, testSecret))

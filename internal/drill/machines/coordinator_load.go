@@ -20,6 +20,8 @@ const clockSampleCount = 32
 type distributedLoad struct {
 	*Coordinator
 	history *history.Writer
+	// machineIndexes lists the machines with clients.
+	machineIndexes []int
 	// clocks is indexed by machine.
 	clocks []history.Clock
 	// clientMachines maps the name of each added VM to the index of its clients' machine.
@@ -28,8 +30,8 @@ type distributedLoad struct {
 
 // StartLoad starts the clients. Their records reach writer in Finish.
 func (c *Coordinator) StartLoad(ctx context.Context, writer *history.Writer) (load.Driver, error) {
-	d := &distributedLoad{Coordinator: c, history: writer, clocks: make([]history.Clock, c.layout.gatewayMachineCount)}
-	return d, forEachMachine(listIndexes(len(d.clocks)), func(index int) (err error) {
+	d := &distributedLoad{Coordinator: c, history: writer, machineIndexes: c.layout.listGatewayMachines(), clocks: make([]history.Clock, len(c.connections))}
+	return d, forEachMachine(d.machineIndexes, func(index int) (err error) {
 		d.clocks[index].MachineIndex = index
 		if d.clocks[index].First, err = d.sampleClock(ctx, index); err != nil {
 			return err
@@ -52,16 +54,17 @@ func (d *distributedLoad) sampleClock(ctx context.Context, machineIndex int) (be
 	return best, nil
 }
 
-// getClientMachine returns 0 for a VM that was not added, whose name that machine will not know.
+// getClientMachine returns the first for a VM that was not added, whose name that machine will not know.
 func (d *distributedLoad) getClientMachine(vm string) int {
-	value, _ := d.clientMachines.Load(vm)
-	machineIndex, _ := value.(int)
-	return machineIndex
+	if machineIndex, isAdded := d.clientMachines.Load(vm); isAdded {
+		return machineIndex.(int)
+	}
+	return d.machineIndexes[0]
 }
 
 func (d *distributedLoad) AddVM(ctx context.Context, vm load.VM) error {
 	hostIndex := slices.IndexFunc(d.layout.hosts, func(host scenario.Host) bool { return host.Name == vm.FirstHost })
-	d.clientMachines.Store(vm.Name, max(hostIndex, 0)%len(d.clocks))
+	d.clientMachines.Store(vm.Name, d.machineIndexes[max(hostIndex, 0)%len(d.machineIndexes)])
 	return d.sendMessage(ctx, d.getClientMachine(vm.Name), "AddVM", vm)
 }
 
@@ -79,7 +82,7 @@ func (d *distributedLoad) StopProbes(names ...string) {
 }
 
 func (d *distributedLoad) Finish(ctx context.Context) error {
-	return forEachMachine(listIndexes(len(d.clocks)), func(index int) error {
+	return forEachMachine(d.machineIndexes, func(index int) error {
 		return errors.Join(d.sendMessage(ctx, index, "FinishLoad", Empty{}), d.mergeHistory(ctx, index))
 	})
 }

@@ -4,7 +4,8 @@
 // its own testbed. The testbeds are joined by a testbed.Span. Machine 0 is also the coordinator: it
 // keeps the scenario's time, selects the hosts of each event, and tells their machines to apply it.
 //
-// The first machines carry the gateways and the clients, the others the hosts. All clients of one
+// The first machines carry the gateways and the clients, the others the hosts. With a machine to
+// spare, machine 0 carries neither, so that its polls share no link with clients. All clients of one
 // VM run on one machine and record a history on that machine's clock. At the end each such history
 // is converted to the coordinator's clock (see history.Clock) and merged into the coordinator's.
 //
@@ -32,7 +33,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	minSecretBytes  = 16
 )
 
@@ -93,12 +94,20 @@ type layout struct {
 	// hosts includes those of add_hosts.
 	hosts        []scenario.Host
 	nodeMachines map[string]int
-	// The first gatewayMachineCount machines have gateways, and the next hostMachineCount have hosts.
-	gatewayMachineCount, hostMachineCount int
+	// From firstGatewayMachine, gatewayMachineCount machines have gateways and the next
+	// hostMachineCount have hosts.
+	firstGatewayMachine, gatewayMachineCount, hostMachineCount int
+}
+
+func (l layout) getFirstHostMachine() int { return l.firstGatewayMachine + l.gatewayMachineCount }
+
+func (l layout) listGatewayMachines() []int {
+	return listIndexes(l.getFirstHostMachine())[l.firstGatewayMachine:]
 }
 
 // computeLayout gives each host a machine of its own if there are enough, and spreads the gateways
-// over the remaining machines, of which there is at least one. machineCount must be at least 2.
+// over the remaining machines, of which there is at least one. If a machine is still left over, the
+// coordinator runs no node and no client. machineCount must be at least 2.
 func computeLayout(plan *scenario.Plan, machineCount int) layout {
 	l := layout{hosts: slices.Clone(plan.Hosts), nodeMachines: map[string]int{}}
 	for _, step := range plan.Steps {
@@ -106,11 +115,12 @@ func computeLayout(plan *scenario.Plan, machineCount int) layout {
 	}
 	l.gatewayMachineCount = max(1, min(len(plan.Gateways), machineCount-len(l.hosts)))
 	l.hostMachineCount = min(len(l.hosts), machineCount-l.gatewayMachineCount)
+	l.firstGatewayMachine = min(1, machineCount-l.gatewayMachineCount-l.hostMachineCount)
 	for index, name := range plan.Gateways {
-		l.nodeMachines[name] = index % l.gatewayMachineCount
+		l.nodeMachines[name] = l.firstGatewayMachine + index%l.gatewayMachineCount
 	}
 	for index, host := range l.hosts {
-		l.nodeMachines[host.Name] = l.gatewayMachineCount + index%l.hostMachineCount
+		l.nodeMachines[host.Name] = l.getFirstHostMachine() + index%l.hostMachineCount
 	}
 	return l
 }

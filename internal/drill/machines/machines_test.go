@@ -14,12 +14,15 @@ func TestLayoutSeparatesGatewaysFromHosts(t *testing.T) {
 	for index := range 4 {
 		plan.Hosts = append(plan.Hosts, scenario.Host{Name: fmt.Sprintf("a-%d", index)})
 	}
-	for _, expected := range []struct{ machineCount, gatewayMachineCount, hostMachineCount int }{{2, 1, 1}, {4, 1, 3}, {7, 2, 5}, {8, 3, 5}, {20, 3, 5}} {
+	for _, expected := range []struct{ machineCount, firstGatewayMachine, gatewayMachineCount, hostMachineCount int }{
+		{2, 0, 1, 1}, {4, 0, 1, 3}, {7, 0, 2, 5}, {8, 0, 3, 5}, {9, 1, 3, 5}, {20, 1, 3, 5},
+	} {
 		l := computeLayout(plan, expected.machineCount)
 		usedMachines := map[int]bool{}
 		for name, machineIndex := range l.nodeMachines {
 			usedMachines[machineIndex] = true
-			if strings.HasPrefix(name, "gateway") != (machineIndex < expected.gatewayMachineCount) {
+			position := machineIndex - expected.firstGatewayMachine
+			if position < 0 || strings.HasPrefix(name, "gateway") != (position < expected.gatewayMachineCount) {
 				t.Errorf("%+v: node %s is on machine %d", expected, name, machineIndex)
 			}
 		}

@@ -72,7 +72,7 @@ func newService(ctx context.Context, config Config) (_ *Service, err error) {
 	}
 	config.Testbed.Span = &testbed.Span{
 		Index: peers.Index, Addresses: peers.Addresses, Port: peers.Port, Network: peers.Network,
-		NodeMachines: s.layout.nodeMachines, GatewayMachineCount: s.layout.gatewayMachineCount,
+		NodeMachines: s.layout.nodeMachines, GatewayMachines: s.layout.listGatewayMachines(),
 	}
 	config.Testbed.OnExit = func(name string, err error) {
 		select {
@@ -83,7 +83,7 @@ func newService(ctx context.Context, config Config) (_ *Service, err error) {
 	if s.local, err = testbed.NewLocal(config.Testbed); err != nil {
 		return nil, err
 	}
-	if err = s.addNodes(); err == nil && peers.Index >= s.layout.gatewayMachineCount {
+	if err = s.addNodes(); err == nil && peers.Index >= s.layout.getFirstHostMachine() {
 		err = testbed.TouchMemory(ctx, config.MemoryBytes/int64(s.layout.hostMachineCount))
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -45,8 +46,8 @@ type Span struct {
 	Network *os.File
 	// NodeMachines maps the name of each node to the index of its machine.
 	NodeMachines map[string]int
-	// GatewayMachineCount is the number of machines, from index 0, that have gateways.
-	GatewayMachineCount int
+	// GatewayMachines holds the indexes of the machines that have gateways.
+	GatewayMachines []int
 }
 
 // GetMachineAddress returns the address at which the client namespaces reach that of a machine.
@@ -98,10 +99,10 @@ func createTunnels(span *Span, fabric *namespace) (*spanTunnels, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect machine %d to its peers on UDP port %d: %w", span.Index, span.Port, err)
 	}
-	if span.Index < span.GatewayMachineCount && span.GatewayMachineCount > 1 {
+	if position := slices.Index(span.GatewayMachines, span.Index); position >= 0 && len(span.GatewayMachines) > 1 {
 		t.nextGatewayMachine = &netlink.NexthopInfo{
 			LinkIndex: t.clientLink.Attrs().Index, Flags: int(netlink.FLAG_ONLINK),
-			Gw: GetMachineAddress((span.Index + 1) % span.GatewayMachineCount).AsSlice(),
+			Gw: GetMachineAddress(span.GatewayMachines[(position+1)%len(span.GatewayMachines)]).AsSlice(),
 		}
 	}
 	return t, nil
