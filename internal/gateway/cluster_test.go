@@ -40,6 +40,9 @@ const (
 var clientAddress = netip.MustParseAddr("10.99.0.1")
 
 func TestMain(m *testing.M) {
+	if directory := os.Getenv(authorityVariable); directory != "" {
+		runGatewayProcess(directory)
+	}
 	if os.Getenv(namespaceVariable) != "" || os.Geteuid() != 0 || unix.Access(tunControlPath, unix.W_OK) != nil {
 		os.Exit(m.Run())
 	}
@@ -150,16 +153,18 @@ func (c *testCluster) startAgent(address netip.AddrPort) *testAgent {
 	return a
 }
 
+func buildGatewayConfig(index int, authority *pki.Authority) Config {
+	return Config{
+		Name: fmt.Sprint("gateway-", index), Address: getNodeAddress(10 + index), TUNName: fmt.Sprint("evac", index),
+		Seeds: []string{getNodeAddress(0).String()}, Authority: authority,
+	}
+}
+
 // startGateway starts gateway number index, from 0. The latest gateway gets the clients' route.
 func (c *testCluster) startGateway(index int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() {
-		result <- Run(ctx, Config{
-			Name: fmt.Sprint("gateway-", index), Address: getNodeAddress(10 + index), TUNName: fmt.Sprint("evac", index),
-			Seeds: []string{getNodeAddress(0).String()}, Authority: c.authority,
-		})
-	}()
+	go func() { result <- Run(ctx, buildGatewayConfig(index, c.authority)) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {
@@ -167,13 +172,17 @@ func (c *testCluster) startGateway(index int) (stop func()) {
 		}
 	})
 	c.Cleanup(stop)
+	c.waitUntilGatewayIsKnown(index)
+	return stop
+}
+
+func (c *testCluster) waitUntilGatewayIsKnown(index int) {
 	c.waitUntilMemberCount(len(c.agents) + index + 1)
 	c.waitUntil("the gateway answers", func() bool {
 		_, err := c.getStats(index)
 		return err == nil
 	})
 	time.Sleep(time.Second) // Every agent receives a heartbeat after it has learned the gateway's address.
-	return stop
 }
 
 func (c *testCluster) getStats(gatewayIndex int) (Stats, error) {

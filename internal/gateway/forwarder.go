@@ -32,6 +32,8 @@ type forwarder struct {
 	staleCount, staleAnnouncementCount, invalidCount, writeFailureCount atomic.Int64
 	forwardedPacketCount, forwardedByteCount                            atomic.Int64
 
+	confirmations confirmationTable
+
 	shards      []*outboundShard
 	freeBatches sync.Pool
 
@@ -87,12 +89,19 @@ func (f *forwarder) tryInboundLocked(destination netip.Addr, message tunnel.Mess
 }
 
 // retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
-// delay, so a packet from a guest is dropped unless its epoch is still accepted.
+// delay, so a packet from a guest is dropped unless its epoch is still accepted, and waits for a
+// confirmation like any other delayed packet.
 func (f *forwarder) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
 	if message.Kind == tunnel.KindFromGuest {
 		if _, verdict := f.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict != routelease.VerdictAccepted {
 			f.inboundHeld.droppedCount.Add(1)
 			return true
+		}
+		if time.Until(f.confirmations.getDeadline(message)) <= 0 {
+			if _, hasRoute := f.table.GetRoute(destination); hasRoute && f.confirmations.startRequest(message) {
+				f.writer.Append(message.From, tunnel.Record{Kind: tunnel.KindConfirmRequest, VM: message.VM, Epoch: message.Epoch})
+			}
+			return false
 		}
 	}
 	return f.tryInboundLocked(destination, message)

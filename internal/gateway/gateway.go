@@ -8,9 +8,15 @@
 // A packet with a stale epoch is dropped, counted and reported to its sender. Packets between VMs
 // pass the same checks without entering the kernel.
 //
-// The lease is checked for each packet immediately before its write to the device. User space
-// cannot make the two atomic: a process that is stopped within those few instructions completes
-// that one write when it continues.
+// A live migration waits for no gateway, so a gateway with a backlog can hold packets whose sender
+// has been superseded, ahead of the announcement or without one. It therefore forwards a guest's
+// packet only within 40 ms of the kernel's arrival time of that packet, of a later one under the same
+// epoch, or of a confirmation, which it requests. The source of a migration sends none of these after
+// its pause. A backlog thus costs a running VM one round trip and no packet.
+//
+// The lease and the age are checked for each packet immediately before its write to the device. User
+// space cannot make the check and the write atomic: a process that is stopped within those few
+// instructions completes that one write when it continues.
 package gateway
 
 import (
@@ -93,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer members.Leave()
-	socket, err := tunnel.Listen(tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members})
+	socket, err := tunnel.Listen(tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members, RecordsArrivalTimes: true})
 	if err != nil {
 		return err
 	}

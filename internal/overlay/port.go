@@ -205,6 +205,15 @@ func (p *Port) handleRedirectAck(gateway ids.HostID, epoch ids.Epoch) {
 	workqueue.Notify(p.redirectAcknowledged)
 }
 
+// handleConfirmRequest sends its answer under mu, so that no confirmation is sent after Hold returns.
+func (p *Port) handleConfirmRequest(gateway ids.HostID, epoch ids.Epoch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if epoch == p.epoch && p.deliver != nil {
+		p.sendToGateways([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindConfirm, VM: p.vm, Epoch: epoch})
+	}
+}
+
 func (p *Port) handleStaleReport(currentEpoch ids.Epoch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -90,11 +90,12 @@ func (c *systemPacketConn) readWithTimestamp(buffer []byte) (int, net.Addr, time
 	} else if errno != 0 {
 		return 0, nil, time.Time{}, errno
 	}
-	return int(length), c.source.decodeAddress(), parseArrivalTime(c.controlMessages[:message.Controllen]), nil
+	return int(length), c.source.decodeAddress(), ParseArrivalTime(c.controlMessages[:message.Controllen]), nil
 }
 
-// parseArrivalTime returns the current time if controlMessages does not start with a timestamp.
-func parseArrivalTime(controlMessages []byte) time.Time {
+// ParseArrivalTime returns the time in the SO_TIMESTAMPNS_NEW message at the start of controlMessages,
+// or the current time if there is none.
+func ParseArrivalTime(controlMessages []byte) time.Time {
 	now := time.Now()
 	if len(controlMessages) < unix.SizeofCmsghdr {
 		return now

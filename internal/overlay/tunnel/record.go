@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"evac/internal/driver"
 	"evac/internal/ids"
@@ -46,6 +47,10 @@ const (
 	KindRedirectAck
 	// KindStale tells an agent that the gateway rejects the epochs below Epoch.
 	KindStale
+	// KindConfirmRequest asks an agent whether it still runs the VM under Epoch.
+	KindConfirmRequest
+	// KindConfirm answers KindConfirmRequest. It is sent only before the owner's pause.
+	KindConfirm
 )
 
 // Record is one message.
@@ -80,11 +85,13 @@ func appendRecord(plaintext []byte, record Record) []byte {
 // Message is a received record.
 type Message struct {
 	From ids.HostID
+	// ArrivalTime is when the kernel received the datagram, if Config.RecordsArrivalTimes is set.
+	ArrivalTime time.Time
 	Record
 }
 
 // decodeMessages appends the records of plaintext, whose payloads alias it, or none on an error.
-func decodeMessages(messages []Message, from ids.HostID, plaintext []byte) ([]Message, error) {
+func decodeMessages(messages []Message, from ids.HostID, arrivalTime time.Time, plaintext []byte) ([]Message, error) {
 	if len(plaintext) == 0 || plaintext[0] != formatVersion {
 		return messages, fmt.Errorf("datagram of %d bytes does not start with format version %d", len(plaintext), formatVersion)
 	}
@@ -97,7 +104,7 @@ func decodeMessages(messages []Message, from ids.HostID, plaintext []byte) ([]Me
 		if end > len(rest) {
 			return messages[:initialCount], fmt.Errorf("record has %d bytes, expected %d", len(rest), end)
 		}
-		messages = append(messages, Message{from, Record{
+		messages = append(messages, Message{from, arrivalTime, Record{
 			Kind:    Kind(rest[0]),
 			VM:      ids.VMID(binary.LittleEndian.Uint64(rest[1:])),
 			Epoch:   ids.Epoch(binary.LittleEndian.Uint64(rest[9:])),

@@ -1,12 +1,14 @@
 package tunnel
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +18,7 @@ import (
 	"evac/internal/linksched"
 	"evac/internal/membership"
 	"evac/internal/pki"
+	"evac/internal/transport"
 )
 
 const (
@@ -27,6 +30,8 @@ const (
 	batchSize = 32
 	// wireOverheadBytes is the size of the Ethernet, IPv4 and UDP headers.
 	wireOverheadBytes = 42
+	// controlBufferBytes holds one timestamp.
+	controlBufferBytes = unix.SizeofCmsghdr + 16
 )
 
 // Config configures Listen.
@@ -38,6 +43,8 @@ type Config struct {
 	Members   membership.Directory
 	// Scheduler, if not nil, counts all traffic as linksched.ClassGuestIO.
 	Scheduler *linksched.Scheduler
+	// RecordsArrivalTimes enables Message.ArrivalTime.
+	RecordsArrivalTimes bool
 }
 
 // Socket is a node's overlay socket.
@@ -96,6 +103,9 @@ func Listen(config Config) (*Socket, error) {
 	if err == nil {
 		err = raw.Control(enlargeBuffers)
 	}
+	if err == nil && config.RecordsArrivalTimes {
+		err = enableTimestamps(raw)
+	}
 	if err != nil {
 		_ = connection.Close()
 		return nil, fmt.Errorf("configure overlay socket %s: %w", address, err)
@@ -122,6 +132,12 @@ func enlargeBuffers(fd uintptr) {
 	}
 }
 
+func enableTimestamps(raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) })
+	return errors.Join(err, optionErr)
+}
+
 // Close makes Receive return.
 func (s *Socket) Close() error { return s.connection.Close() }
 
@@ -137,12 +153,17 @@ func (s *Socket) Receive(handleBatch func([]Message)) error {
 	var (
 		batch      datagramBatch
 		plaintexts [batchSize][maxDatagramSize]byte
+		controls   [batchSize][controlBufferBytes]byte
 		messages   []Message
 		count      int
 		errno      syscall.Errno
 	)
 	batch.initialize()
 	receiveBatch := func(fd uintptr) bool {
+		for i := range batch.headers {
+			batch.headers[i].header.Control = &controls[i][0]
+			batch.headers[i].header.SetControllen(controlBufferBytes)
+		}
 		count, errno = transferDatagrams(unix.SYS_RECVMMSG, fd, batch.headers[:])
 		return errno != unix.EAGAIN
 	}
@@ -159,7 +180,11 @@ func (s *Socket) Receive(handleBatch func([]Message)) error {
 			wireBytes += len(sealed) + wireOverheadBytes
 			plaintext, from, err := s.opener.Open(plaintexts[i][:0], sealed)
 			if err == nil {
-				messages, err = decodeMessages(messages, from, plaintext)
+				var arrivalTime time.Time
+				if s.config.RecordsArrivalTimes {
+					arrivalTime = transport.ParseArrivalTime(controls[i][:batch.headers[i].header.Controllen])
+				}
+				messages, err = decodeMessages(messages, from, arrivalTime, plaintext)
 			}
 			if err != nil {
 				s.invalidDatagramCount.Add(1)

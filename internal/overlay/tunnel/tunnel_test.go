@@ -90,7 +90,7 @@ func TestWriterDoesNotAllocate(t *testing.T) {
 func FuzzDecodeMessages(f *testing.F) {
 	f.Add(appendRecord([]byte{formatVersion}, NewRedirect(1, 2, 3)))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		messages, err := decodeMessages(nil, 1, plaintext)
+		messages, err := decodeMessages(nil, 1, time.Time{}, plaintext)
 		encoded := []byte{formatVersion}
 		for _, message := range messages {
 			encoded = appendRecord(encoded, message.Record)
