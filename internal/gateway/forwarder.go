@@ -8,12 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/ids"
 	"evac/internal/overlay/tunnel"
 	"evac/internal/routelease"
-	"evac/internal/workqueue"
 )
 
 const (
+	maxShardCount = 4
 	// Held packets are retried after a heartbeat reply, but within these intervals.
 	minRetryInterval = 5 * time.Millisecond
 	maxRetryInterval = 500 * time.Millisecond
@@ -21,7 +22,6 @@ const (
 
 // forwarder moves packets between the TUN device and the overlay. Inbound is towards guests.
 type forwarder struct {
-	device    *tunDevice
 	socket    *tunnel.Socket
 	leases    *routelease.Client
 	table     *routelease.Table
@@ -34,77 +34,50 @@ type forwarder struct {
 
 	confirmations confirmationTable
 
-	shards      []*outboundShard
+	shards      []*shard
 	freeBatches sync.Pool
+}
 
-	// inboundMu guards the next fields. It is held from a route lookup to the append to writer,
-	// so a KindRedirectAck follows every packet that used the older route.
+// shard forwards a part of the packets, with one goroutine for each direction. A write to the TUN
+// device or to the socket runs the kernel's forwarding path on the calling thread, so one thread
+// would limit the whole gateway. All messages about one VM reach one shard, in their order of
+// arrival. The kernel assigns each inbound flow to a queue.
+type shard struct {
+	*forwarder
+	queue   *tunQueue
+	batches chan *messageBatch
+	// pending belongs to the receiver.
+	pending *messageBatch
+
+	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
+	// epochs of a VM never decrease on the device. It is acquired before the inboundMu of any shard.
+	outboundMu   sync.Mutex
+	outboundHeld holdQueues[ids.VMID]
+	// reportedSenders have been sent KindStale since lastReportReset.
+	reportedSenders map[staleSender]struct{}
+	lastReportReset time.Time
+	// needsFlush is true if outbound processing has appended to writer.
+	needsFlush bool
+
+	// inboundMu guards the next fields. It is held from a route lookup to the append to writer.
 	inboundMu   sync.Mutex
 	inboundHeld holdQueues[netip.Addr]
 	writer      *tunnel.Writer
 }
 
-func newForwarder(device *tunDevice, socket *tunnel.Socket, leases *routelease.Client, vmNetwork netip.Prefix) *forwarder {
-	f := &forwarder{
-		device: device, socket: socket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork,
-		packetHeld: make(chan struct{}, 1),
-		writer:     socket.NewWriter(),
-	}
+func getShardCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) }
+
+// newForwarder creates a shard for each queue of device.
+func newForwarder(device tunDevice, socket *tunnel.Socket, leases *routelease.Client, vmNetwork netip.Prefix) *forwarder {
+	f := &forwarder{socket: socket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork, packetHeld: make(chan struct{}, 1)}
 	f.freeBatches.New = func() any { return new(messageBatch) }
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) {
-		f.shards = append(f.shards, &outboundShard{
-			forwarder: f, reportedSenders: make(map[staleSender]struct{}), batches: make(chan *messageBatch, shardQueueLength),
+	for _, queue := range device {
+		f.shards = append(f.shards, &shard{
+			forwarder: f, queue: queue, writer: socket.NewWriter(),
+			reportedSenders: make(map[staleSender]struct{}), batches: make(chan *messageBatch, shardQueueLength),
 		})
 	}
 	return f
-}
-
-func (f *forwarder) handleDeviceBatch(packets [][]byte) {
-	f.inboundMu.Lock()
-	defer f.inboundMu.Unlock()
-	for _, packet := range packets {
-		// The kernel also sends IPv6 neighbor discovery to the device.
-		if _, destination, ok := tunnel.ParseAddresses(packet); ok && f.vmNetwork.Contains(destination) {
-			f.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
-		}
-	}
-	f.writer.Flush()
-}
-
-func (f *forwarder) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
-	if f.inboundHeld.hasPackets(destination) || !f.tryInboundLocked(destination, message) {
-		f.inboundHeld.holdPacket(destination, message)
-		workqueue.Notify(f.packetHeld)
-	}
-}
-
-// tryInboundLocked returns false if destination has no valid route.
-func (f *forwarder) tryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
-	route, ok := f.table.GetRoute(destination)
-	if ok {
-		f.writer.Append(route.Owner, tunnel.Record{Kind: tunnel.KindToGuest, VM: route.VM, Epoch: route.Epoch, Payload: message.Payload})
-		f.countForwarded(message.Payload)
-	}
-	return ok
-}
-
-// retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
-// delay, so a packet from a guest is dropped unless its epoch is still accepted, and waits for a
-// confirmation like any other delayed packet.
-func (f *forwarder) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
-	if message.Kind == tunnel.KindFromGuest {
-		if _, verdict := f.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict != routelease.VerdictAccepted {
-			f.inboundHeld.droppedCount.Add(1)
-			return true
-		}
-		if time.Until(f.confirmations.getDeadline(message)) <= 0 {
-			if _, hasRoute := f.table.GetRoute(destination); hasRoute && f.confirmations.startRequest(message) {
-				f.writer.Append(message.From, tunnel.Record{Kind: tunnel.KindConfirmRequest, VM: message.VM, Epoch: message.Epoch})
-			}
-			return false
-		}
-	}
-	return f.tryInboundLocked(destination, message)
 }
 
 func (f *forwarder) countForwarded(packet []byte) {
@@ -135,23 +108,23 @@ func (f *forwarder) runRetries(ctx context.Context) {
 
 // retryHeldPackets reports whether packets remain.
 func (f *forwarder) retryHeldPackets() bool {
-	hasOutbound := false
-	for _, shard := range f.shards {
-		shard.outboundMu.Lock()
-		hasOutbound = shard.outboundHeld.retryPackets(shard.tryOutboundLocked) || hasOutbound
-		shard.outboundMu.Unlock()
+	hasPackets := false
+	for _, s := range f.shards {
+		s.outboundMu.Lock()
+		hasPackets = s.outboundHeld.retryPackets(s.tryOutboundLocked) || hasPackets
+		s.outboundMu.Unlock()
+		s.inboundMu.Lock()
+		hasPackets = s.inboundHeld.retryPackets(s.retryInboundLocked) || hasPackets
+		s.writer.Flush()
+		s.inboundMu.Unlock()
 	}
-	f.inboundMu.Lock()
-	defer f.inboundMu.Unlock()
-	hasInbound := f.inboundHeld.retryPackets(f.retryInboundLocked)
-	f.writer.Flush()
-	return hasOutbound || hasInbound
+	return hasPackets
 }
 
 func (f *forwarder) getStats() Stats {
-	droppedCount := f.inboundHeld.droppedCount.Load()
-	for _, shard := range f.shards {
-		droppedCount += shard.outboundHeld.droppedCount.Load()
+	var droppedCount int64
+	for _, s := range f.shards {
+		droppedCount += s.inboundHeld.droppedCount.Load() + s.outboundHeld.droppedCount.Load()
 	}
 	return Stats{
 		StalePacketsRejected:       f.staleCount.Load(),

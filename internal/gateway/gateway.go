@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	host, vmNetwork := ids.New[ids.HostID](), config.Authority.GetSettings().VMNetwork
 	tunName := cmp.Or(config.TUNName, DefaultTUNName)
-	device, err := createTUN(tunName, vmNetwork)
+	device, err := createTUN(tunName, vmNetwork, getShardCount())
 	if err != nil {
 		return err
 	}
@@ -132,13 +132,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
-	workers.Go(func() error { return device.receive(f.handleDeviceBatch) })
 	workers.Go(func() error {
 		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
 	})
 	for _, shard := range f.shards {
+		workers.Go(func() error { return shard.queue.receive(shard.handleDeviceBatch) })
 		workers.Go(func() error {
-			shard.runShard(workerCtx)
+			shard.runOutbound(workerCtx)
 			return nil
 		})
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"evac/internal/ids"
@@ -12,7 +11,6 @@ import (
 )
 
 const (
-	maxShardCount = 4
 	// shardQueueLength is the number of batches at which the receiver waits for a shard.
 	shardQueueLength = 1024
 	// staleReportInterval limits the reports about one VM's packets to their sender.
@@ -22,26 +20,6 @@ const (
 type staleSender struct {
 	host ids.HostID
 	vm   ids.VMID
-}
-
-// outboundShard handles the messages from agents about a part of the VMs. A write to the TUN device
-// runs the kernel's forwarding path on the calling thread, so one thread limits the whole gateway.
-// All messages about one VM reach one shard, in their order of arrival.
-type outboundShard struct {
-	*forwarder
-	batches chan *messageBatch
-	// pending belongs to the receiver.
-	pending *messageBatch
-
-	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
-	// epochs of a VM never decrease on the device. It is acquired before inboundMu.
-	outboundMu   sync.Mutex
-	outboundHeld holdQueues[ids.VMID]
-	// reportedSenders have been sent KindStale since lastReportReset.
-	reportedSenders map[staleSender]struct{}
-	lastReportReset time.Time
-	// needsFlush is true if outbound processing has appended to writer.
-	needsFlush bool
 }
 
 // messageBatch holds copies of messages, whose payloads are in storage.
@@ -73,8 +51,8 @@ func (f *forwarder) dispatchMessages(ctx context.Context, messages []tunnel.Mess
 	}
 }
 
-// runShard handles batches until ctx ends.
-func (s *outboundShard) runShard(ctx context.Context) {
+// runOutbound handles batches until ctx ends.
+func (s *shard) runOutbound(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -87,7 +65,7 @@ func (s *outboundShard) runShard(ctx context.Context) {
 	}
 }
 
-func (s *outboundShard) handleMessages(messages []tunnel.Message) {
+func (s *shard) handleMessages(messages []tunnel.Message) {
 	s.outboundMu.Lock()
 	defer s.outboundMu.Unlock()
 	for _, message := range messages {
@@ -110,6 +88,10 @@ func (s *outboundShard) handleMessages(messages []tunnel.Message) {
 		case tunnel.KindRedirect:
 			if owner, ok := message.GetRedirectOwner(); ok {
 				s.table.ObserveOwner(message.VM, owner, message.Epoch)
+				// The acknowledgement must follow every packet that used the older route.
+				for _, other := range s.shards {
+					other.flushInbound()
+				}
 				s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
 			}
 		}
@@ -122,7 +104,7 @@ func (s *outboundShard) handleMessages(messages []tunnel.Message) {
 
 // tryOutboundLocked forwards or rejects a guest's packet, or returns false if its VM has no lease or
 // its sender must first confirm that it still runs the VM.
-func (s *outboundShard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) bool {
+func (s *shard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) bool {
 	source, destination, ok := tunnel.ParseAddresses(message.Payload)
 	if !ok {
 		s.invalidCount.Add(1)
@@ -148,7 +130,7 @@ func (s *outboundShard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) b
 		s.routeInboundLocked(destination, message)
 		s.inboundMu.Unlock()
 		s.needsFlush = true
-	case s.device.writePacket(message.Payload):
+	case s.queue.writePacket(message.Payload):
 		s.countForwarded(message.Payload)
 	default:
 		s.writeFailureCount.Add(1)
@@ -156,7 +138,7 @@ func (s *outboundShard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) b
 	return true
 }
 
-func (s *outboundShard) reportStaleLocked(host ids.HostID, route routelease.Route) {
+func (s *shard) reportStaleLocked(host ids.HostID, route routelease.Route) {
 	if time.Since(s.lastReportReset) > staleReportInterval {
 		clear(s.reportedSenders)
 		s.lastReportReset = time.Now()
@@ -169,7 +151,7 @@ func (s *outboundShard) reportStaleLocked(host ids.HostID, route routelease.Rout
 }
 
 // replyLocked requires outboundMu.
-func (s *outboundShard) replyLocked(to ids.HostID, record tunnel.Record) {
+func (s *shard) replyLocked(to ids.HostID, record tunnel.Record) {
 	s.inboundMu.Lock()
 	defer s.inboundMu.Unlock()
 	s.writer.Append(to, record)
@@ -177,11 +159,9 @@ func (s *outboundShard) replyLocked(to ids.HostID, record tunnel.Record) {
 }
 
 // flushRepliesLocked requires outboundMu.
-func (s *outboundShard) flushRepliesLocked() {
+func (s *shard) flushRepliesLocked() {
 	if s.needsFlush {
 		s.needsFlush = false
-		s.inboundMu.Lock()
-		defer s.inboundMu.Unlock()
-		s.writer.Flush()
+		s.flushInbound()
 	}
 }
