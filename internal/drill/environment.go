@@ -41,7 +41,9 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
 			Standby: plan.Standby, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
-		Load: load.Config{Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, WorkerLog: clientLog},
+		Load: load.Config{
+			Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, StartWorker: testbed.StartClient, WorkerLog: clientLog,
+		},
 	}, clientLog, err
 }
 

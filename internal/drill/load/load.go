@@ -37,7 +37,7 @@ type Config struct {
 	// WorkerCommand is the argument vector of a process that calls RunWorker on its standard input
 	// and output.
 	WorkerCommand []string
-	// StartWorker starts the command in the clients' network namespace. Nil selects Cmd.Start.
+	// StartWorker starts the command of a worker. Nil selects Cmd.Start.
 	StartWorker func(*exec.Cmd) error
 	// WorkerLog receives the workers' standard error. It may be nil.
 	WorkerLog io.Writer

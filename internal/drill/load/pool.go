@@ -26,9 +26,12 @@ type pool struct {
 	dialQueue   []int
 	dialing     map[int]bool
 	dialerCount int
+	// dialerLimit grows by one with each successful dial and returns to one after a failure. Without
+	// it, the retries of all pools keep an overloaded gateway's queue longer than dialTimeout.
+	dialerLimit int
 }
 
-func newPool(s *session) *pool { return &pool{session: s, dialing: map[int]bool{}} }
+func newPool(s *session) *pool { return &pool{session: s, dialing: map[int]bool{}, dialerLimit: 1} }
 
 // resizePool opens or retires connections until the pool has slotCount of them.
 func (p *pool) resizePool(slotCount int) {
@@ -92,13 +95,18 @@ func (p *pool) enqueueDialLocked(slot int) {
 	}
 	p.dialing[slot] = true
 	p.dialQueue = append(p.dialQueue, slot)
-	if p.dialerCount < maxDialersPerPool {
+	p.startDialerLocked()
+}
+
+func (p *pool) startDialerLocked() {
+	if len(p.dialQueue) > 0 && p.dialerCount < p.dialerLimit {
 		p.dialerCount++
 		go p.dialSlots()
 	}
 }
 
-// dialSlots serves the dial queue until it is empty or the session stops opening connections.
+// dialSlots serves the dial queue until it is empty, the pool has more than dialerLimit dialers, or
+// the session stops opening connections.
 func (p *pool) dialSlots() {
 	for {
 		slot, found := p.popDialQueue()
@@ -112,7 +120,7 @@ func (p *pool) dialSlots() {
 		if c == nil || !p.session.startConnection(c) {
 			sleepFor(p.session.dialContext, retryInterval)
 			p.mu.Lock()
-			p.dialQueue = append(p.dialQueue, slot)
+			p.dialQueue, p.dialerLimit = append(p.dialQueue, slot), 1
 			p.mu.Unlock()
 			continue
 		}
@@ -125,7 +133,7 @@ func (p *pool) dialSlots() {
 func (p *pool) popDialQueue() (slot int, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.dialQueue) > 0 && p.session.dialContext.Err() == nil {
+	for len(p.dialQueue) > 0 && p.dialerCount <= p.dialerLimit && p.session.dialContext.Err() == nil {
 		slot, p.dialQueue = p.dialQueue[0], p.dialQueue[1:]
 		if slot < len(p.slots) {
 			return slot, true
@@ -141,6 +149,8 @@ func (p *pool) fillSlot(slot int, c *connection) (previous *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.dialing, slot)
+	p.dialerLimit = min(p.dialerLimit+1, maxDialersPerPool)
+	p.startDialerLocked()
 	if slot >= len(p.slots) {
 		return c
 	}

@@ -228,6 +228,9 @@ func (l *Local) startNode(node *localNode, command []string) (*processTree, erro
 		node.attachment = nil
 		return nil, errors.Join(err, attachment.deleteLinks(l.fabric))
 	}
+	if node.IsGateway {
+		raisePriority(node.tree.rootPID)
+	}
 	return node.tree, nil
 }
 
