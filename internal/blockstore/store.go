@@ -177,6 +177,9 @@ func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
 	return s.engine.ReserveSpace(bytes)
 }
 
+// GetSyncLatency returns how long the local replicas currently wait for a sync.
+func (s *Store) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }
+
 // startGoroutineLocked runs function unless the store is closed. The caller must hold s.mu.
 func (s *Store) startGoroutineLocked(function func()) bool {
 	if s.ctx.Err() != nil {

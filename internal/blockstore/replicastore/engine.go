@@ -44,6 +44,7 @@ type Engine struct {
 	directory directory
 	cancel    context.CancelFunc
 	done      chan struct{}
+	syncs     syncTimer
 
 	mu            sync.Mutex
 	journal       *journal

@@ -1,9 +1,11 @@
 package replicastore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"evac/internal/workqueue"
 
@@ -15,6 +17,12 @@ const (
 	maxRetainedBufferSize = 1 << 20
 	// paddingDivisor is the ratio of a segment to the zeros that follow a write which extends it.
 	paddingDivisor = 128
+	// bulkShareDivisor is the ratio of a segment to the part that rebuilds may fill while the
+	// checkpoint of the previous segment runs. A full segment blocks all writes until that checkpoint
+	// ends, so the rest is kept for the guests' writes.
+	bulkShareDivisor = 4
+	// bulkTimeout is the wait for a checkpoint after which a rebuild reports ErrStorageFailed.
+	bulkTimeout = 20 * time.Second
 )
 
 // journalEntry is a record that waits for its sync.
@@ -29,6 +37,7 @@ type journal struct {
 	files        [2]vfs.File
 	salt         uint64
 	segmentBytes int64
+	syncs        *syncTimer
 	// writeCheckpoint makes the segments before its argument unnecessary.
 	writeCheckpoint func(segment uint64) error
 	wake            chan struct{}
@@ -36,6 +45,8 @@ type journal struct {
 	mu    sync.Mutex
 	queue []journalEntry
 	err   error
+	// bulkResumed is checkpointEnded once the segment's bulk share is used, and nil before that.
+	bulkResumed chan struct{}
 
 	// Only run uses the remaining fields.
 	segment uint64
@@ -45,7 +56,8 @@ type journal struct {
 	lengths [2]int64
 	// completions counts the running complete functions of the current segment.
 	completions *sync.WaitGroup
-	checkpoint  sync.WaitGroup
+	// checkpointEnded is closed when the latest checkpoint has ended.
+	checkpointEnded chan struct{}
 }
 
 // enqueue submits entry, unless it returns an error.
@@ -58,6 +70,24 @@ func (j *journal) enqueue(entry journalEntry) error {
 	j.queue = append(j.queue, entry)
 	workqueue.Notify(j.wake)
 	return nil
+}
+
+// waitForBulkShare returns when a rebuild may enqueue copied blocks.
+func (j *journal) waitForBulkShare(ctx context.Context) error {
+	j.mu.Lock()
+	resumed := j.bulkResumed
+	j.mu.Unlock()
+	if resumed == nil {
+		return nil
+	}
+	select {
+	case <-resumed:
+		return nil
+	case <-time.After(bulkTimeout):
+		return fmt.Errorf("checkpoint has not ended after %v: %w", bulkTimeout, ErrStorageFailed)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // stop makes run return. It keeps the first cause and ignores nil.
@@ -90,7 +120,7 @@ func (j *journal) run() error {
 
 		isStopped := err != nil
 		if !isStopped && len(entries) > 0 {
-			if err = j.writeEntries(entries); err != nil {
+			if err = j.syncs.measureSync(func() error { return j.writeEntries(entries) }); err != nil {
 				j.stop(err)
 				err = j.getError()
 			}
@@ -100,7 +130,7 @@ func (j *journal) run() error {
 		}
 		if isStopped {
 			j.completions.Wait()
-			j.checkpoint.Wait()
+			<-j.checkpointEnded
 			return errors.Join(err, j.files[0].Close(), j.files[1].Close())
 		}
 	}
@@ -131,6 +161,11 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 		return fmt.Errorf("write journal segment %d at offset %d: %w", j.segment, j.offset, err)
 	}
 	j.offset = end
+	j.mu.Lock()
+	if j.bulkResumed = nil; end >= j.segmentBytes/bulkShareDivisor {
+		j.bulkResumed = j.checkpointEnded
+	}
+	j.mu.Unlock()
 	if err := file.SyncData(); err != nil {
 		return fmt.Errorf("sync journal segment %d: %w", j.segment, err)
 	}
@@ -139,19 +174,20 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 
 // startNextSegment reuses the other file once the checkpoint that released it has succeeded.
 func (j *journal) startNextSegment() error {
-	j.checkpoint.Wait()
+	<-j.checkpointEnded
 	if err := j.getError(); err != nil {
 		return err
 	}
 	j.segment++
 	j.offset = 0
-	segment, completions := j.segment, j.completions
-	j.completions = new(sync.WaitGroup)
-	j.checkpoint.Go(func() {
+	segment, completions, ended := j.segment, j.completions, make(chan struct{})
+	j.completions, j.checkpointEnded = new(sync.WaitGroup), ended
+	go func() {
+		defer close(ended)
 		completions.Wait()
 		if j.getError() == nil {
 			j.stop(j.writeCheckpoint(segment))
 		}
-	})
+	}()
 	return nil
 }

@@ -38,6 +38,9 @@ func (r *Replica) InstallBlocks(ctx context.Context, generation uint64, blocks [
 	if err := validateBlocks(blocks, r.sizeBytes); err != nil {
 		return err
 	}
+	if err := r.journal.waitForBulkShare(ctx); err != nil {
+		return err
+	}
 	return r.commitChange(ctx, func(status *Status) (*mutation, error) {
 		if err := status.ValidateGeneration(generation); err != nil {
 			return nil, err

@@ -17,11 +17,14 @@ import (
 func (e *Engine) recoverState() (err error) {
 	replicas := make(map[uint64]*Replica)
 	next := &journal{
-		salt:         ids.New[uint64](),
-		segmentBytes: e.config.SegmentBytes,
-		wake:         make(chan struct{}, 1),
-		completions:  new(sync.WaitGroup),
+		salt:            ids.New[uint64](),
+		segmentBytes:    e.config.SegmentBytes,
+		syncs:           &e.syncs,
+		wake:            make(chan struct{}, 1),
+		completions:     new(sync.WaitGroup),
+		checkpointEnded: make(chan struct{}),
 	}
+	close(next.checkpointEnded)
 	next.writeCheckpoint = func(segment uint64) error { return e.writeCheckpoint(e.ListReplicas(), next.salt, segment) }
 	defer func() {
 		if err == nil {
