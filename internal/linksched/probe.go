@@ -28,6 +28,17 @@ func (s *Scheduler) RecordRoundTrip(peer ids.HostID, roundTrip time.Duration) {
 	}
 }
 
+// GetSchedulingDelay returns the mean lateness of the probe timer, which grows when the host is
+// short of processor time. It returns zero while too little paced traffic flows for probing.
+func (s *Scheduler) GetSchedulingDelay() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.probeTimer == nil {
+		return 0
+	}
+	return s.estimator.schedulingDelay
+}
+
 func (s *Scheduler) requestProbe(peer ids.HostID) {
 	select {
 	case s.probeRequests <- peer:

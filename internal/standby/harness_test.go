@@ -43,8 +43,10 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
-// testDisk is a DiskSpace whose capacity is 20 guests.
-type testDisk struct{ usedBytes atomic.Int64 }
+// testDisk is a Disk whose capacity is 20 guests.
+type testDisk struct{ usedBytes, syncLatency atomic.Int64 }
+
+func (d *testDisk) GetSyncLatency() time.Duration { return time.Duration(d.syncLatency.Load()) }
 
 func (d *testDisk) GetUsage() blockstore.Usage {
 	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load()}
@@ -290,4 +292,14 @@ func (g *testGuest) migrateGuest(target *testHost) float64 {
 	attempt := g.startAttempt(target)
 	attempt.waitUntilLoaded()
 	return attempt.finishAttempt()
+}
+
+// getStoredBytes returns the total length of the held files.
+func (h *testHost) getStoredBytes(t *testing.T) (sizeBytes int64) {
+	for _, name := range h.listFiles(t) {
+		info, err := h.fs.Stat(h.fs.PathJoin(testDirectory, name))
+		requireSuccess(t, err)
+		sizeBytes += info.Size()
+	}
+	return sizeBytes
 }

@@ -251,6 +251,9 @@ func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer [
 			return err
 		}
 	}
+	if err := m.storeThrottle.delayBlock(m.ctx, m.computeStoreDelay); err != nil {
+		return err
+	}
 	m.writeSlots <- struct{}{}
 	err := held.file.writePages(pages, contents, buffer)
 	<-m.writeSlots

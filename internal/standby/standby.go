@@ -4,8 +4,8 @@
 // # Roles
 //
 // The owner of a VM has a Copy, which knows the pages that are current on the holder and uploads
-// the others in linksched.ClassStandby. The first upload of a page is limited only by idle link
-// time. Later uploads share the host's refresh budget, least written pages first.
+// the others in linksched.ClassStandby. The first upload of a page is limited only by idle link,
+// processor and disk time. Later uploads share the host's refresh budget, least written pages first.
 //
 // The holder stores a copy as one sparse file with page n at offset n*4096, bypassing the page
 // cache. It reserves the VM's memory size on its disk. It removes the file when the owner asks,
@@ -75,8 +75,9 @@ type Options struct {
 	SameZone bool
 }
 
-// DiskSpace accounts for the capacity that copies share with disk replicas; see blockstore.Store.
-type DiskSpace interface {
+// Disk is the disk that copies share with disk replicas; see blockstore.Store.
+type Disk interface {
+	GetSyncLatency() time.Duration
 	GetUsage() blockstore.Usage
 	ReserveSpace(sizeBytes int64) (release func(), err error)
 }
@@ -89,7 +90,7 @@ type Config struct {
 	Transport *transport.Transport
 	Members   membership.Directory
 	Ledger    *placement.Ledger
-	Disks     DiskSpace
+	Disks     Disk
 	Logger    *slog.Logger
 }
 
@@ -108,6 +109,8 @@ type Manager struct {
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
 	choiceSlot chan struct{}
 	probe      readProbe
+
+	sendThrottle, storeThrottle throttle
 
 	mu        sync.Mutex
 	isLeaving bool
@@ -138,6 +141,7 @@ func Start(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
+		sendThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())

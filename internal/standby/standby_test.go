@@ -295,3 +295,18 @@ func TestUploadsYieldToExpectedEvacuee(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadsSlowDownWhileHolderSyncsSlowly(t *testing.T) {
+	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+		holder := c.hosts[2]
+		holder.disk.syncLatency.Store(int64(5 * time.Second))
+		guest := c.bootGuest(1)
+		time.Sleep(fillDuration)
+		maxBytes := int64(fillDuration/maxBlockDelay) * blockBytes
+		if storedBytes := holder.getStoredBytes(t); storedBytes == 0 || storedBytes > maxBytes {
+			t.Errorf("the holder has stored %d bytes, expected 1 to %d", storedBytes, maxBytes)
+		}
+		holder.disk.syncLatency.Store(0)
+		guest.waitUntilFilled()
+	})
+}

@@ -91,6 +91,9 @@ func (u *uploader) uploadPages(ctx context.Context, set *memory.Bitmap, grant re
 			if mask == 0 {
 				continue
 			}
+			if err := u.manager.sendThrottle.delayBlock(ctx, u.manager.computeSendDelay); err != nil {
+				return err
+			}
 			if u.isSuspended() || u.manager.isYielding() {
 				return nil
 			}

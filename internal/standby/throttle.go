@@ -1,0 +1,48 @@
+package standby
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/workqueue"
+)
+
+// Uploads use idle processor and disk time, as they use idle link time. Each block waits in
+// proportion to the delay that other work sees, so an overloaded host still fills slowly.
+const (
+	// toleratedSchedulingDelay is above the timer lateness of an idle host.
+	toleratedSchedulingDelay = 2 * time.Millisecond
+	schedulingDelayWeight    = 4
+	// toleratedSyncLatency is above the sync latency of an idle network disk.
+	toleratedSyncLatency = 20 * time.Millisecond
+	maxBlockDelay        = time.Second
+)
+
+// throttle delays one block at a time, so its delay bounds the block rate of the whole host.
+type throttle chan struct{}
+
+func newThrottle() throttle { return make(throttle, 1) }
+
+// delayBlock waits for the earlier blocks, and then for the result of computeDelay.
+func (t throttle) delayBlock(ctx context.Context, computeDelay func() time.Duration) error {
+	select {
+	case t <- struct{}{}:
+		defer func() { <-t }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if delay := computeDelay(); delay > 0 {
+		return workqueue.Sleep(ctx, min(delay, maxBlockDelay))
+	}
+	return nil
+}
+
+func (m *Manager) computeSendDelay() time.Duration {
+	return schedulingDelayWeight * (m.config.Transport.GetScheduler().GetSchedulingDelay() - toleratedSchedulingDelay)
+}
+
+// computeStoreDelay uses the syncs of the disk replicas. The copies' own writes are no measure,
+// because a write cache absorbs them at the expense of the next sync.
+func (m *Manager) computeStoreDelay() time.Duration {
+	return max(m.computeSendDelay(), m.config.Disks.GetSyncLatency()-toleratedSyncLatency)
+}
