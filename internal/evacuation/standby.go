@@ -15,9 +15,10 @@ import (
 	"evac/internal/supervisor"
 )
 
-// A VM's standby pages reach its target without this host's link, but take several times as long
-// as its other pages. All such VMs therefore begin their migrations at the notice, queued: the
-// targets load in parallel, and each VM gets the link in turn, those that are loaded first.
+// A VM's standby pages reach its target without this host's link, but can take several times as
+// long as its other pages. Such VMs therefore begin their migrations early, queued: the targets load
+// in parallel, and each VM gets the link in turn, those that are loaded first. A load starts no
+// earlier than it must, because hashing and loading everything at once delays the guests.
 
 const (
 	// maxStartedCount bounds the running migrations at which another queued one begins.
@@ -27,6 +28,10 @@ const (
 	loadInterval = planInterval
 	// loadProcessorTime, divided by the number of processors, is the interval on a small host.
 	loadProcessorTime = 300 * time.Millisecond
+	// A load starts when the link has work left for loadSetupTime plus loadTimeFactor times the
+	// load's expected duration. The factor allows for a holder that serves several loads.
+	loadSetupTime  = 500 * time.Millisecond
+	loadTimeFactor = 3
 	// minCopyFraction is about what two sources lose by sometimes sharing a target's link.
 	minCopyFraction = 0.1
 )
@@ -73,15 +78,40 @@ func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owne
 	return e.reservations.getTarget(instance.Key.VM)
 }
 
-// startLoads begins a queued migration for the first of waiting that has standby pages and a
-// target. It returns those that need none.
-func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, deadline time.Time) []supervisor.InstanceStatus {
+// isLoadDue reports whether a load must start now to end before the link has sent its backlog.
+// The duration is unknown without a read rate, or if the pages cross the holder's link.
+func isLoadDue(status standby.Status, target ids.HostID, backlog time.Duration) bool {
+	if status.LoadBytesPerSecond == 0 || status.Holder != target {
+		return true
+	}
+	return (backlog - loadSetupTime).Seconds() <= loadTimeFactor*float64(status.CurrentBytes)/float64(status.LoadBytesPerSecond)
+}
+
+// estimateBacklog returns the link time of the migrations that this evacuator has begun.
+func (e *Evacuator) estimateBacklog(plan Plan) time.Duration {
+	linkRate := e.Link.GetAverageRate()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var byteCount int64
+	for key := range e.started {
+		if index := slices.IndexFunc(plan.Saved, func(transfer Transfer) bool { return transfer.VM == key.VM }); index >= 0 {
+			byteCount += plan.Saved[index].Bytes
+		}
+	}
+	return EstimateDuration(byteCount, linkRate)
+}
+
+// startLoads begins a queued migration for the first of waiting that has a target and standby pages
+// whose load is due. It returns those that need none.
+func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, plan Plan, deadline time.Time) []supervisor.InstanceStatus {
+	backlog := e.estimateBacklog(plan)
 	return slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
 		target, ok := e.reservations.getTarget(instance.Key.VM)
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		if time.Since(e.lastLoadTime) < max(loadInterval, loadProcessorTime/time.Duration(runtime.NumCPU())) {
+		if time.Since(e.lastLoadTime) < max(loadInterval, loadProcessorTime/time.Duration(runtime.NumCPU())) ||
+			!isLoadDue(instance.Standby, target.Host, backlog) {
 			return true
 		}
 		e.lastLoadTime = time.Now()
