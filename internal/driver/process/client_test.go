@@ -18,6 +18,9 @@ import (
 type client struct {
 	*net.TCPConn
 	reader *bufio.Reader
+	// timeout applies to each command and each reply. It detects a stall, whereas one deadline per
+	// connection would also limit the total duration, which depends on the machine.
+	timeout time.Duration
 }
 
 func dialClient(address string) (*client, error) {
@@ -25,7 +28,7 @@ func dialClient(address string) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &client{connection.(*net.TCPConn), bufio.NewReaderSize(connection, 256)}, connection.SetDeadline(time.Now().Add(testTimeout))
+	return &client{connection.(*net.TCPConn), bufio.NewReaderSize(connection, 256), testTimeout}, nil
 }
 
 func (vm *testVM) connectClient() *client {
@@ -40,12 +43,18 @@ func (c *client) sendCommand(arguments ...string) error {
 	for _, argument := range arguments {
 		command = fmt.Appendf(command, "$%d\r\n%s\r\n", len(argument), argument)
 	}
+	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
+		return err
+	}
 	_, err := c.Write(command)
 	return err
 }
 
 // readReply returns the content of a bulk string, the line of another reply, or "I/O error: ...".
 func (c *client) readReply() string {
+	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
+		return "I/O error: " + err.Error()
+	}
 	line, err := c.reader.ReadString('\n')
 	if err != nil {
 		return "I/O error: " + err.Error()

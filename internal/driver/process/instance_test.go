@@ -51,12 +51,12 @@ func TestPausedGuestWritesNoMemory(t *testing.T) {
 	c.waitUntilFilled(t)
 	logPauseLatency(t, vm, c)
 	deviceState := vm.pauseGuest()
-	before := vm.readMemory()
+	before := vm.hashMemoryFrom(0)
 	vm.switchInstance(vm.instance) // The driver holds input for a paused guest.
 	requireNoError(t, c.sendCommand("VM.VERIFY"))
 	vm.instance.SetThrottle(0.9)
 	time.Sleep(200 * time.Millisecond)
-	if !bytes.Equal(before, vm.readMemory()) {
+	if vm.hashMemoryFrom(0) != before {
 		t.Error("memory changed during the pause")
 	}
 	requireNoError(t, vm.instance.Resume(t.Context(), deviceState))
@@ -147,7 +147,7 @@ func TestBlockedWorkerDoesNotBlockNetwork(t *testing.T) {
 		c.expectReply(t, fmt.Sprintf(":%d", index+1), "INCR", "a")
 		c.expectReply(t, "+OK", "VM.WORKLOAD", "dirty_skew", "1")
 	}
-	requireNoError(t, verifier.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	verifier.timeout = 50 * time.Millisecond
 	if reply := verifier.readReply(); !strings.Contains(reply, "timeout") {
 		t.Errorf("VM.VERIFY returned %q while a page was missing", reply)
 	}

@@ -124,9 +124,9 @@ func TestTwentyThousandConnectionsSurviveMigration(t *testing.T) {
 	waitUntil(t, "idle connections dirty no pages", func() bool {
 		requireNoError(t, vm.instance.Resume(t.Context(), vm.pauseGuest()))
 		vm.switchInstance(vm.instance)
-		before := vm.readMemory()
+		before := vm.hashMemoryFrom(pageSize)
 		time.Sleep(300 * time.Millisecond)
-		return bytes.Equal(before[pageSize:], vm.readMemory()[pageSize:])
+		return vm.hashMemoryFrom(pageSize) == before
 	})
 	logPauseLatency(t, vm, control)
 	vm.migrateGuest(nil)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/driver"
@@ -158,25 +159,33 @@ func (vm *testVM) switchInstance(instance driver.Instance) {
 	vm.instance, vm.isHeld, vm.held = instance, false, nil
 }
 
-func (vm *testVM) readMemory() []byte {
-	image := make([]byte, vm.config.MemoryBytes)
-	_, err := vm.config.Memory.ReadAt(image, 0)
+// accessMemory calls use with a mapping of memory. Unlike a copy on the heap, a mapping is not
+// instrumented by the race detector, which needs seconds for 16 MiB on a loaded machine.
+func (vm *testVM) accessMemory(memory *os.File, use func(image []byte)) {
+	image, err := unix.Mmap(int(memory.Fd()), 0, int(vm.config.MemoryBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 	requireNoError(vm.t, err)
-	return image
+	use(image)
+	requireNoError(vm.t, unix.Munmap(image))
+}
+
+func (vm *testVM) hashMemoryFrom(offset int) (hash uint64) {
+	vm.accessMemory(vm.config.Memory, func(image []byte) { hash = xxh3.Hash(image[offset:]) })
+	return hash
 }
 
 // migrateGuest continues in a new process on a copy of the memory, which modify may change.
 func (vm *testVM) migrateGuest(modify func(image []byte)) {
 	deviceState := vm.pauseGuest()
-	image := vm.readMemory()
-	if modify != nil {
-		modify(image)
-	}
+	memory := createMemory(vm.t, vm.config.MemoryBytes)
+	vm.accessMemory(memory, func(image []byte) {
+		_, err := vm.config.Memory.ReadAt(image, 0)
+		requireNoError(vm.t, err)
+		if modify != nil {
+			modify(image)
+		}
+	})
 	requireNoError(vm.t, vm.instance.Close())
 	requireNoError(vm.t, vm.config.Memory.Close())
-	memory := createMemory(vm.t, vm.config.MemoryBytes)
-	_, err := memory.WriteAt(image, 0)
-	requireNoError(vm.t, err)
 	target := vm.startInstance(memory)
 	vm.resumedAt = time.Now()
 	requireNoError(vm.t, target.Resume(vm.t.Context(), deviceState))
