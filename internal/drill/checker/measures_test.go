@@ -204,12 +204,14 @@ func TestRetryIsNotChargedWithPauseOfFailedAttempt(t *testing.T) {
 	for _, test := range []struct {
 		name            string
 		epochAfterGap   uint64
+		gapEndSeconds   float64
 		isTargetCrashed bool
 		expectedMS      float64
 	}{
-		{"the guest resumed on the source", 1, true, 20},
-		{"no fault explains the gap", 1, false, 1000},
-		{"the gap ends on the retry's target", 3, true, 1000},
+		{"the guest resumed on the source", 1, 2, true, 20},
+		{"the gap outlasts the failed attempt by more than 1 s", 1, 3.5, true, 2500},
+		{"no fault explains the gap", 1, 2, false, 1000},
+		{"the gap ends on the retry's target", 3, 2, true, 1000},
 	} {
 		c := &checker{result: &Result{}, hosts: map[string]*hostHistory{}}
 		if test.isTargetCrashed {
@@ -218,11 +220,11 @@ func TestRetryIsNotChargedWithPauseOfFailedAttempt(t *testing.T) {
 		}
 		vm := &vmHistory{name: testVM, migrations: []*migration{
 			{interval: interval{convertSeconds(0.5), convertSeconds(2)}, epoch: 2, source: "a", target: "b"},
-			{interval: interval{convertSeconds(1.95), convertSeconds(3)}, epoch: 3, source: "a", target: "c", completed: true},
+			{interval: interval{convertSeconds(1.95), convertSeconds(test.gapEndSeconds + 1)}, epoch: 3, source: "a", target: "c", completed: true},
 		}}
 		var probes []history.Request
 		for index, epoch := range []uint64{1, test.epochAfterGap, 3} {
-			replyTime := convertSeconds([]float64{1, 2, 2.02}[index])
+			replyTime := convertSeconds([]float64{1, test.gapEndSeconds, test.gapEndSeconds + 0.02}[index])
 			probes = append(probes, history.Request{Kind: history.KindProbe, Connection: 1, Outcome: history.OutcomeReplied, Scheduled: replyTime, Ended: replyTime, Epoch: epoch})
 		}
 		c.measurePauses(vm, probes)

@@ -164,8 +164,9 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 		var cutoverProbed bool
 		for _, gap := range gaps {
 			// A retry starts as the guest resumes, so its window touches the failed attempt's pause.
+			// A gap that outlasts the window of the failed attempt is not explained by it.
 			isEarlierPause := failedAttempt != nil && gap.overlaps(failedAttempt.interval) && gap.start < m.start &&
-				gap.epochAfter != 0 && gap.epochAfter < m.epoch
+				gap.end <= failedAttempt.end.Add(pauseWindowExtension) && gap.epochAfter != 0 && gap.epochAfter < m.epoch
 			if gap.overlaps(window) && !isEarlierPause {
 				raiseMaximum(&result.PauseMS, convertToMilliseconds(gap.end.Sub(gap.start)))
 				cutoverProbed = cutoverProbed || gap.epochBefore != 0 && gap.epochBefore < m.epoch && m.epoch <= gap.epochAfter
