@@ -30,7 +30,7 @@ func (p *Placer) RankDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int
 	}
 	const classesPerZoneCount = 2
 	classes := make([][]membership.Member, classesPerZoneCount*(len(keep)+1))
-	for _, member := range p.listUsableHosts(func(member membership.Member) bool { return !slices.Contains(keep, member.ID) }) {
+	for _, member := range p.listShuffledHosts(disk, keep) {
 		class := classesPerZoneCount * zoneCounts[member.Zone]
 		if member.OnDemand == hasOnDemand {
 			class++

@@ -39,8 +39,7 @@ func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...i
 	search := memorySearch{placer: p, demand: demand, noticeZones: p.getNoticeZones()}
 	for range maxReservationPasses {
 		search.asked, search.contended = nil, false
-		hosts := p.listUsableHosts(func(member membership.Member) bool { return !slices.Contains(excluded, member.ID) })
-		for _, sample := range splitSamples(hosts) {
+		for _, sample := range splitSamples(p.listShuffledHosts(demand.VM, excluded)) {
 			if owner, ok := search.reserveBest(ctx, search.fetchCandidates(ctx, sample), true); ok {
 				return owner, nil
 			}

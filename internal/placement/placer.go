@@ -1,13 +1,13 @@
 // Package placement admits VMs to hosts and chooses hosts for VMs, disk replicas and Raft members.
 //
 // There is no central scheduler. Whoever needs a host samples a few, asks them for their load and
-// requests a reservation from the best; each host's Ledger decides. A request is refused only
-// after every usable host has been asked.
+// requests a reservation from the best; each host's Ledger decides. The first samples come from
+// the VM's neighborhood. A request is refused only after every usable host has been asked.
 package placement
 
 import (
 	"context"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,7 +86,7 @@ func IsUsable(member membership.Member) bool {
 	return member.Role == membership.RoleAgent && member.Alive && !member.Leaving && !member.Cordoned
 }
 
-// listUsableHosts returns the usable hosts that include accepts, in random order.
+// listUsableHosts returns the usable hosts that include accepts.
 func (p *Placer) listUsableHosts(include func(membership.Member) bool) []membership.Member {
 	var hosts []membership.Member
 	for _, member := range p.Members.ListMembers() {
@@ -94,7 +94,13 @@ func (p *Placer) listUsableHosts(include func(membership.Member) bool) []members
 			hosts = append(hosts, member)
 		}
 	}
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
+}
+
+// listShuffledHosts returns the usable hosts that are not excluded, in the order of ShuffleHosts.
+func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []membership.Member {
+	hosts := p.listUsableHosts(func(member membership.Member) bool { return !slices.Contains(excluded, member.ID) })
+	ShuffleHosts(hosts, p.Members.ListMembers(), vm)
 	return hosts
 }
 

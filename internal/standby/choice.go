@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -95,7 +94,7 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, excluded 
 func (m *Manager) rankSample(ctx context.Context, request copyRequest, members []membership.Member) []candidate {
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	placement.ShuffleHosts(members, m.config.Members.ListMembers(), request.VM)
 	candidates := make([]candidate, min(len(members), sampleSize))
 	var requests sync.WaitGroup
 	for index, member := range members[:len(candidates)] {
