@@ -17,8 +17,13 @@ import (
 	"evac/internal/workqueue"
 )
 
-// publishInterval is the shortest time between two summaries of one VM.
-const publishInterval = 250 * time.Millisecond
+const (
+	// publishInterval is the shortest time between two summaries of one VM.
+	publishInterval = 250 * time.Millisecond
+	// replacementPublishDelay is how long a step in the replacement of a leaving voter, or of its disk
+	// replica, waits for the next steps. There are about five, for 45 VMs per host.
+	replacementPublishDelay = 5 * time.Second
+)
 
 func (r *Reconciler) buildSummary(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) catalog.Summary {
 	summary := catalog.Summary{Record: record, Leader: info.Leader, Voters: info.Voters, ConfigIndex: info.ConfigIndex}
@@ -45,6 +50,9 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	if isPublished && (!needsAudit || !catalog.IsOutdated(ctx, r.Transport, r.Placer.Members, summary)) {
 		return nil
 	}
+	if !isPublished && r.postponeSummary(summary) {
+		return nil
+	}
 	switch err := r.Catalog.Publish(ctx, summary); {
 	case errors.Is(err, catalog.ErrRemoved):
 		// The VM was deleted, or its creation abandoned, while its group could not be reached.
@@ -56,8 +64,35 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	case err != nil && !errors.Is(err, catalog.ErrNotFound):
 		return err
 	}
-	r.withState(vm, func(state *vmState) { state.published = encoded })
+	r.withState(vm, func(state *vmState) {
+		state.published, state.publishedRevision, state.publishDeadline = encoded, record.Revision, time.Time{}
+	})
 	return workqueue.Sleep(ctx, publishInterval)
+}
+
+// postponeSummary reports whether summary is only a step in the replacement of a leaving voter, and
+// then schedules its publication. A new record, a fault and the last step are never postponed.
+func (r *Reconciler) postponeSummary(summary catalog.Summary) (isPostponed bool) {
+	hasLeavingVoter := false
+	for _, host := range summary.Voters {
+		status := r.Liveness.GetStatus(host)
+		if status.Suspect {
+			return false
+		}
+		hasLeavingVoter = hasLeavingVoter || status.Leaving
+	}
+	vm := summary.Record.ID
+	r.withState(vm, func(state *vmState) {
+		if !hasLeavingVoter || summary.DiskLost || state.published == "" || state.publishedRevision != summary.Record.Revision {
+			return
+		}
+		if state.publishDeadline.IsZero() {
+			state.publishDeadline = time.Now().Add(replacementPublishDelay)
+			time.AfterFunc(replacementPublishDelay, func() { r.publishQueue.Add(vm) })
+		}
+		isPostponed = time.Now().Before(state.publishDeadline)
+	})
+	return isPostponed
 }
 
 // reconcileShard announces the local replica of a catalog shard, and chooses the shard's voters if

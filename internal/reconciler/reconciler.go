@@ -56,7 +56,10 @@ type vmState struct {
 	syncedRecord vmrecord.Record
 	syncedVoters []ids.HostID
 	// published is the encoding of the summary that was last sent to the catalog.
-	published string
+	published         string
+	publishedRevision uint64
+	// publishDeadline is when a postponed summary is due, or zero.
+	publishDeadline time.Time
 	// needsAudit requests a comparison of published with the catalog.
 	needsAudit bool
 	// quorumTime caches the result of confirmQuorum.
