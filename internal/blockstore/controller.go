@@ -40,6 +40,8 @@ type controller struct {
 	rebalance backoff
 	// relocationTime is when the last search for a free link began.
 	relocationTime time.Time
+	// noticeTime is when the controller first saw the notice that getNoticeDelay waits in.
+	noticeTime time.Time
 }
 
 func newController(s *Store, disk ids.VMID) *controller {
@@ -65,8 +67,8 @@ func (c *controller) run() {
 		if c.publishRecord(record) {
 			retryDelay, c.rebalance = minControllerDelay, backoff{}
 		}
-		var delay time.Duration
-		if !record.Deleted {
+		delay := c.getNoticeDelay(record)
+		if delay == 0 && !record.Deleted {
 			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
 				c.startRelocation(record, info.Voters)
 				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
