@@ -18,7 +18,7 @@ import (
 const (
 	tunControlPath = "/dev/net/tun"
 	// tunQueueLength, in packets, is divided among the queues. It covers a scheduling delay of 600 ms
-	// at 50,000 packets/s. The kernel rejects 32,768.
+	// at 50,000 packets/s of many flows. The kernel rejects 32,768.
 	tunQueueLength = 30000
 	tunBatchSize   = 64
 )

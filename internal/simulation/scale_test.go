@@ -74,6 +74,9 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 			if float64(first.waveBytes) > maxScaleRatio*float64(second.waveBytes) {
 				t.Errorf("a host sends %d control bytes with %d hosts and %d with %d", first.waveBytes, first.hostCount, second.waveBytes, second.hostCount)
 			}
+			if float64(first.idleBytes) > maxScaleRatio*float64(second.idleBytes) {
+				t.Errorf("an idle host sends %d control bytes with %d hosts and %d with %d", first.idleBytes, first.hostCount, second.idleBytes, second.hostCount)
+			}
 		}
 	}
 }

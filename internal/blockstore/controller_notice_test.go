@@ -1,0 +1,39 @@
+package blockstore
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNoticeDelaysRepairOnlyWhileTwoReplicasAreSafe(t *testing.T) {
+	// The ID of testDisk selects nearly the whole delay.
+	const notice, checkTime = 2 * time.Minute, maxNoticeDelay - 500*time.Millisecond
+	revokeHost := func(c *testCluster, number hostNumber) {
+		c.hosts[number].monitor.SetLeaving(true, time.Now().Add(notice))
+	}
+	for name, scenario := range map[string]struct {
+		applyFault func(*testCluster)
+		isDelayed  bool
+	}{
+		"one notice":       {func(*testCluster) {}, true},
+		"two notices":      {func(c *testCluster) { revokeHost(c, 2) }, false},
+		"notice and crash": {func(c *testCluster) { c.crashHost(2) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				time.Sleep(time.Second)
+				version := c.readRecord().SetVersion
+				revokeHost(c, 1)
+				scenario.applyFault(c)
+				time.Sleep(checkTime)
+				if isDelayed := c.readRecord().SetVersion == version; isDelayed != scenario.isDelayed {
+					t.Errorf("after %s the record is unchanged: %t, expected %t", checkTime, isDelayed, scenario.isDelayed)
+				}
+				time.Sleep(time.Second)
+				if c.readRecord().SetVersion == version {
+					t.Errorf("the record is unchanged %s after the notice", checkTime+time.Second)
+				}
+			})
+		})
+	}
+}
