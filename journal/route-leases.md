@@ -52,3 +52,27 @@ Under `-race`, 2 of 4 runs of this package crashed inside the race detector. In 
 (`runtime/time.go`) all timers of a synctest bubble share one race context, and a timer that is
 already due runs on the calling thread. With `GOMAXPROCS=1`, 0 of 10 runs crashed, so race builds of
 the tests set that.
+
+## Packets that wait in a lagging gateway
+
+In two 400-host runs one packet of the source reached a client 121 and 182 ms after the target's first
+reply. `TestFrozenGatewayPassesNoPacketOfSupersededEpoch` reproduces it: it stops a gateway process for
+200 ms, too short to void its leases, while the source sends and the target takes over. Before the fix the
+old packet passed, both with the announcement queued behind it and with none.
+
+| Option | Assessment |
+|---|---|
+| The target waits for every gateway's acknowledgement | A slow gateway stretches every pause. Not built. |
+| Handle announcements ahead of queued packets | A full socket drops the announcement, which is exactly the overloaded case. It would also reject the source's last packets in a healthy cutover. Not built. |
+| Drop every packet older than a bound | Safe, but each scheduling delay of a gateway becomes a TCP timeout for all VMs. Not built. |
+| Send times in the datagram | Also covers delay in the network, but needs a clock estimate per pair, and a link with a standing queue would pass nothing. Not built. |
+| **Hold a packet older than 40 ms until its sender confirms** | Does not depend on any message arriving. A running VM loses one round trip and no packet. Chosen. |
+
+The age counts from the kernel's receive timestamp. A later packet of the same epoch also confirms, so a busy
+VM needs no extra message. 40 ms leaves 60 ms of the checker's allowance for the network.
+
+The price: if a gateway lags by more than 40 ms at a cutover, the source's last packets are dropped and the
+target retransmits them. `TestCutoversUnderLoadLoseNoPacket` assumed that they always pass, and failed once on
+a loaded machine after the change. It now pauses the source with no output in flight, and changes the route
+while input is in flight. A freeze of the gateway's whole machine delays packets before the timestamp, and so
+counts as network delay.

@@ -61,7 +61,8 @@ report.html, the history, the resolved plan and the logs.
 
 On several machines, run the same command as root on each, with --peers, --secret-file and its own
 --machine-index. The first machines run the gateways and the clients, the others the hosts.
-Machine 0 writes the history and the report; each machine keeps the logs of its own nodes.
+Machine 0 writes the history and the report, and runs no node if a machine is spare. Each machine
+keeps the logs of its own nodes.
 
 Exit status: 0 passed; 1 a promise or expectation failed, or an event was not applied; 2 could not run.`,
 		Example: "  sudo evac drill run scenarios/smoke.yaml --output-dir /tmp/smoke --seed 7",
