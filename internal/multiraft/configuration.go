@@ -26,7 +26,7 @@ type member struct {
 	ID   uint64
 	Host ids.HostID
 	Role memberRole
-	// Boot is the boot of Host for which ID was allocated, or 0 for the initial members.
+	// Boot is the boot of Host for which ID was allocated, or 0 after Bootstrap.
 	Boot bootID
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/transport"
@@ -15,11 +17,16 @@ import (
 // createGracePeriod is the time for which CreateGroup waits for the hosts beyond a majority.
 const createGracePeriod = 500 * time.Millisecond
 
-var createMethod = transport.Method[createRequest, struct{}]{Name: "multiraft.create", Class: linksched.ClassControl}
+var (
+	getBootMethod = transport.Method[struct{}, bootID]{Name: "multiraft.get-boot", Class: linksched.ClassControl}
+	createMethod  = transport.Method[createRequest, struct{}]{Name: "multiraft.create", Class: linksched.ClassControl}
+)
 
 type createRequest struct {
 	Group ids.GroupID
 	Hosts []ids.HostID
+	// Boots holds the boot of each of Hosts, read before the first replica was created.
+	Boots []bootID
 	Items []item
 	// Campaign asks an existing replica to become the first leader.
 	Campaign bool
@@ -33,17 +40,26 @@ func (q createRequest) validate() error {
 	if totalBytes > MaxCommandBytes {
 		return fmt.Errorf("initial state of %d bytes exceeds %d: %w", totalBytes, MaxCommandBytes, ErrInvalidRequest)
 	}
+	if len(q.Boots) != len(q.Hosts) {
+		return fmt.Errorf("%d boots do not match %d hosts: %w", len(q.Boots), len(q.Hosts), ErrInvalidRequest)
+	}
 	return validateHosts(q.Hosts)
 }
 
 // CreateGroup creates a group whose voters are hosts, and returns once a majority has stored it.
-// The first host that answered becomes the leader. A repeated call has no effect, but it must have
-// the same hosts in the same order and the same initial state. It returns ErrGroupNotFound if the
-// group was destroyed.
+// Every host must first report its boot, so that one which misses the creation can join without
+// verification, even if another voter is lost by then.
+//
+// The first host that stored the group becomes the leader. A repeated call has no effect, but it
+// must have the same hosts in the same order and the same initial state. It returns
+// ErrGroupNotFound if the group was destroyed.
 func (n *Node) CreateGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID, initial map[string][]byte) error {
-	request := createRequest{Group: group, Hosts: slices.Clone(hosts), Items: convertToItems(initial)}
+	request := createRequest{Group: group, Hosts: slices.Clone(hosts), Boots: make([]bootID, len(hosts)), Items: convertToItems(initial)}
 	if err := request.validate(); err != nil {
 		return fmt.Errorf("create group %s: %w", group, err)
+	}
+	if err := n.fetchBoots(ctx, request.Hosts, request.Boots); err != nil {
+		return fmt.Errorf("create group %s on hosts %v: %w", group, hosts, err)
 	}
 	n.AddHints(group, hosts)
 	created, err := n.createOnMajority(ctx, request)
@@ -55,8 +71,24 @@ func (n *Node) CreateGroup(ctx context.Context, group ids.GroupID, hosts []ids.H
 	ctx, cancel := context.WithTimeout(ctx, createGracePeriod)
 	defer cancel()
 	// If this call fails, an election timeout produces the leader.
-	_, _ = createMethod.Call(ctx, n.config.Transport, leader, createRequest{Group: group, Hosts: request.Hosts, Campaign: true})
+	_, _ = createMethod.Call(ctx, n.config.Transport, leader, createRequest{Group: group, Hosts: request.Hosts, Boots: request.Boots, Campaign: true})
 	return nil
+}
+
+// fetchBoots stores the boot of each of hosts at the same index of boots.
+func (n *Node) fetchBoots(ctx context.Context, hosts []ids.HostID, boots []bootID) error {
+	var calls errgroup.Group
+	for index, host := range hosts {
+		calls.Go(func() (err error) {
+			boots[index], err = callWithRetries(ctx, n, getBootMethod, host, struct{}{})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (n *Node) serveGetBoot(context.Context, ids.HostID, struct{}) (bootID, error) {
+	return n.durable.Boot, nil // Only durable.Sequence changes after Open.
 }
 
 func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map[ids.HostID]bool, error) {
@@ -68,7 +100,10 @@ func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map
 	}
 	outcomes := make(chan outcome, len(request.Hosts))
 	for _, host := range request.Hosts {
-		go func() { outcomes <- outcome{host, n.createOnHost(ctx, host, request)} }()
+		go func() {
+			_, err := callWithRetries(ctx, n, createMethod, host, request)
+			outcomes <- outcome{host, err}
+		}()
 	}
 	created := map[ids.HostID]bool{}
 	var graceExpired <-chan time.Time
@@ -92,17 +127,22 @@ func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map
 	return created, nil
 }
 
-func (n *Node) createOnHost(ctx context.Context, host ids.HostID, request createRequest) error {
+// callWithRetries repeats an idempotent call until it succeeds or fails permanently.
+func callWithRetries[Request, Response any](ctx context.Context, n *Node, method transport.Method[Request, Response],
+	host ids.HostID, request Request,
+) (Response, error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		_, err := createMethod.Call(attemptCtx, n.config.Transport, host, request)
+		result, err := method.Call(attemptCtx, n.config.Transport, host, request)
 		cancel()
 		if err == nil || errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrInvalidRequest) {
-			return err
+			return result, err
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w (host %s: %s)", ctx.Err(), host, err.Error())
+			return result, fmt.Errorf("%w (host %s: %s)", ctx.Err(), host, err.Error())
+		case <-n.lifetime.Done():
+			return result, context.Cause(n.lifetime)
 		case <-time.After(delay):
 		}
 	}
@@ -135,7 +175,10 @@ func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequ
 		default:
 			if r == nil && !isRemoved {
 				initial := newInitialSnapshot(request.Hosts, request.Items)
-				n.installReplica(request.Group, initial.Config.Members[hostIndex].ID, &initial, true)
+				for index, boot := range request.Boots {
+					initial.Config.Members[index].Boot = boot
+				}
+				n.installReplica(request.Group, initial.Config.Members[hostIndex].ID, &initial)
 			}
 			n.runAfterWrite(func() { respond(nil) })
 		}

@@ -18,8 +18,9 @@
 // # Quiescence
 //
 // A leader stops ticking, and tells its followers to, when it has applied its whole log, a quorum
-// is responsive, and every lagging member is suspect or unverified. Requests, messages and
-// liveness changes wake a group. Followers campaign as soon as the leader's host is suspect.
+// is responsive, and every member that lags or has not answered since the last liveness change is
+// suspect or unverified. Requests, messages and liveness changes wake a group. Followers campaign as
+// soon as the leader's host is suspect.
 //
 // # Rollback detection
 //

@@ -76,7 +76,9 @@ func (r *replica) reevaluatePeers() {
 	r.wakeReplica()
 	r.processReady()
 	switch {
-	case r.removed, r.isLeader():
+	case r.removed:
+	case r.isLeader():
+		clear(r.leadership.answered)
 	case r.leaderID == 0:
 		r.probeMembers()
 		if r.isActive() && r.campaignTicks == 0 {
@@ -166,7 +168,7 @@ func (r *replica) quiesceLeader() bool {
 	}
 	matchIndexes := r.getMatchIndexes()
 	for _, m := range s.Config.Members {
-		if r.isResponsive(m) && matchIndexes[m.ID] != lastIndex {
+		if r.isResponsive(m) && (matchIndexes[m.ID] != lastIndex || m.ID != r.id && !l.answered[m.ID]) {
 			return false
 		}
 	}

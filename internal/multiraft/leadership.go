@@ -23,6 +23,9 @@ type leadership struct {
 	term uint64
 	// inactiveSince holds the members that answered that they are not participating.
 	inactiveSince map[uint64]time.Time
+	// answered holds the members that have sent a Raft message since the last change in the liveness
+	// of any member. A match index may describe a replica that a restart has lost.
+	answered map[uint64]bool
 
 	target        membershipTarget
 	changePending bool
@@ -36,7 +39,9 @@ type leadership struct {
 }
 
 func newLeadership(term uint64) *leadership {
-	return &leadership{term: term, inactiveSince: map[uint64]time.Time{}, transferFailures: map[uint64]time.Time{}}
+	return &leadership{
+		term: term, inactiveSince: map[uint64]time.Time{}, answered: map[uint64]bool{}, transferFailures: map[uint64]time.Time{},
+	}
 }
 
 // isTransferActive reports whether a transfer is in progress or may be retried.

@@ -46,7 +46,7 @@ const (
 	kindMissing
 	// kindInactive tells the leader that the recipient of its message is not participating.
 	kindInactive
-	// kindSeed carries the initial snapshot to a member that CreateGroup did not reach.
+	// kindSeed carries a snapshot from a candidate to a member that CreateGroup did not reach.
 	kindSeed
 )
 

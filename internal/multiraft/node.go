@@ -100,6 +100,7 @@ func Open(config Config) (*Node, error) {
 	}
 	config.Transport.HandleMessage(batchMessageName, n.receiveBatch)
 	requestMethod.Handle(config.Transport, n.serveRequest)
+	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
 	purgeMethod.Handle(config.Transport, n.servePurge)
 	recoverMethod.Handle(config.Transport, n.serveRecover)

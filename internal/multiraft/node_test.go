@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,11 +163,63 @@ func TestDestroyedGroupStaysDestroyed(t *testing.T) {
 	})
 }
 
-func TestMemberThatMissedCreationJoins(t *testing.T) {
+func TestPurgeOfOneReplicaReachesQuiescedGroup(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			c.createRegister(0, 1, 2)
+			c.requireQuiescence()
+			c.requireSuccess(c.getNode(index).PurgeGroup(c.newContext(requestTimeout), testGroup, nil))
+			c.waitUntil(requestTimeout, "replicas are deleted", func() bool { return !c.hasReplica(0) && !c.hasReplica(1) && !c.hasReplica(2) })
+		})
+	}
+}
+
+// createRegisterWithoutFirstHost isolates host 0 after it has reported its boot, and before the
+// request to create its replica arrives.
+func (c *testCluster) createRegisterWithoutFirstHost() {
+	c.t.Helper()
+	const latency = 10 * time.Millisecond
+	c.network.SetLatency(latency, latency)
+	var isolation sync.Once
+	defer c.getNode(1).OnChange(ids.KindVM, func(ids.GroupID) { isolation.Do(func() { c.network.Isolate(c.hosts[0].id) }) })()
+	c.requireSuccess(register.Create(c.newContext(requestTimeout), c.getNode(1), testVM, c.getIDs(0, 1, 2), 0))
+	if c.hasReplica(0) {
+		c.t.Fatal("host 0 has a replica, expected it to miss the creation")
+	}
+}
+
+func TestCreationNeedsOneAnswerFromEveryHost(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.crashHost(0)
-		c.requireSuccess(register.Create(c.newContext(requestTimeout), c.getNode(1), testVM, c.getIDs(0, 1, 2), 0))
+		err := register.Create(c.newContext(requestTimeout), c.getNode(1), testVM, c.getIDs(0, 1, 2), 0)
+		if !errors.Is(err, context.DeadlineExceeded) || c.hasReplica(1) || c.hasReplica(2) {
+			c.t.Errorf("creation returned %v, expected a timeout and no replicas\n%s", err, c.describeGroup())
+		}
+	})
+}
+
+func TestMemberThatMissedCreationRestoresQuorumAfterLossOfVoter(t *testing.T) {
+	t.Parallel()
+	for _, lostIndex := range []int{1, 2} {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			c.createRegisterWithoutFirstHost()
+			c.incrementRegister(1, 0)
+			c.crashHost(lostIndex)
+			time.Sleep(time.Minute) // The connections to host 0 time out with the messages that they hold.
+			c.network.Heal()
+			c.incrementRegister(0, 1)
+		})
+	}
+}
+
+func TestMemberThatMissedCreationJoins(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.createRegisterWithoutFirstHost()
+		c.crashHost(0)
+		c.network.Heal()
 		c.incrementRegister(1, 0)
 		c.requireQuiescence()
 		c.startHost(0)

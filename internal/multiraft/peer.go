@@ -94,8 +94,8 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 	}
 	previous := p.status
 	p.status = status
-	restarted := previous.Incarnation != 0 && previous.Incarnation != status.Incarnation
-	if previous.Suspect == status.Suspect && previous.Leaving == status.Leaving && !restarted {
+	// The first incarnation counts as a change, because the host may have restarted before it was heard.
+	if previous.Suspect == status.Suspect && previous.Leaving == status.Leaving && previous.Incarnation == status.Incarnation {
 		return
 	}
 	for r := range p.replicas {

@@ -17,8 +17,9 @@ var purgeMethod = transport.Method[ids.GroupID, struct{}]{Name: "multiraft.purge
 // PurgeGroup is DestroyGroup without consensus, for a group that may lack a majority or may never
 // have had one. The caller must have recorded elsewhere that the group is never needed again.
 //
-// It leaves a tombstone on this host and on each of hosts that answers before ctx ends. Any other
-// replica deletes itself on its first contact with one of those. It fails only if no host answers.
+// It leaves a tombstone on this host and on each of hosts that answers before ctx ends. A purged
+// replica notifies its members, and any other deletes itself on its first contact with a tombstone.
+// It fails only if no host answers, so the whole group may survive a successful call.
 func (n *Node) PurgeGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID) error {
 	hosts = appendMissing([]ids.HostID{n.host}, hosts...)
 	errs := make([]error, len(hosts))
@@ -45,6 +46,7 @@ func (n *Node) servePurge(ctx context.Context, _ ids.HostID, group ids.GroupID) 
 			r.runGuarded(r.processReady)
 		}
 		if r := n.replicas[group]; r != nil {
+			n.announceRemoval(group, r.storage.Config.listAllHosts())
 			r.removeReplica(r.storage.Config, true)
 		} else if removed := n.tombstones[group]; !removed.Destroyed {
 			removed.Destroyed = true

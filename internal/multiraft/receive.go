@@ -76,7 +76,7 @@ func (n *Node) resolveRecipient(from ids.HostID, e *envelope) *replica {
 		// A participating voter may be needed for the quorum until the group has removed it.
 		isNeeded := r != nil && r.isActive() && r.isVoter() && !e.snapshot.Config.hasRemoved(r.id)
 		if self.Host == n.host && !isNeeded {
-			return n.installReplica(e.Group, e.To, e.snapshot, self.Boot == n.durable.Boot)
+			return n.installReplica(e.Group, e.To, e.snapshot)
 		}
 	default:
 		header := &pb.Message{Type: e.message.Type, Term: e.message.Term, Index: e.message.Index}
@@ -92,6 +92,7 @@ func (r *replica) handleRaftMessage(from ids.HostID, e *envelope) {
 	}
 	if r.isLeader() {
 		delete(r.leadership.inactiveSince, e.From)
+		r.leadership.answered[e.From] = true
 	}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
@@ -224,7 +225,9 @@ func (r *replica) handleAbsence(absent member, e *envelope) {
 		return
 	}
 	if !r.isLeader() {
-		if e.Kind == kindMissing && r.storage.Applied.Index == initialIndex {
+		// A candidate may need the vote of a member that missed the creation. The snapshot holds only
+		// committed state, so it need not come from a leader.
+		if _, isMember := r.storage.Config.findMember(absent.ID); isMember && e.Kind == kindMissing {
 			r.sendEnvelope(absent, kindSeed, wire.Encode(r.storage.createSnapshot()))
 		}
 		return

@@ -158,6 +158,6 @@ func (r *replica) startGeneration() {
 		Members: []member{{ID: base, Host: n.host, Role: roleVoter, Boot: n.durable.Boot}},
 	}}
 	n.announceRemoval(r.group, appendMissing(s.Config.listAllHosts(), r.listPendingVoters()...))
-	successor := n.installReplica(r.group, base, rebuilt, true)
+	successor := n.installReplica(r.group, base, rebuilt)
 	successor.runGuarded(successor.startCampaign)
 }

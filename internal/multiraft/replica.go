@@ -77,12 +77,13 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 }
 
 // installReplica creates the replica id from a snapshot, replacing any local replica or tombstone.
-func (n *Node) installReplica(group ids.GroupID, id uint64, initial *snapshot, isNew bool) *replica {
+func (n *Node) installReplica(group ids.GroupID, id uint64, initial *snapshot) *replica {
 	old := n.replicas[group]
 	delete(n.tombstones, group)
 	stored := &storedReplica{replicaRecord: initial.newReplicaRecord(id), items: initial.Items}
 	n.pending.replaceReplica(group, stored.replicaRecord, stored.items)
-	r := n.startReplica(group, stored, isNew)
+	self, _ := initial.Config.findMember(id)
+	r := n.startReplica(group, stored, self.Boot == n.durable.Boot)
 	if old != nil {
 		old.stopReplica()
 	}

@@ -70,6 +70,25 @@ func TestRollbackIsDetectedAndRemembered(t *testing.T) {
 	}
 }
 
+// The host has no replica after the rollback and so sends nothing. It is never suspect, and the
+// leader's first heartbeats after the restart are lost with the old connection.
+func TestQuiescedLeaderDetectsRollbackToBeforeReplicaExisted(t *testing.T) {
+	t.Parallel()
+	for outage := time.Duration(0); outage < time.Second; outage += 250 * time.Millisecond {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			c.createRegister(0, 1)
+			backup := c.copyDisk(2)
+			c.setMembers(0, 0, 1, 2)
+			c.requireQuiescence()
+			c.crashHost(2)
+			time.Sleep(outage)
+			c.hosts[2].fs = backup
+			c.startHost(2)
+			c.waitUntilRolledBack(2)
+		})
+	}
+}
+
 // The leader loses power before it has synced the follower's watermark, so only the reported log
 // position prevents the loss of the commit.
 func TestCommitSurvivesPowerLossCombinedWithRollback(t *testing.T) {

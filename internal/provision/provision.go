@@ -195,7 +195,7 @@ func (p *Provisioner) abandonCreation(ctx context.Context, entry catalog.Entry, 
 }
 
 // purgeGroups removes groups without consensus. Disk replicas delete themselves once their group is
-// gone. If unreachable hosts keep the VM group alive, its leader finds the catalog's tombstone.
+// gone. If unreachable hosts keep a group alive, their reconcilers find the catalog's tombstone.
 func (p *Provisioner) purgeGroups(ctx context.Context, groups []ids.GroupID, hosts []ids.HostID) error {
 	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
 	defer cancel()

@@ -7,17 +7,19 @@ import (
 	"evac/internal/ids"
 )
 
-// resolveOrphans handles the local replicas that have no contact with their group, as on a host that
-// was down while the group moved away or was destroyed.
+// resolveOrphans handles the local replicas that no leader of a VM group may be reconciling: those
+// that have no contact with their group, as on a host that was down while the group moved away or was
+// destroyed, and disk and address groups that missed the purge of their VM.
 func (r *Reconciler) resolveOrphans(ctx context.Context) {
 	orphans := map[ids.VMID]bool{}
 	for _, info := range r.Groups.ListLocalGroups() {
-		switch {
-		case info.Leader != 0:
-		case info.Group.Kind == ids.KindCatalog:
+		if info.Group.Kind != ids.KindCatalog {
+			vm := ids.VMID(info.Group.Key)
+			if _, hasVMGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindVM)); info.Leader == 0 || !hasVMGroup {
+				orphans[vm] = true
+			}
+		} else if info.Leader == 0 {
 			r.Groups.AddHints(info.Group, catalog.LocateGroup(ctx, r.Transport, r.Placer.Members, info.Group))
-		default:
-			orphans[ids.VMID(info.Group.Key)] = true
 		}
 	}
 	for _, disk := range r.Provisioner.Disks.GetUsage().Replicas {

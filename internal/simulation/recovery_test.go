@@ -10,6 +10,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/apiserver"
 	"evac/internal/catalog"
+	"evac/internal/ids"
 	"evac/internal/membership"
 	"evac/internal/ownership/vmrecord"
 )
@@ -69,6 +70,48 @@ func TestAbandonedCreationIsRemovedAndFreesName(t *testing.T) {
 				setCordoned(c, false, hosts...)
 				restoreCluster(c)
 				createVMs(c, 1)
+			})
+		})
+	}
+}
+
+// runClusterWithSeparateCatalog runs test with the catalog on hosts 0 to 4, which it prefers because
+// they are on-demand. They are cordoned, so VMs are created on hosts 5 to 7.
+func runClusterWithSeparateCatalog(t *testing.T, test func(*testing.T, *Cluster)) {
+	spotHosts := []string{"host-5", "host-6", "host-7"}
+	options := Options{HostCount: 8, ZoneCount: 1, ConfigureMember: func(member *membership.Member) {
+		member.OnDemand = !slices.Contains(spotHosts, member.Name)
+	}}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		time.Sleep(5 * time.Second) // The shards leave the spot hosts that joined early.
+		setCordoned(c, true, c.ListHosts()[:5]...)
+		test(t, c)
+	})
+}
+
+// The creator loses its links to the chosen hosts before it creates the VM group. It reaches the
+// catalog and removes the entry, while the other groups elect leaders and quiesce.
+func TestGroupsThatMissedPurgeOfAbandonedCreationAreRemoved(t *testing.T) {
+	for name, isMemberLost := range map[string]bool{"members-stay": false, "member-is-gone": true} {
+		t.Run(name, func(t *testing.T) {
+			runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+				creator, chosen := c.ListHosts()[0], c.ListHosts()[5:]
+				time.Sleep(time.Second)
+				for _, host := range chosen {
+					defer host.GetNode().Groups.OnChange(ids.KindDisk, func(ids.GroupID) { c.BlockLink(creator, host) })()
+				}
+				if creator.CreateVM(&evacv1.VMSpec{Name: subjectVM}) == nil {
+					t.Fatal("the creation succeeded")
+				}
+				if isMemberLost {
+					chosen[0].EraseData()
+				}
+				setCordoned(c, false, c.ListHosts()...)
+				time.Sleep(restartLimit)
+				for _, host := range chosen {
+					host.Start()
+				}
+				c.WaitUntilConverged()
 			})
 		})
 	}
@@ -159,16 +202,9 @@ func TestRecoveryFromStaleSurvivorWarnsOfOldData(t *testing.T) {
 
 // The catalog's survivor missed a creation and a deletion. The VM groups are the authority.
 func TestCatalogRecoveredFromStaleSurvivorCatchesUpWithVMGroups(t *testing.T) {
-	// The catalog prefers the on-demand hosts, and cordons keep the VMs on the others.
-	spotHosts := []string{"host-5", "host-6", "host-7"}
-	options := Options{HostCount: 8, ZoneCount: 1, ConfigureMember: func(member *membership.Member) {
-		member.OnDemand = !slices.Contains(spotHosts, member.Name)
-	}}
-	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
 		hosts := c.ListHosts()
 		survivor, caller := hosts[0], hosts[5]
-		time.Sleep(5 * time.Second) // The shards leave the spot hosts that joined early.
-		setCordoned(c, true, hosts[:5]...)
 		createVMs(c, 3)
 		survivor.Crash()
 		lost := append(slices.Clone(hosts[1:5]), c.AddHost())
