@@ -33,6 +33,8 @@ type loopState struct {
 	replicas   map[ids.GroupID]*replica
 	tombstones map[ids.GroupID]tombstone
 	peers      map[ids.HostID]*peer
+	// recoveryLocks may hold expired locks.
+	recoveryLocks map[ids.GroupID]recoveryLock
 	// awake replicas are ticked. dirty replicas are processed in the current iteration.
 	awake, dirty map[*replica]struct{}
 	wakeQueue    []*replica

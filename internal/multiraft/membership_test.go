@@ -194,3 +194,48 @@ func TestForceRecoverUsesMostAdvancedSurvivor(t *testing.T) {
 		c.waitUntilSettled(3, 3, 4)
 	})
 }
+
+// The second caller cannot reach the survivor that the first one chooses.
+func TestConcurrentForceRecoverRebuildsOneGroup(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, time.Second, 5 * time.Second} {
+		runCluster(t, 7, 1, func(c *testCluster) {
+			c.createRegister(0, 1, 2, 3, 4)
+			c.incrementRegister(0, 0)
+			c.requireQuiescence()
+			for index := range 3 {
+				c.crashHost(index)
+			}
+			preferred, other := min(c.hosts[3].id, c.hosts[4].id), max(c.hosts[3].id, c.hosts[4].id)
+			c.network.SetBlocked(c.hosts[6].id, preferred, true)
+			c.network.SetBlocked(preferred, other, true)
+			time.AfterFunc(7*time.Second, c.network.Heal)
+			ctx, results := c.newContext(time.Minute), make(chan error, 2)
+			for _, index := range []int{5, 6} {
+				go func() { results <- c.getNode(index).ForceRecover(ctx, testGroup, c.getIDs(3, 4)) }()
+				time.Sleep(delay)
+			}
+			first, second := <-results, <-results
+			if (first == nil) == (second == nil) || !errors.Is(errors.Join(first, second), ErrHasQuorum) {
+				c.t.Fatalf("recoveries returned %v and %v, expected nil and ErrHasQuorum\n%s", first, second, c.describeGroup())
+			}
+			c.incrementRegister(3, 1)
+			c.incrementRegister(4, 2)
+		})
+	}
+}
+
+func TestForceRecoverSucceedsAfterCrashOfEarlierCaller(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.crashHost(0)
+		c.crashHost(1)
+		caller, ctx := c.getNode(3), c.newContext(time.Minute)
+		go func() { _ = caller.ForceRecover(ctx, testGroup, c.getIDs(2)) }()
+		time.Sleep(inspectionTimeout + time.Second)
+		c.crashHost(3)
+		c.requireSuccess(c.getNode(2).ForceRecover(c.newContext(time.Minute), testGroup, nil))
+		c.incrementRegister(2, 0)
+	})
+}

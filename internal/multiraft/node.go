@@ -72,7 +72,7 @@ func Open(config Config) (*Node, error) {
 		config: config, host: config.Transport.GetHost(), logger: config.Logger, store: s,
 		failed: make(chan struct{}), taskSignal: make(chan struct{}, 1), writeQueue: make(chan *writeBatch, 1),
 		loopState: loopState{
-			replicas: map[ids.GroupID]*replica{}, peers: map[ids.HostID]*peer{},
+			replicas: map[ids.GroupID]*replica{}, peers: map[ids.HostID]*peer{}, recoveryLocks: map[ids.GroupID]recoveryLock{},
 			awake: map[*replica]struct{}{}, dirty: map[*replica]struct{}{},
 			outbox: map[ids.HostID][]envelope{}, pending: &writeBatch{},
 			wakeLimiter:   rate.NewLimiter(wakeRate, wakeBurst),
@@ -103,6 +103,7 @@ func Open(config Config) (*Node, error) {
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
 	purgeMethod.Handle(config.Transport, n.servePurge)
+	lockMethod.Handle(config.Transport, n.serveLock)
 	recoverMethod.Handle(config.Transport, n.serveRecover)
 	n.goroutines.Go(n.runLoop)
 	n.goroutines.Go(n.runWriter)

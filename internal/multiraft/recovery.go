@@ -30,6 +30,8 @@ type recoverRequest struct {
 	Group ids.GroupID
 	// ReplicaID is the replica to rebuild the group from, or 0 to inspect the host.
 	ReplicaID uint64
+	// Token must hold the host's recovery lock if ReplicaID is set.
+	Token uint64
 }
 
 type recoverResponse struct {
@@ -44,8 +46,17 @@ type recoverResponse struct {
 // Commands that only the lost members stored are lost, and uncommitted ones in the survivor's log
 // take effect. An old member deletes itself on its first contact with a survivor, which precedes
 // any vote after a restart. The lost majority must not still be running behind a partition.
+//
+// Concurrent calls that reach a common survivor run in turn, and the later one returns ErrHasQuorum.
 func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, candidates []ids.HostID) error {
 	n.AddHints(group, candidates)
+	hosts := n.findHolders(ctx, group, appendMissing(n.GetHints(group), candidates...))
+	lock := lockRequest{Group: group, Token: ids.New[uint64]()}
+	defer n.unlockHosts(ctx, hosts, lock)
+	if err := n.lockHosts(ctx, hosts, lock); err != nil {
+		return fmt.Errorf("recover group %s: %w", group, err)
+	}
+	n.AddHints(group, hosts)
 	checkCtx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
 	_, err := n.GetGroupInfo(checkCtx, group)
 	cancel()
@@ -54,42 +65,53 @@ func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, candidates [
 	} else if errors.Is(err, ErrGroupNotFound) || ctx.Err() != nil {
 		return err
 	}
-	responses := n.inspectHosts(ctx, group, appendMissing(n.GetHints(group), candidates...))
+	responses := n.inspectHosts(ctx, group, hosts)
 	survivors := rankSurvivors(responses)
 	if len(survivors) == 0 {
 		return fmt.Errorf("recover group %s: none of %d reachable hosts has a current replica: %w", group, len(responses), ErrGroupUnknown)
 	}
 	source := survivors[0]
-	if _, err := recoverMethod.Call(ctx, n.config.Transport, source, recoverRequest{Group: group, ReplicaID: responses[source].ReplicaID}); err != nil {
+	request := recoverRequest{Group: group, ReplicaID: responses[source].ReplicaID, Token: lock.Token}
+	if _, err := recoverMethod.Call(ctx, n.config.Transport, source, request); err != nil {
 		return fmt.Errorf("recover group %s on host %s: %w", group, source, err)
 	}
 	n.hints.setLeader(group, source)
 	return n.SetMembers(ctx, group, survivors[:min(len(survivors), maxVoterCount)])
 }
 
-// inspectHosts returns the responses of hosts and of the members that they name.
-func (n *Node) inspectHosts(ctx context.Context, group ids.GroupID, hosts []ids.HostID) map[ids.HostID]recoverResponse {
-	responses := map[ids.HostID]recoverResponse{}
+// findHolders returns, sorted, those of hosts and of the members that they name which answer and
+// have a replica or a tombstone of group.
+func (n *Node) findHolders(ctx context.Context, group ids.GroupID, hosts []ids.HostID) []ids.HostID {
+	var holders []ids.HostID
 	for inspectedCount := 0; inspectedCount < len(hosts); {
-		round := slices.Clone(hosts[inspectedCount:])
+		responses := n.inspectHosts(ctx, group, hosts[inspectedCount:])
 		inspectedCount = len(hosts)
-		roundCtx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-		var mu sync.Mutex
-		var calls sync.WaitGroup
-		for _, host := range round {
-			calls.Go(func() {
-				answer, err := recoverMethod.Call(roundCtx, n.config.Transport, host, recoverRequest{Group: group})
-				if err == nil && answer.Report.Config != nil {
-					mu.Lock()
-					defer mu.Unlock()
-					responses[host] = answer
-					hosts = appendMissing(hosts, answer.Report.Config.listAllHosts()...)
-				}
-			})
+		for host, answer := range responses {
+			holders, hosts = append(holders, host), appendMissing(hosts, answer.Report.Config.listAllHosts()...)
 		}
-		calls.Wait()
-		cancel()
 	}
+	slices.Sort(holders)
+	return holders
+}
+
+// inspectHosts returns the responses of those of hosts that have a replica or a tombstone of group.
+func (n *Node) inspectHosts(ctx context.Context, group ids.GroupID, hosts []ids.HostID) map[ids.HostID]recoverResponse {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	responses := map[ids.HostID]recoverResponse{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, host := range hosts {
+		calls.Go(func() {
+			answer, err := recoverMethod.Call(ctx, n.config.Transport, host, recoverRequest{Group: group})
+			if err == nil && answer.Report.Config != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				responses[host] = answer
+			}
+		})
+	}
+	calls.Wait()
 	return responses
 }
 
@@ -121,7 +143,8 @@ func rankSurvivors(responses map[ids.HostID]recoverResponse) []ids.HostID {
 
 func (n *Node) serveRecover(ctx context.Context, _ ids.HostID, request recoverRequest) (recoverResponse, error) {
 	answer, err := callOnLoop(ctx, n, func(respond func(recoverResponse)) {
-		if r := n.replicas[request.Group]; r != nil && r.id == request.ReplicaID && !n.rolledBack {
+		if r := n.replicas[request.Group]; r != nil && r.id == request.ReplicaID && !n.rolledBack &&
+			n.holdsRecoveryLock(request.Group, request.Token) {
 			r.runGuarded(r.startGeneration)
 		}
 		current := recoverResponse{Report: n.createReport(request.Group, 0)}
