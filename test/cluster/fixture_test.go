@@ -21,6 +21,7 @@ import (
 	"evac/internal/drill/history"
 	"evac/internal/drill/scenario"
 	"evac/internal/drill/testbed"
+	"evac/test/sandboxtest"
 )
 
 const (
@@ -99,7 +100,7 @@ func startFixture(t *testing.T, directory, tmpfsPath string) *fixture {
 	}
 	added := make(chan testbed.Node, nodeCount)
 	f.cluster, err = testbed.StartCluster(t.Context(), nodeRecorder{f.Local, added, tmpfsPath}, testbed.ClusterConfig{
-		Executable: getBinaryPath("evac"), SecretDirectory: dataDirectory, GroupSize: groupSize, Standby: true, EnableFailpoints: true,
+		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: dataDirectory, GroupSize: groupSize, Standby: true, EnableFailpoints: true,
 	}, hosts, gatewayNames)
 	requireNoError(t, err)
 	for range nodeCount {

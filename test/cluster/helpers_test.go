@@ -3,18 +3,16 @@
 package cluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
-	"evac/internal/drill/testbed"
+	"evac/test/sandboxtest"
 )
 
 // waitTimeout bounds every wait for a state that the cluster must reach.
@@ -48,43 +46,9 @@ func waitUntil(t *testing.T, description string, check func() error) {
 	}
 }
 
-func getTestDirectory(t *testing.T) string {
-	return filepath.Join(workDirectory, strings.ReplaceAll(t.Name(), "/", "-"))
-}
-
-// createTestDirectory creates a directory that is removed unless the test fails.
-func createTestDirectory(t *testing.T) string {
-	directory := getTestDirectory(t)
-	// With -count, an earlier failure of this test can have left the directory.
-	requireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the logs are in %s", directory)
-		} else {
-			requireNoError(t, os.RemoveAll(directory))
-		}
-	})
-	return directory
-}
-
-// runInSandbox runs the calling test again in private PID, mount and network namespaces, and there
-// calls body with the test's directory. The subdirectory "data" is removed even if the test fails.
+// runInSandbox passes the directory of the sandbox to body.
 func runInSandbox(t *testing.T, body func(directory string)) {
-	if isInSandbox {
-		body(getTestDirectory(t))
-		return
-	}
-	t.Parallel()
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	var output bytes.Buffer
-	status, err := testbed.RunSandbox(t.Context(), testbed.Sandbox{
-		InitArguments: []string{sandboxInitRole, filepath.Join(createTestDirectory(t), "data"), "-test.v", "-test.timeout=8m", "-test.run=" + pattern},
-		Stdout:        &output, Stderr: &output,
-	})
-	t.Log(output.String())
-	if status != 0 || err != nil || !strings.Contains(output.String(), "--- PASS: "+t.Name()+" ") {
-		t.Fatalf("the sandbox ended with status %d and error %v", status, err)
-	}
+	sandboxtest.RunTest(t, func() { body(sandboxtest.GetTestPath("")) })
 }
 
 // installation is a test's own links to the binaries. Their paths identify the test's processes.
@@ -94,9 +58,9 @@ type installation struct {
 }
 
 func installBinaries(t *testing.T) installation {
-	i := installation{t: t, directory: createTestDirectory(t)}
+	i := installation{t: t, directory: sandboxtest.CreateTestDirectory(t)}
 	for _, name := range []string{"evac", "evac-guest"} {
-		requireNoError(t, os.Link(getBinaryPath(name), i.getPath(name)))
+		requireNoError(t, os.Link(sandboxtest.GetBinaryPath(name), i.getPath(name)))
 	}
 	return i
 }

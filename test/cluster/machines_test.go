@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/drill/history"
+	"evac/test/sandboxtest"
 )
 
 // clockSkewStep is how far each machine's monotonic clock is ahead of that of the one before it.
@@ -59,7 +60,7 @@ func (m *machineSet) startDrill(index int, secret string, options ...string) fun
 	command := exec.Command("ip", append([]string{
 		"netns", "exec", fmt.Sprintf("machine%d", index),
 		"unshare", "--time", "--fork", "--monotonic", strconv.Itoa(index * int(clockSkewStep.Seconds())),
-		getBinaryPath("evac"), "drill", "run", getScenarioPath("machines"), "--output-dir", m.getOutputDirectory(index),
+		sandboxtest.GetBinaryPath("evac"), "drill", "run", getScenarioPath("machines"), "--output-dir", m.getOutputDirectory(index),
 		"--peers", strings.Join(m.addresses, ","), "--machine-index", strconv.Itoa(index), "--secret-file", secretPath,
 	}, options...)...)
 	var output bytes.Buffer

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"evac/internal/webhook"
+	"evac/test/sandboxtest"
 )
 
 func waitUntilPageContains(t *testing.T, url, expected string) {
@@ -50,7 +51,7 @@ func TestMonitoringFlagsOfAgentAndGateway(t *testing.T) {
 			}
 		}))
 		defer receiver.Close()
-		evac, dataDirectory, secretPath := getBinaryPath("evac"), filepath.Join(directory, "data", "agent"), filepath.Join(directory, "secret")
+		evac, dataDirectory, secretPath := sandboxtest.GetBinaryPath("evac"), filepath.Join(directory, "data", "agent"), filepath.Join(directory, "secret")
 		requireNoError(t, os.WriteFile(secretPath, []byte("0123456789abcdef\n"), 0o600))
 		runCommand(t, 0, exec.Command(evac, "init", "--data-dir", dataDirectory))
 		log, err := os.Create(filepath.Join(directory, "agent.log"))

@@ -19,6 +19,7 @@ import (
 	"evac/internal/driver"
 	"evac/internal/driver/process"
 	"evac/internal/memory"
+	"evac/test/sandboxtest"
 )
 
 // runWithPlantedFault runs a drill whose agents start through a shell wrapper, which executes
@@ -26,18 +27,18 @@ import (
 // the report of `evac drill check`, which must fail only the promise expectedPromise.
 func runWithPlantedFault(t *testing.T, directory, scenarioName, agentPrologue, expectedPromise string) *checker.Result {
 	wrapperPath := filepath.Join(directory, "evac")
-	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = agent ]; then\n%s\nfi\nexec '%s' \"$@\"\n", agentPrologue, getBinaryPath("evac"))
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = agent ]; then\n%s\nfi\nexec '%s' \"$@\"\n", agentPrologue, sandboxtest.GetBinaryPath("evac"))
 	requireNoError(t, os.WriteFile(wrapperPath, []byte(script), 0o700))
-	requireNoError(t, os.Symlink(getBinaryPath("evac-guest"), filepath.Join(directory, "evac-guest")))
+	requireNoError(t, os.Symlink(sandboxtest.GetBinaryPath("evac-guest"), filepath.Join(directory, "evac-guest")))
 	parsed, err := scenario.ReadFile(getScenarioPath(scenarioName))
 	requireNoError(t, err)
 	plan, err := parsed.Resolve()
 	requireNoError(t, err)
 	requireNoError(t, drill.Run(t.Context(), drill.Config{
 		Plan: plan, OutputDirectory: directory, DataDirectory: filepath.Join(directory, "data"),
-		Executable: wrapperPath, WorkerCommand: []string{getBinaryPath("evac"), "drill", "worker"}, Progress: t.Output(),
+		Executable: wrapperPath, WorkerCommand: []string{sandboxtest.GetBinaryPath("evac"), "drill", "worker"}, Progress: t.Output(),
 	}))
-	t.Log(runCommand(t, 1, exec.Command(getBinaryPath("evac"), "drill", "check", directory, "--output-dir", directory)))
+	t.Log(runCommand(t, 1, exec.Command(sandboxtest.GetBinaryPath("evac"), "drill", "check", directory, "--output-dir", directory)))
 	result := readReport(t, directory)
 	for _, promise := range result.Promises {
 		if expected := promise.Name != expectedPromise; promise.Passed != expected {
@@ -88,7 +89,7 @@ func runOrphanGuest(ctx context.Context) error {
 		return err
 	}
 	defer region.Close()
-	instance, err := process.New(getBinaryPath("evac-guest")).Start(ctx, driver.Config{
+	instance, err := process.New(sandboxtest.GetBinaryPath("evac-guest")).Start(ctx, driver.Config{
 		Name: "orphan", Epoch: 1, HostName: "b-0", Address: netip.MustParseAddr("10.200.255.1"),
 		Memory: region.GetFile(), MemoryBytes: memoryBytes, DiskBytes: memoryBytes,
 	})

@@ -27,6 +27,7 @@ import (
 	"evac/internal/drill/scenario"
 	"evac/internal/drill/testbed"
 	"evac/internal/notice/noticemock"
+	"evac/test/sandboxtest"
 )
 
 const (
@@ -84,7 +85,7 @@ func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 		}
 	})
 	c.Cluster, err = testbed.StartCluster(t.Context(), flagTestbed{c.local, agentFlags}, testbed.ClusterConfig{
-		Executable: filepath.Join(binaryDirectory, "evac"), SecretDirectory: directory, GroupSize: 3, Standby: true,
+		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: directory, GroupSize: 3, Standby: true,
 	}, hosts, c.gateways)
 	c.requireNoError(err)
 	credentialsPath := filepath.Join(directory, testbed.CredentialsFileName)
@@ -111,7 +112,7 @@ func (c *cluster) runEvac(expectedStatus int, arguments ...string) string {
 	c.Helper()
 	ctx, cancel := context.WithTimeout(c.Context(), waitTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, filepath.Join(binaryDirectory, "evac"), arguments...)
+	command := exec.CommandContext(ctx, sandboxtest.GetBinaryPath("evac"), arguments...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedStatus {
 		c.Fatalf("evac %v ended with %v, expected exit status %d:\n%s", arguments, err, expectedStatus, output)

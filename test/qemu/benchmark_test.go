@@ -13,6 +13,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/test/sandboxtest"
 )
 
 const (
@@ -52,11 +53,11 @@ func BenchmarkMigration(b *testing.B) {
 		} {
 			b.Run(loadName+"/"+systemName, func(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
-				if isInSandbox {
+				if sandboxtest.IsInSandbox() {
 					measureMigration(b, start(b), load)
 					return
 				}
-				output := runSandbox(b, "-test.bench=", "-test.run=^$", "-test.benchtime=1x")
+				output := sandboxtest.RunBenchmark(b)
 				for _, match := range regexp.MustCompile(`\t *([\d.]+) (\S+)`).FindAllStringSubmatch(output, -1) {
 					value, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only numbers.
 					b.ReportMetric(value, match[2])

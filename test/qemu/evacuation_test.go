@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/test/sandboxtest"
 )
 
 // redisGuest is a VM under redis-benchmark, the dirtier and a client that counts its acknowledged writes.
@@ -107,7 +108,7 @@ func (f *fixture) requireLiveMigration(g *redisGuest) {
 }
 
 func TestRevocationKeepsRedisClientsConnected(t *testing.T) {
-	runInSandbox(t, func() {
+	sandboxtest.RunTest(t, func() {
 		f := startFixture(t, gigabit, true)
 		guests := f.startRedisGuests(3, workload{filled: 96, workingSet: 16, perSecond: 4})
 		_, err := f.api.RevokeHost(t.Context(), &evacv1.RevokeHostRequest{Name: sourceHost, Notice: durationpb.New(2 * time.Minute)})
@@ -167,12 +168,12 @@ func TestAbortedCutoverResumesGuest(t *testing.T) {
 func runForEachMover(t *testing.T, body func(t *testing.T, flag string)) {
 	t.Parallel()
 	for _, mover := range []string{"agent", "qemu"} {
-		t.Run(mover, func(t *testing.T) { runInSandbox(t, func() { body(t, "--option=migration="+mover) }) })
+		t.Run(mover, func(t *testing.T) { sandboxtest.RunTest(t, func() { body(t, "--option=migration="+mover) }) })
 	}
 }
 
 func TestCrashKeepsAcknowledgedRedisWrites(t *testing.T) {
-	runInSandbox(t, func() {
+	sandboxtest.RunTest(t, func() {
 		f := startFixture(t, gigabit, false)
 		guests := f.startRedisGuests(3, workload{filled: 1})
 		requireNoError(t, f.testbed.Crash(sourceHost))
@@ -187,7 +188,7 @@ func TestCrashKeepsAcknowledgedRedisWrites(t *testing.T) {
 }
 
 func TestFrozenInstanceCanNeitherWriteNorSend(t *testing.T) {
-	runInSandbox(t, func() {
+	sandboxtest.RunTest(t, func() {
 		f := startFixture(t, gigabit, false)
 		icmp, err := net.ListenPacket("ip4:icmp", "10.101.0.1")
 		requireNoError(t, err)

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/drill/scenario"
 	"evac/internal/drill/testbed"
+	"evac/test/sandboxtest"
 )
 
 const (
@@ -39,7 +39,7 @@ type fixture struct {
 }
 
 func startTestbed(t testing.TB) *testbed.Local {
-	local, err := testbed.NewLocal(testbed.Config{DataDirectory: getTestPath("data"), LogDirectory: getTestPath("logs")})
+	local, err := testbed.NewLocal(testbed.Config{DataDirectory: sandboxtest.GetTestPath("data"), LogDirectory: sandboxtest.GetTestPath("logs")})
 	requireNoError(t, err)
 	return local
 }
@@ -53,7 +53,7 @@ func startFixture(t testing.TB, linkBytesPerSecond int64, hasStandby bool) *fixt
 	}
 	var err error
 	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, testbed.ClusterConfig{
-		Executable: filepath.Join(binaryDirectory, "evac"), SecretDirectory: getTestPath("data"),
+		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: sandboxtest.GetTestPath("data"),
 		GroupSize: 3, Standby: hasStandby, EnableFailpoints: true, LogLevel: "debug",
 	}, hosts, []string{gatewayName})
 	requireNoError(t, err)
@@ -62,8 +62,8 @@ func startFixture(t testing.TB, linkBytesPerSecond int64, hasStandby bool) *fixt
 }
 
 func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(f.t.Context(), filepath.Join(binaryDirectory, "evac"), arguments...)
-	command.Env = append(os.Environ(), "EVAC_SERVER="+f.cluster.ListAPIAddresses()[0], "EVAC_CREDENTIALS="+getTestPath("data/"+testbed.CredentialsFileName))
+	command := exec.CommandContext(f.t.Context(), sandboxtest.GetBinaryPath("evac"), arguments...)
+	command.Env = append(os.Environ(), "EVAC_SERVER="+f.cluster.ListAPIAddresses()[0], "EVAC_CREDENTIALS="+sandboxtest.GetTestPath("data/"+testbed.CredentialsFileName))
 	return command
 }
 

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/test/sandboxtest"
 )
 
 // The exit statuses of evac.
@@ -23,7 +24,7 @@ const (
 )
 
 func TestRawImageBootsAndConsoleFollowsMigration(t *testing.T) {
-	runInSandbox(t, func() {
+	sandboxtest.RunTest(t, func() {
 		f := startFixture(t, gigabit, false)
 		f.runEvac(0, "vm", "create", "image", "--driver", "qemu", "--memory", "256MiB", "--disk", "64MiB", "--image", filepath.Join(imageDirectory, "disk.raw"))
 		dirtier := startWorkload(t, f.waitForVM("image", "runs", isRunning).Address, workload{filled: 16, workingSet: 4, perSecond: 1})
@@ -31,7 +32,7 @@ func TestRawImageBootsAndConsoleFollowsMigration(t *testing.T) {
 		console := f.newCommand("vm", "console", "image")
 		input, err := console.StdinPipe()
 		requireNoError(t, err)
-		output, err := os.Create(getTestPath("console"))
+		output, err := os.Create(sandboxtest.GetTestPath("console"))
 		requireNoError(t, err)
 		console.Stdout, console.Stderr = output, output
 		requireNoError(t, console.Start())
@@ -57,10 +58,10 @@ func TestRawImageBootsAndConsoleFollowsMigration(t *testing.T) {
 }
 
 func TestImportAndExportAreExactAndFenced(t *testing.T) {
-	runInSandbox(t, func() {
+	sandboxtest.RunTest(t, func() {
 		const diskBytes = 4 << 20
 		f := startFixture(t, gigabit, false)
-		imagePath, exportPath := getTestPath("image"), getTestPath("export")
+		imagePath, exportPath := sandboxtest.GetTestPath("image"), sandboxtest.GetTestPath("export")
 		requireDisk := func(expected []byte) {
 			t.Helper()
 			f.runEvac(0, "vm", "disk", "export", "vm", exportPath)
@@ -88,8 +89,8 @@ func TestImportAndExportAreExactAndFenced(t *testing.T) {
 		f.runEvac(0, "vm", "disk", "import", "vm", imagePath)
 		requireDisk(content)
 
-		readOnlyPath := getTestPath("read-only.json")
-		credentials, err := f.newCommand("credentials", "create", "--data-dir", getTestPath("data/"+apiHost), "--role", "read-only").Output()
+		readOnlyPath := sandboxtest.GetTestPath("read-only.json")
+		credentials, err := f.newCommand("credentials", "create", "--data-dir", sandboxtest.GetTestPath("data/"+apiHost), "--role", "read-only").Output()
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(readOnlyPath, credentials, 0o600))
 		f.runEvac(exitDenied, "vm", "disk", "export", "vm", exportPath, "--credentials", readOnlyPath)
