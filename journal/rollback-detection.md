@@ -27,6 +27,24 @@ entry without any error. The image is internally consistent, so only peers can k
 - A host can be rolled back to before a replica existed and then receive a snapshot. A member
   records the boot for which its ID was allocated, and only that boot skips verification.
 
+## A learner with the longest log
+
+`TestRandomFaultsPreserveLinearizability` failed once in 24 runs, and then once in about 1,500: after a power
+loss of all hosts, the group never elected a leader. A learner had synced an entry that the leader had
+sent but not synced itself. The joint configuration that promoted the learner was appended but not committed, so the voters
+required its report and refused every candidate behind it, while the learner could not campaign.
+
+| Option | Verdict |
+|---|---|
+| Voters copy the missing entries from the learner | Keeps the check whole, but adds replication without a leader. |
+| Infer from the reports that the joint configuration is committed | It need not be. |
+| Ignore the position of a learner | Chosen. Its committed entries are also on a majority of the previous voters. |
+
+A restarted replica applies nothing until it is verified, so it reports itself as a learner only if it has
+applied up to its commit index. The cost: if that whole majority is rolled back, during a promotion that the learner
+has not heard of, the learner's log no longer protects the entry. `TestLearnerWithLongestLogDoesNotBlockElection`
+failed 20 of 20 runs before and none of 200 after.
+
 ## Cost and limits
 
 With three voters, one dead and one restarted, the group waits for the dead one or for a forced

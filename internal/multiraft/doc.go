@@ -38,7 +38,9 @@
 // peer may have seen the sequence number of the leader's own last append. An entry that was
 // committed in this way is still in the log of another voter. Reports therefore include the last
 // log position, and the restarted replica supports no candidate, itself included, whose log is
-// behind a reported position.
+// behind a reported position. The position of a learner is exempt, because it cannot be elected.
+// The entry that ends its joint configuration arrives with a commit index that makes it a voter, so
+// every committed entry of a learner was also acknowledged by a majority of the previous voters.
 //
 // A replica whose ID was allocated for the current boot needs no verification, so a member that
 // cannot be verified is repaired by giving its host a new replica ID. Rollback is undetectable if

@@ -72,7 +72,9 @@ type report struct {
 	// PendingVoters are the voters of configurations that are appended but not applied.
 	PendingVoters []ids.HostID `cbor:",omitempty"`
 	Last          logPosition
-	Destroyed     bool `cbor:",omitempty"`
+	// IsLearner is true if the replica is no voter after all the entries that it knows to be committed.
+	IsLearner bool `cbor:",omitempty"`
+	Destroyed bool `cbor:",omitempty"`
 }
 
 func encodeProto(message proto.Message) []byte {

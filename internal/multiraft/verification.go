@@ -114,7 +114,9 @@ func (r *replica) recordReport(from ids.HostID, received *report) {
 	if v == nil || !slices.Contains(v.requiredHosts, from) {
 		return
 	}
-	v.lastPositions[from] = received.Last
+	if v.lastPositions[from] = received.Last; received.IsLearner {
+		v.lastPositions[from] = logPosition{}
+	}
 	if r.verified {
 		return
 	}
@@ -183,6 +185,7 @@ func (n *Node) createReport(group ids.GroupID, knownConfigIndex uint64) report {
 	if r := n.replicas[group]; r != nil {
 		config = r.storage.Config
 		created.Last, created.PendingVoters = r.storage.getLastPosition(), r.listPendingVoters()
+		created.IsLearner = !r.isVoter() && r.storage.Applied.Index >= r.storage.Commit
 	}
 	if config.Position.Index > knownConfigIndex {
 		created.Config = &config

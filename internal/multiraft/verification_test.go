@@ -3,10 +3,12 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func (c *testCluster) waitUntilRolledBack(index int) {
@@ -126,4 +128,52 @@ func TestUnverifiableMemberGetsNewReplica(t *testing.T) {
 		c.incrementRegister(3, 1)
 		c.requireQuiescence()
 	})
+}
+
+// The learner has an entry that the leader sent but did not sync, and the joint configuration that
+// promotes it is not committed. The voters must not wait for a candidate with that entry.
+func TestLearnerWithLongestLogDoesNotBlockElection(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		const syncDelay = 500 * time.Millisecond
+		c.network.SetLatency(time.Millisecond, time.Millisecond)
+		c.createRegister(0, 1)
+		c.requireQuiescence()
+		leaderIndex := c.findLeader(0, 1)
+		leader := c.getNode(leaderIndex)
+		delaySyncOnceLearnerExists := func(operation errorfs.Op) error {
+			if info, _ := leader.GetLocalInfo(testGroup); isSync(operation) && len(info.Learners) > 0 {
+				time.Sleep(syncDelay)
+			}
+			return nil
+		}
+		c.setFaultInjector(1-leaderIndex, delaySyncOnceLearnerExists)
+		var requests sync.WaitGroup // The crash of the leader ends both requests.
+		requests.Go(func() { _ = leader.SetMembers(c.newContext(requestTimeout), testGroup, c.getIDs(0, 1, 2)) })
+		c.waitUntil(requestTimeout, "the learner has the joint configuration", func() bool { return len(c.getReport(2).PendingVoters) == 3 })
+		time.Sleep(10 * time.Millisecond)
+		c.setFaultInjector(leaderIndex, delaySyncOnceLearnerExists)
+		jointPosition := c.getReport(2).Last
+		requests.Go(func() { _, _ = register.Propose(c.newContext(requestTimeout), leader, testVM, swapCommand{0, -1}) })
+		c.waitUntil(syncDelay/2, "the learner has the next entry", func() bool { return jointPosition.isBefore(c.getReport(2).Last) })
+		time.Sleep(10 * time.Millisecond)
+		var crashes sync.WaitGroup
+		for index := range c.hosts {
+			crashes.Go(func() { c.crashHost(index) })
+		}
+		crashes.Wait()
+		requests.Wait()
+		for index := range c.hosts {
+			c.setFaultInjector(index, nil)
+			c.startHost(index)
+		}
+		c.incrementRegister(0, 0)
+	})
+}
+
+func (c *testCluster) getReport(index int) report {
+	node := c.getNode(index)
+	created, err := callOnLoop(c.t.Context(), node, func(respond func(report)) { respond(node.createReport(testGroup, 0)) })
+	c.requireSuccess(err)
+	return created
 }
