@@ -6,8 +6,7 @@ import (
 )
 
 func TestNoticeDelaysRepairOnlyWhileTwoReplicasAreSafe(t *testing.T) {
-	// The ID of testDisk selects nearly the whole delay.
-	const notice, checkTime = 2 * time.Minute, maxNoticeDelay - 500*time.Millisecond
+	const notice, checkTime, maxDelay = 2 * time.Minute, 2500 * time.Millisecond, 19 * time.Second
 	revokeHost := func(c *testCluster, number hostNumber) {
 		c.hosts[number].monitor.SetLeaving(true, time.Now().Add(notice))
 	}
@@ -29,9 +28,9 @@ func TestNoticeDelaysRepairOnlyWhileTwoReplicasAreSafe(t *testing.T) {
 				if isDelayed := c.readRecord().SetVersion == version; isDelayed != scenario.isDelayed {
 					t.Errorf("after %s the record is unchanged: %t, expected %t", checkTime, isDelayed, scenario.isDelayed)
 				}
-				time.Sleep(time.Second)
+				time.Sleep(maxDelay - checkTime)
 				if c.readRecord().SetVersion == version {
-					t.Errorf("the record is unchanged %s after the notice", checkTime+time.Second)
+					t.Errorf("the record is unchanged %s after the notice", maxDelay)
 				}
 			})
 		})

@@ -45,6 +45,8 @@ type Status struct {
 	Leaving bool
 	// Deadline is the end of the notice on the local clock, or zero.
 	Deadline time.Time
+	// noticeTime is when Deadline became known, or zero.
+	noticeTime time.Time
 }
 
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
@@ -175,7 +177,8 @@ func (m *Monitor) SetLeaving(leaving bool, deadline time.Time) {
 	m.mu.Lock()
 	if m.local.Leaving != leaving || !m.local.Deadline.Equal(deadline) {
 		m.clock.advance(time.Now())
-		m.local.Leaving, m.local.Deadline = leaving, deadline
+		m.local.Leaving = leaving
+		m.local.setDeadline(deadline, m.clock.lastReading)
 		m.leavingVersion++
 		pending.changed = append(pending.changed, m.host)
 		for host, p := range m.peers {
@@ -289,7 +292,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	// A delayed heartbeat overestimates the deadline, so the earliest estimate is kept.
 	if isNewIncarnation || received.leavingVersion != p.latest.leavingVersion ||
 		p.status.Deadline.Sub(deadline) > deadlineTolerance {
-		p.status.Deadline = deadline
+		p.status.setDeadline(deadline, m.clock.lastReading)
 	}
 	p.status.Incarnation = received.incarnation
 	p.status.Leaving = received.flags&flagLeaving != 0

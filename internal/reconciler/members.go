@@ -20,13 +20,6 @@ import (
 // groups belong on the hosts of its replicas, so an earlier choice would be replaced again.
 const diskRepairDelay = 500 * time.Millisecond
 
-// The replacements that a notice causes are spread over this part of it, up to maxReplacementDelay.
-// All at once, they take the processors from the first migrations.
-const (
-	replacementDelayFraction = 0.1
-	maxReplacementDelay      = 8 * time.Second
-)
-
 var (
 	errShortOfVoters      = errors.New("no usable host can replace a voter")
 	errReplacementDelayed = errors.New("the replacement of a voter under notice is not due yet")
@@ -72,36 +65,18 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 // isReplacementDue returns false only for a group whose one problem is a single voter under notice,
 // and only early in that notice. Every other group is repaired at once.
 func (r *Reconciler) isReplacementDue(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) bool {
-	var deadline time.Time
-	if len(info.Voters) == r.GroupSize && hasVoters(info, info.Voters) && len(request.Current) == r.GroupSize-1 {
-		for _, host := range info.Voters {
-			status := r.Liveness.GetStatus(host)
-			if status.Suspect {
-				return true
-			}
-			if status.Leaving {
-				deadline = status.Deadline
-			}
-		}
+	if len(info.Voters) != r.GroupSize || !hasVoters(info, info.Voters) || len(request.Current) != r.GroupSize-1 {
+		return true
 	}
 	isDue := true
-	r.withState(vm, func(state *vmState) {
-		if deadline.IsZero() {
-			state.noticeTime = time.Time{}
-			return
+	for _, host := range info.Voters {
+		status := r.Liveness.GetStatus(host)
+		if status.Suspect {
+			return true
 		}
-		if state.noticeTime.IsZero() {
-			state.noticeTime = time.Now()
-		}
-		isDue = time.Since(state.noticeTime) >= computeReplacementDelay(vm, deadline.Sub(state.noticeTime))
-	})
+		isDue = isDue && status.GetReplacementDelay(uint64(vm)) <= 0
+	}
 	return isDue
-}
-
-// computeReplacementDelay spreads VMs, whose IDs are random, over the last four fifths of the span.
-func computeReplacementDelay(vm ids.VMID, notice time.Duration) time.Duration {
-	span := min(time.Duration(float64(notice)*replacementDelayFraction), maxReplacementDelay)
-	return span / 1000 * time.Duration(200+vm%800)
 }
 
 // buildVoterRequest returns a zero GroupInfo if there is nothing for this host to do.

@@ -64,8 +64,6 @@ type vmState struct {
 	needsAudit bool
 	// quorumTime caches the result of confirmQuorum.
 	quorumTime time.Time
-	// noticeTime is when this host, as the leader, first saw the notice of a voter.
-	noticeTime time.Time
 }
 
 // Reconciler runs until it is closed.
