@@ -3,7 +3,6 @@ package evacuation
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,11 +22,10 @@ import (
 const (
 	// maxStartedCount bounds the running migrations at which another queued one begins.
 	maxStartedCount = 32
-	// loadInterval spreads the connection handshakes of queued migrations, which would otherwise
-	// occupy the agent's threads and delay guest packets.
-	loadInterval = planInterval
-	// loadProcessorTime, divided by the number of processors, is the interval on a small host.
-	loadProcessorTime = 300 * time.Millisecond
+	// Queued migrations begin maxLoadInterval apart, because their handshakes and hashing delay guest
+	// packets. The interval is at most the link's backlog divided by backlogDivisor.
+	maxLoadInterval = 150 * time.Millisecond
+	backlogDivisor  = 3
 	// A load starts when the link has work left for loadSetupTime plus loadTimeFactor times the
 	// load's expected duration. The factor allows for a holder that serves several loads.
 	loadSetupTime  = 500 * time.Millisecond
@@ -110,8 +108,7 @@ func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, plan Plan, d
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		if time.Since(e.lastLoadTime) < max(loadInterval, loadProcessorTime/time.Duration(runtime.NumCPU())) ||
-			!isLoadDue(instance.Standby, target.Host, backlog) {
+		if time.Since(e.lastLoadTime) < max(planInterval, min(maxLoadInterval, backlog/backlogDivisor)) || !isLoadDue(instance.Standby, target.Host, backlog) {
 			return true
 		}
 		e.lastLoadTime = time.Now()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -33,6 +34,8 @@ type pageFile struct {
 	fs        vfs.FS
 	path      string
 	pageCount uint32
+	// isDropped makes reads and writes fail while the file waits for its removal.
+	isDropped atomic.Bool
 
 	// mu is held for reading during I/O, and for writing to set file to nil.
 	mu   sync.RWMutex
@@ -104,7 +107,7 @@ func (f *pageFile) readRangeLocked(data []byte, offset int64) error {
 func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.file == nil {
+	if f.file == nil || f.isDropped.Load() {
 		return nil, fmt.Errorf("read %s: %w", f.path, fs.ErrClosed)
 	}
 	if pages.mask == 0 {
@@ -129,7 +132,7 @@ func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
 func (f *pageFile) writePages(pages selection, contents, buffer []byte) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.file == nil {
+	if f.file == nil || f.isDropped.Load() {
 		return fmt.Errorf("write %s: %w", f.path, fs.ErrClosed)
 	}
 	blockOffset := int64(pages.block) * blockBytes

@@ -183,27 +183,6 @@ func (m *Manager) dropCopy(id copyID, reason string) {
 	}
 }
 
-// dropCopyLocked removes the file in the background, which takes 1.6 s per GiB.
-// Close empties m.held, so it cannot be waiting for tasks yet.
-func (m *Manager) dropCopyLocked(held *heldCopy, reason string) {
-	m.config.Logger.Debug("standby copy dropped", "vm", held.Name, "reason", reason)
-	delete(m.held, held.ID)
-	m.removingBytes += held.getSizeBytes()
-	m.tasks.Go(func() {
-		m.removeFile(held)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.removingBytes -= held.getSizeBytes()
-	})
-}
-
-func (m *Manager) removeFile(held *heldCopy) {
-	if err := held.file.removeFile(m.ctx); err != nil {
-		m.config.Logger.Warn("removing a standby file failed", "vm", held.Name, "error", err)
-	}
-	held.releaseSpace()
-}
-
 // expireCopies drops the copies whose lease has ended, and others while the disk is too full.
 func (m *Manager) expireCopies() {
 	usage := m.config.Disks.GetUsage()

@@ -117,7 +117,8 @@ type Manager struct {
 	copies    map[*Copy]struct{}
 	held      map[copyID]*heldCopy
 	// removingBytes counts the dropped copies whose space is still reserved.
-	removingBytes int64
+	removingBytes   int64
+	lastRemovalTime time.Time
 	// migrationCount counts the loads and fetch streams, and quietTime follows the last one's end.
 	migrationCount int
 	quietTime      time.Time

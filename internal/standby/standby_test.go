@@ -310,3 +310,20 @@ func TestUploadsSlowDownWhileHolderSyncsSlowly(t *testing.T) {
 		guest.waitUntilFilled()
 	})
 }
+
+func TestLeavingHolderRemovesFilesOnlyAfterItsGuestsHaveLeft(t *testing.T) {
+	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+		holder := c.bootGuest(1).waitUntilFilled()
+		local := c.bootGuest(holder.id)
+		holder.SetLeaving(true)
+		time.Sleep(maxRemovalDelay / 2)
+		if held, names := holder.ListHeldCopies(), holder.listFiles(t); len(held) != 0 || len(names) != 1 {
+			t.Errorf("the holder has the copies %v and the files %v, expected only one file", held, names)
+		}
+		local.copy.Close(false)
+		time.Sleep(time.Second)
+		if names := holder.listFiles(t); len(names) != 0 {
+			t.Errorf("the holder has the files %v after its last guest", names)
+		}
+	})
+}

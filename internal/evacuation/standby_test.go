@@ -1,0 +1,23 @@
+package evacuation
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/standby"
+)
+
+func TestLoadIsDueWhenBacklogNoLongerCoversIt(t *testing.T) {
+	const holder = 1
+	oneSecondLoad := standby.Status{Holder: holder, CurrentBytes: 1000, LoadBytesPerSecond: 1000}
+	leadTime := loadSetupTime + loadTimeFactor*time.Second
+	if !isLoadDue(oneSecondLoad, holder, leadTime) || isLoadDue(oneSecondLoad, holder, leadTime+time.Millisecond) {
+		t.Errorf("a load of 1 s does not become due at a backlog of %v", leadTime)
+	}
+	if !isLoadDue(oneSecondLoad, holder+1, time.Hour) {
+		t.Error("a load over the holder's link waits")
+	}
+	if !isLoadDue(standby.Status{Holder: holder, CurrentBytes: 1000}, holder, time.Hour) {
+		t.Error("a load without a read rate waits")
+	}
+}
