@@ -102,6 +102,7 @@ func Open(config Config) (*Node, error) {
 	requestMethod.Handle(config.Transport, n.serveRequest)
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
+	witnessMethod.Handle(config.Transport, n.serveWitnessed)
 	purgeMethod.Handle(config.Transport, n.servePurge)
 	lockMethod.Handle(config.Transport, n.serveLock)
 	recoverMethod.Handle(config.Transport, n.serveRecover)

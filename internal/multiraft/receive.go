@@ -27,7 +27,7 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		return
 	}
 	n.postTask(func() {
-		if n.rolledBack || !n.checkWitnessed(from, batch) || !n.recordSender(from, batch) {
+		if n.rolledBack || !n.checkWitnessed(from, batch.Witnessed) || !n.recordSender(from, batch) {
 			return
 		}
 		sawCurrentBoot := findWatermark(batch.Witnessed, n.durable.Boot) >= 0

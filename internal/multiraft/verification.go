@@ -1,12 +1,15 @@
 package multiraft
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/linksched"
+	"evac/internal/transport"
 	"evac/internal/wire"
 )
 
@@ -31,11 +34,31 @@ func findWatermark(watermarks []watermark, boot bootID) int {
 	return slices.IndexFunc(watermarks, func(w watermark) bool { return w.Boot == boot })
 }
 
-// checkWitnessed stops the node and returns false if the batch proves a rollback.
-func (n *Node) checkWitnessed(from ids.HostID, batch *messageBatch) bool {
+var witnessMethod = transport.Method[struct{}, []watermark]{Name: "multiraft.get-witnessed", Class: linksched.ClassControl}
+
+// HasRestarted reports whether the store records an earlier boot.
+func (n *Node) HasRestarted() bool { return len(n.store.host.Boots) > 1 }
+
+// CheckRollback compares the local history with what host has witnessed, as each batch from host
+// does. It returns nil once that is done; a rollback then fails the node with ErrRolledBack.
+func (n *Node) CheckRollback(ctx context.Context, host ids.HostID) error {
+	witnessed, err := witnessMethod.Call(ctx, n.config.Transport, host, struct{}{})
+	if err != nil {
+		return fmt.Errorf("read the sequence numbers that host %s has witnessed: %w", host, err)
+	}
+	_, err = callOnLoop(ctx, n, func(respond func(bool)) { respond(!n.rolledBack && n.checkWitnessed(host, witnessed)) })
+	return err
+}
+
+func (n *Node) serveWitnessed(ctx context.Context, from ids.HostID, _ struct{}) ([]watermark, error) {
+	return callOnLoop(ctx, n, func(respond func([]watermark)) { respond(slices.Clone(n.getPeer(from).watermarks)) })
+}
+
+// checkWitnessed stops the node and returns false if watermarks prove a rollback.
+func (n *Node) checkWitnessed(from ids.HostID, watermarks []watermark) bool {
 	p := n.getPeer(from)
 	p.confirmedBoots = nil
-	for _, witnessed := range batch.Witnessed {
+	for _, witnessed := range watermarks {
 		if witnessed.Boot == n.durable.Boot {
 			continue
 		}

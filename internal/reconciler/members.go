@@ -166,7 +166,8 @@ func hasVoters(info multiraft.GroupInfo, voters []ids.HostID) bool {
 }
 
 func (r *Reconciler) setVoters(ctx context.Context, group ids.GroupID, voters []ids.HostID) error {
-	if info, ok := r.Groups.GetLocalInfo(group); ok && hasVoters(info, voters) {
+	// A replica that is neither settled nor led may be unverified, which only its leader reports.
+	if info, ok := r.Groups.GetLocalInfo(group); ok && hasVoters(info, voters) && (info.Settled || info.Leader != 0) {
 		return nil
 	}
 	return r.Groups.SetMembers(ctx, group, voters)

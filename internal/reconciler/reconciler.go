@@ -76,6 +76,7 @@ type Reconciler struct {
 
 	watchQueue, ownershipQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                              *workqueue.Queue[catalog.Shard]
+	witnessQueue                                          *workqueue.Queue[ids.HostID]
 
 	mu  sync.Mutex
 	vms map[ids.VMID]*vmState
@@ -83,18 +84,24 @@ type Reconciler struct {
 	shardWatches [catalog.ShardCount]map[ids.HostID]func()
 	// pendingSince holds when this host first saw each catalog entry that is being created.
 	pendingSince [catalog.ShardCount]map[ids.VMID]time.Time
+	// witnesses holds the hosts that are in witnessQueue or have answered.
+	witnesses map[ids.HostID]bool
 }
 
 // Start reconciles every local group now, and then as things change.
 func Start(config Config) *Reconciler {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &Reconciler{Config: config, cancel: cancel, vms: map[ids.VMID]*vmState{}, fleetChanged: make(chan struct{}, 1)}
+	r := &Reconciler{
+		Config: config, cancel: cancel, fleetChanged: make(chan struct{}, 1),
+		vms: map[ids.VMID]*vmState{}, witnesses: map[ids.HostID]bool{},
+	}
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
 	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
+	r.witnessQueue = newQueue(r, "witness", r.queryWitness)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
 	}
@@ -119,7 +126,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.witnessQueue} {
 		queue.Close()
 	}
 }
@@ -131,6 +138,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 	resync := time.NewTicker(supervisor.SyncInterval)
 	defer resync.Stop()
 	for {
+		r.enqueueWitnesses()
 		for _, info := range r.Groups.ListLocalGroups() {
 			if kind := info.Group.Kind; kind == ids.KindCatalog || kind == ids.KindVM {
 				r.enqueueGroup(info.Group)
