@@ -45,11 +45,25 @@ applied up to its commit index. The cost: if that whole majority is rolled back,
 has not heard of, the learner's log no longer protects the entry. `TestLearnerWithLongestLogDoesNotBlockElection`
 failed 20 of 20 runs before and none of 200 after.
 
+## Late detection
+
+A rolled-back host verified all its replicas, because its only witness was isolated and was replaced in their
+common groups. The two next exchanged a message 26 s later, when a third host failed and groups woke. The host then
+erased itself, and the groups that it shared with the third had lost two voters (simulation seed 214354). The
+trigger makes this worse than a coincidence.
+
+| Option | Verdict |
+|---|---|
+| Keep the data if every replica is verified already | Safe for those replicas. It needs a durable mark that bars replicas of older boots, and evidence that arrives after the next ordinary restart would still erase the host. Not built. |
+| After a restart, ask every agent that gossip lists, until it answers | Chosen. One call per agent and restart; it only adds detection. |
+
+A witness that is down still reports late, when it returns.
+
 ## Cost and limits
 
 With three voters, one dead and one restarted, the group waits for the dead one or for a forced
-recovery. `CreateGroup` skips verification, so it must not be repeated for a group that is in use
-while one of its hosts may have been rolled back to before the creation.
+recovery. `CreateGroup` exempts the boots that it finds from verification, so it must not be repeated for a group
+that is in use while one of its hosts may have been rolled back to before the creation.
 
 The random rollback test passed with either check removed (16 seeds each), so the scripted tests
 are the evidence for them.

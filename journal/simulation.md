@@ -100,14 +100,40 @@ That change has had no independent review.
 
 ## Ten thousand seeds
 
-Seeds 100000 to 110239 of `TestRandomFaultsKeepInvariants` ran at commit fb5c07d, one process each, on 64
-machines of 8 cores, in under 3 minutes. 10,235 passed and **five failed**, so the target of no violation is
-missed. All five had not converged 2 minutes after their faults; none reported a lost write or a stale epoch.
-An earlier 300 clean seeds were too few to show a rate of 1 in 2,000. Neither cause has been traced or fixed.
+Each seed of `TestRandomFaultsKeepInvariants` ran in its own process, on machines of 8 cores. 10,000 take 9 core-hours.
 
-| Seeds | State at the timeout |
-|---|---|
-| 100151, 101637, 105764, 107007 | A voter has no replica, while the leader reports the group as settled, with nobody unverified. Two address groups and a disk group were in their first configuration; the other was a catalog shard. |
-| 100422 | A disk group exists without its VM group. |
+| Commit | Seeds | Failed |
+|---|---|---|
+| fb5c07d | 100000 to 110239 | 100151, 105764, 107007 (bug 16 or 18); 100422 (16); 101637 (17) |
+| 0d87a87, before a rebase | 200000 to 209999 | none |
+| the same | 7,964 of 210000 to 217999 | 214354 (19) |
 
-The first state matters more than a leak: such a group tolerates one failure fewer than it reports.
+No failure was a lost write or a stale epoch: each had not converged 2 minutes after its faults. An earlier 300 clean
+seeds were too few to show a rate of 1 in 2,000, and 10,000 were too few to show bug 19.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 16 | A disk or address group without its VM group, sometimes with a dead voter. | The creator abandoned a creation while it could reach the catalog but not the chosen hosts. The purge succeeded on the creator alone. The groups elected leaders, and only replicas without a leader asked the catalog. | A replica also asks if its host has no replica of the VM group. A purged replica notifies its members, which a quiesced group would not have noticed for 10 minutes. |
+| 17 | A catalog voter had no replica, and the leader reported nothing. | A new host was rolled back to before its first replica and returned within 1.5 s. It had nothing to verify, so it sent nothing. Each leader woke, lost its heartbeats with the old connection, and quiesced on the old match index. | After a liveness change a leader quiesces only when every responsive member has answered. |
+| 18 | An acknowledged VM never ran: its groups had no quorum after the loss of **one** host. | A second voter had been cut off during the creation. If the survivor had applied an entry, it no longer sent the snapshot. If it did send it, the receiver could not prove that it had no earlier replica, and waited for the lost host's report. | A candidate sends its applied state. `CreateGroup` first reads every host's boot ID and records it in the configuration, so the late member needs no verification. |
+| 19 | Groups lost two voters, although one host failed. | The other had been [rolled back](rollback-detection.md#late-detection) 26 s earlier, and learned it only now. | A restarted host asks every agent. |
+| 20 | Two concurrent recoveries left two groups (found by reading, then reproduced). | They reached different survivors, and each started the same generation. | A recovery locks the survivors in the order of their IDs before it checks for a quorum. |
+
+Each has a scripted test that failed before its fix. The five seeds failed 32 of 150 repetitions before the fixes
+(101637 in 25 of 30) and none of 150 after. One more change has no test, because no run showed the state: the
+reconciler no longer takes the voters of a disk or address group from a local replica that may be unverified.
+
+**Wrong guess.** Four of the five failures printed "a voter has no replica, and the leader reports the group as
+settled", and were filed as one defect of quiescence. Only bug 17 is that. The checker inspects voters before it looks
+for the VM group, so a leaked group with a dead voter prints the same text. The first run kept no cluster logs;
+repeating its seeds found bug 18, which that run may not have hit at all.
+
+**Options for bug 18.** Requiring every host to store the group would still leave a half-created VM whose creator
+is the lost host. Comparing the receiver's uptime with the group's age is unsafe if the snapshot is delayed. The boot
+IDs cost one round trip without a sync, and a creation now fails over to other hosts if any chosen one is silent.
+
+## Tombstones
+
+A tombstone takes 143 bytes in the store and 249 in memory. No expiry is safe without a bound on downtime. It answers
+for its host when a returning member verifies itself, so forgetting it is a rollback, and within one boot it stops a
+delayed snapshot from recreating a replica that has voted. Hosts keep them, and the growth is a documented limit.
