@@ -16,8 +16,6 @@ const (
 	scanThreadCount = 8
 	// maxNameBytes keeps the name of a memfd within the kernel's limit.
 	maxNameBytes = 200
-	// unmapChunkBytes bounds the time for which one call holds the agent's address space lock.
-	unmapChunkBytes = 16 << 20
 )
 
 var errNotAttached = errors.New("memory region is not attached to a guest")
@@ -37,6 +35,7 @@ type kernelBackend struct {
 	// userfaultfd is registered on mapping. UFFDIO_COPY fills a hole without zeroing it first,
 	// which is 1.5 times as fast as a page fault.
 	userfaultfd *os.File
+	pageTables  *pageTableSet
 }
 
 func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
@@ -63,6 +62,7 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 		}
 		return nil, errors.Join(err, k.file.Close())
 	}
+	k.pageTables = newPageTableSet(k.mapping)
 	return k, nil
 }
 
@@ -96,11 +96,24 @@ func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
 		copiedBytes, _ = copyIntoHoles(k.userfaultfd, getAddress(destination), data, 0)
 	}
 	copy(destination[copiedBytes:], data[copiedBytes:])
+	// Only the first copy of a page waits for a release, because later ones may be part of a pause.
+	if due, isBehind := k.pageTables.recordWrite(int(first)*PageSize, len(data)); isBehind && isHole {
+		k.pageTables.releaseTables(due)
+	} else if due != nil {
+		go k.releasePageTables(due)
+	}
 	return nil
 }
 
-// finishWrites frees the agent's page tables, which are 2 MiB per GiB. The calls cannot fail on
-// a range that mmap returned.
+func (k *kernelBackend) releasePageTables(due *Bitmap) {
+	k.mappingMu.RLock()
+	defer k.mappingMu.RUnlock()
+	if k.mapping != nil {
+		k.pageTables.releaseTables(due)
+	}
+}
+
+// finishWrites removes the agent's mapping.
 func (k *kernelBackend) finishWrites() {
 	k.mappingMu.Lock()
 	mapping := k.mapping
@@ -109,9 +122,7 @@ func (k *kernelBackend) finishWrites() {
 	if mapping == nil {
 		return
 	}
-	for offset := 0; offset < len(mapping); offset += unmapChunkBytes {
-		_ = unix.Madvise(mapping[offset:min(offset+unmapChunkBytes, len(mapping))], unix.MADV_DONTNEED)
-	}
+	k.pageTables.dropEntries(k.pageTables.used)
 	_ = unix.Munmap(mapping)
 	_ = k.userfaultfd.Close()
 }

@@ -1,0 +1,69 @@
+package memory
+
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pageTableSpanBytes is the address range that one page table of 4 KiB maps.
+	pageTableSpanBytes = 512 * PageSize
+	// maxPageTableCount is the number of page tables at which a mapping's entries are dropped.
+	maxPageTableCount = 256
+	// unmapChunkTables bounds the time for which one call holds the agent's address space lock.
+	unmapChunkTables = 8
+)
+
+// pageTableSet bounds the page tables of a shared mapping, which would grow to 2 MiB per GiB.
+// Dropping entries keeps the pages, so it is safe during writes. The kernel frees the emptied
+// tables from Linux 6.14 on, and otherwise when the mapping is removed.
+type pageTableSet struct {
+	mapping []byte
+	// skewBytes is the offset of mapping in the span of its first table.
+	skewBytes int
+
+	mu   sync.Mutex
+	used *Bitmap
+	// releaseCount counts the results of recordWrite that releaseTables has not finished.
+	releaseCount int
+}
+
+func newPageTableSet(mapping []byte) *pageTableSet {
+	used := NewBitmap(uint32(len(mapping)/pageTableSpanBytes + 2))
+	return &pageTableSet{mapping: mapping, skewBytes: int(getAddress(mapping) % pageTableSpanBytes), used: used}
+}
+
+// recordWrite returns nil, or at the limit the tables that the caller must pass to releaseTables.
+// isBehind is set if an earlier release has not finished.
+func (p *pageTableSet) recordWrite(offset, length int) (due *Bitmap, isBehind bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for table := (p.skewBytes + offset) / pageTableSpanBytes; table*pageTableSpanBytes < p.skewBytes+offset+length; table++ {
+		p.used.Add(uint32(table))
+	}
+	if p.used.GetCount() < maxPageTableCount {
+		return nil, false
+	}
+	due, p.used = p.used, NewBitmap(p.used.pageCount)
+	p.releaseCount++
+	return due, p.releaseCount > 1
+}
+
+func (p *pageTableSet) releaseTables(due *Bitmap) {
+	p.dropEntries(due)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.releaseCount--
+}
+
+// dropEntries ignores errors, because the calls cannot fail on a range that mmap returned.
+func (p *pageTableSet) dropEntries(tables *Bitmap) {
+	end := -p.skewBytes
+	for table := range tables.IterateAll() {
+		if start := int(table)*pageTableSpanBytes - p.skewBytes; start >= end {
+			end = min(start+unmapChunkTables*pageTableSpanBytes, len(p.mapping))
+			_ = unix.Madvise(p.mapping[max(start, 0):end], unix.MADV_DONTNEED)
+		}
+	}
+}
