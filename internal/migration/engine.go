@@ -34,6 +34,7 @@ package migration
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"evac/internal/ids"
 	"evac/internal/transport"
@@ -96,6 +97,8 @@ type Engine struct {
 	options   Options
 	// faultBudget limits the fault traffic of all senders together.
 	faultBudget sharedBucket
+	// inFlightPageCount counts the pages in the unacknowledged frames of all senders.
+	inFlightPageCount atomic.Int64
 
 	mu        sync.Mutex
 	receivers map[Key]*Receiver

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -36,11 +35,10 @@ const (
 
 var zeroPage [memory.PageSize]byte
 
-// frameEncoder builds messages in reused buffers, so that a page is copied once before TLS.
+// frameEncoder builds messages in pooled buffers, so that a page is copied once before TLS.
 type frameEncoder struct {
-	options    Options
-	message    []byte
-	compressed []byte
+	options             Options
+	message, compressed pooledBuffer
 	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
 	gainSeconds       float64
 	skippedFrameCount int
@@ -50,16 +48,21 @@ func getContentsOffset(pageCount int) int { return messageHeaderBytes + frameHea
 
 // prepareContents returns the buffer that the caller fills with pages before encodeMessage.
 func (f *frameEncoder) prepareContents(pageCount int) []byte {
-	length := getContentsOffset(pageCount) + pageCount*memory.PageSize
-	f.message = slices.Grow(f.message[:0], length)[:length]
-	return f.message[getContentsOffset(pageCount):]
+	offset := getContentsOffset(pageCount)
+	return f.message.resize(offset + pageCount*memory.PageSize)[offset:]
 }
 
-// encodeMessage returns a message that is valid until the next prepareContents. flowRate is the
+// releaseBuffers invalidates the last message.
+func (f *frameEncoder) releaseBuffers() {
+	f.message.release()
+	f.compressed.release()
+}
+
+// encodeMessage returns a message that is valid until releaseBuffers. flowRate is the
 // share of the link, in bytes per second, that the calling goroutine has to fill.
 func (f *frameEncoder) encodeMessage(pages []uint32, isFinal bool, flowRate int64) []byte {
 	offset := getContentsOffset(len(pages))
-	message, end := f.message, offset
+	message, end := f.message.resize(offset+len(pages)*memory.PageSize), offset
 	for index, page := range pages {
 		start := offset + index*memory.PageSize
 		content := message[start : start+memory.PageSize]
@@ -80,6 +83,9 @@ func (f *frameEncoder) encodeMessage(pages []uint32, isFinal bool, flowRate int6
 	}
 	if compressed := f.compressMessage(message, offset, flowRate); compressed != nil {
 		message, flags = compressed, flags|flagCompressed
+		f.message.release()
+	} else {
+		f.compressed.release()
 	}
 	message[0] = byte(messagePages)
 	binary.LittleEndian.PutUint32(message[1:], uint32(len(message)-messageHeaderBytes))
@@ -98,10 +104,9 @@ func (f *frameEncoder) compressMessage(message []byte, offset int, flowRate int6
 		return nil
 	}
 	f.skippedFrameCount = 0
-	capacity := offset + s2.MaxEncodedLen(len(contents))
-	f.compressed = slices.Grow(f.compressed[:0], capacity)[:capacity]
+	compressed := f.compressed.resize(offset + s2.MaxEncodedLen(len(contents)))
 	start := time.Now()
-	length := len(s2.Encode(f.compressed[offset:], contents)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	length := len(s2.Encode(compressed[offset:], contents)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
 	gain := float64(max(0, len(contents)-length))/float64(flowRate) - time.Since(start).Seconds()
 	// A preempted encoder must not disable compression for long, hence the lower bound.
 	gain = max(gain, -float64(len(contents))/float64(flowRate))
@@ -109,8 +114,8 @@ func (f *frameEncoder) compressMessage(message []byte, offset int, flowRate int6
 	if length >= len(contents) {
 		return nil
 	}
-	copy(f.compressed, message[:offset])
-	return f.compressed[:offset+length]
+	copy(compressed, message[:offset])
+	return compressed[:offset+length]
 }
 
 // frame is a decoded page frame. Its slices are reused by the next decodePayload.
@@ -119,7 +124,12 @@ type frame struct {
 	contentPages []uint32
 	zeroPages    []uint32
 	contents     []byte
-	decompressed []byte
+	decompressed pooledBuffer
+}
+
+func (f *frame) releaseContents() {
+	f.contents = nil
+	f.decompressed.release()
 }
 
 func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
@@ -148,8 +158,7 @@ func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
 	var err error
 	if flags&flagCompressed != 0 {
 		if length, err = s2.DecodedLen(f.contents); err == nil && length == expectedLength {
-			f.decompressed, err = s2.Decode(f.decompressed[:cap(f.decompressed)], f.contents)
-			f.contents = f.decompressed
+			f.contents, err = s2.Decode(f.decompressed.resize(length), f.contents)
 		}
 	}
 	if err != nil {

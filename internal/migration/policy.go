@@ -17,6 +17,11 @@ const (
 	// windowDuration bounds the unacknowledged data, beyond the round-trip time.
 	windowDuration  = 20 * time.Millisecond
 	minWindowFrames = 4
+	// sharedWindowBytes bounds the unacknowledged data of all senders of a host, beyond the
+	// round-trip time, because a slow target holds that data in memory. Each flow may still have
+	// reservedWindowFrames, so a stalled target does not stop the other migrations.
+	sharedWindowBytes    = 20 << 20
+	reservedWindowFrames = 2
 
 	pauseDuration = 10 * time.Millisecond
 	// minPausePages covers the pages that a guest writes for one request.
@@ -55,6 +60,14 @@ type tuning struct {
 	framePages      int
 	// windowFrames limits the unacknowledged frames of one bulk flow.
 	windowFrames int
+	// sharedWindowPages limits the unacknowledged pages of all senders.
+	sharedWindowPages int
+}
+
+// hasWindowSpace reports whether a bulk flow with frameCount unacknowledged frames may send another
+// while the host has hostPageCount unacknowledged pages.
+func (t tuning) hasWindowSpace(frameCount, hostPageCount int) bool {
+	return frameCount < reservedWindowFrames || frameCount < t.windowFrames && hostPageCount < t.sharedWindowPages
 }
 
 func countPages(linkRate int64, duration time.Duration) int {
@@ -68,10 +81,11 @@ func computeTuning(linkRate int64, roundTripTime time.Duration, flowCount int) t
 	flowCount = min(max(flowCount, 1), maxFlowCount)
 	framePages := min(max(countPages(linkRate, frameDuration), minFramePages), maxFramePages)
 	return tuning{
-		bulkFlowCount:   flowCount,
-		urgentFlowCount: (flowCount + 1) / 2,
-		framePages:      framePages,
-		windowFrames:    max(minWindowFrames, 1+countPages(linkRate, windowDuration+roundTripTime)/framePages/flowCount),
+		bulkFlowCount:     flowCount,
+		urgentFlowCount:   (flowCount + 1) / 2,
+		framePages:        framePages,
+		windowFrames:      max(minWindowFrames, 1+countPages(linkRate, windowDuration+roundTripTime)/framePages/flowCount),
+		sharedWindowPages: sharedWindowBytes/memory.PageSize + countPages(linkRate, roundTripTime),
 	}
 }
 

@@ -61,3 +61,13 @@ func TestFaultQueueLimitsWritersAndServesLightThreadAtOnce(t *testing.T) {
 		t.Fatalf("faults used %.2f of the link", share)
 	}
 }
+
+func TestSharedWindowLimitsFlowsDownToTheirReserve(t *testing.T) {
+	sizes := computeTuning(3125e6, 0, 0)
+	if !sizes.hasWindowSpace(reservedWindowFrames-1, 2*sizes.sharedWindowPages) {
+		t.Error("a flow below its reserve is blocked")
+	}
+	if sizes.hasWindowSpace(reservedWindowFrames, sizes.sharedWindowPages) || !sizes.hasWindowSpace(reservedWindowFrames, sizes.sharedWindowPages-1) {
+		t.Errorf("the limit for all senders is not %d pages", sizes.sharedWindowPages)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"evac/internal/memory"
@@ -90,15 +89,16 @@ func writeMessage(writer io.Writer, kind messageType, payload []byte) error {
 	return err
 }
 
-// messageReader reads messages into one reused buffer.
+// messageReader reads messages into a buffer that it does not hold while it waits.
 type messageReader struct {
 	reader io.Reader
 	header [messageHeaderBytes]byte
-	buffer []byte
+	buffer pooledBuffer
 }
 
 // readMessage returns a payload of at most limit bytes that is valid until the next call.
 func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
+	m.buffer.release()
 	if _, err := io.ReadFull(m.reader, m.header[:]); err != nil {
 		return 0, nil, err
 	}
@@ -106,9 +106,9 @@ func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
 	if length > limit {
 		return 0, nil, fmt.Errorf("message of type %d has %d bytes, more than the limit %d", kind, length, limit)
 	}
-	m.buffer = slices.Grow(m.buffer[:0], length)[:length]
-	_, err := io.ReadFull(m.reader, m.buffer)
-	return kind, m.buffer, err
+	payload := m.buffer.resize(length)
+	_, err := io.ReadFull(m.reader, payload)
+	return kind, payload, err
 }
 
 // readValue reads a CBOR message of the expected type.

@@ -148,6 +148,7 @@ func (r *Receiver) readStream(session *receiveSession, reader *messageReader, st
 			if err = pages.decodePayload(payload, pageCount); err == nil {
 				err = r.installFrame(session, &pages, messageHeaderBytes+len(payload))
 			}
+			pages.releaseContents()
 			if err == nil && streamIndex != controlIndex {
 				r.mu.Lock()
 				session.enqueueLocked(messageAck, []byte{streamIndex})

@@ -52,6 +52,7 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 		if _, err := flow.stream.Write(message); err != nil {
 			return err
 		}
+		encoder.releaseBuffers()
 		s.mu.Lock()
 		s.progress.SentBytes += int64(len(message))
 		if !flow.isBulk {
@@ -90,7 +91,7 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 		queue = &s.pages.bulk
 		// The required pages have the link and the target's CPUs to themselves.
 		isHeld := isFinal && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten)
-		if isHeld || len(flow.unacknowledged) >= session.tuning.windowFrames {
+		if isHeld || !session.tuning.hasWindowSpace(len(flow.unacknowledged), int(s.engine.inFlightPageCount.Load())) {
 			return nil, isFinal, false
 		}
 	}
@@ -113,6 +114,7 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 		s.pages.sent.Add(page)
 	}
 	flow.unacknowledged = append(flow.unacknowledged, frame)
+	s.engine.inFlightPageCount.Add(int64(len(pages)))
 	if !flow.isBulk {
 		session.urgentWriterCount++
 		session.urgentFrameCount++
@@ -128,6 +130,7 @@ func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow) {
 		s.pages.inFlight.Remove(page)
 	}
 	s.acknowledgedCount += frame.pageCount
+	s.engine.inFlightPageCount.Add(-int64(frame.pageCount))
 	flow.unacknowledged = slices.Delete(flow.unacknowledged, 0, 1)
 	s.progress.LastProgress = time.Now()
 	if flow.isBulk {
@@ -204,6 +207,7 @@ func (s *Sender) writeFaultReply(ctx context.Context, control *sendFlow, encoder
 	if _, err := control.stream.Write(message); err != nil {
 		return err
 	}
+	encoder.releaseBuffers()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.progress.SentBytes += int64(len(message))

@@ -122,6 +122,11 @@ func (s *Sender) runSession(generation uint64) error {
 	defer s.mu.Unlock()
 	s.session = nil
 	s.pages.requeueInFlight()
+	for _, flow := range session.flows {
+		for _, frame := range flow.unacknowledged {
+			s.engine.inFlightPageCount.Add(-int64(frame.pageCount))
+		}
+	}
 	if s.ctx.Err() == nil && !errors.Is(err, errComplete) {
 		s.progress.ReconnectCount++
 	}

@@ -134,6 +134,11 @@ func startSimulation(t testing.TB, seed uint64, linkRate int64, options Options,
 		hostTransport, err := s.network.NewPacedTransport(host, s.schedulers[host])
 		requireSuccess(t, err)
 		s.engines[host] = NewEngine(Config{Transport: hostTransport, Options: options})
+		t.Cleanup(func() {
+			if pageCount := s.engines[host].inFlightPageCount.Load(); pageCount != 0 {
+				t.Errorf("host %d counts %d pages in flight after its senders have closed", host, pageCount)
+			}
+		})
 	}
 	t.Cleanup(s.network.Close)
 	s.guest = s.bootGuest(seed, specification)

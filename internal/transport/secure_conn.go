@@ -13,12 +13,13 @@ import (
 const (
 	tlsRecordBytes = 16 << 10
 	// socketBatchBytes is the amount of ciphertext that one system call should carry.
-	socketBatchBytes = 256 << 10
+	socketBatchBytes   = 256 << 10
+	batchCapacityBytes = socketBatchBytes + 2*tlsRecordBytes
 )
 
 var (
 	recordPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
-	batchPool  = sync.Pool{New: func() any { return new([socketBatchBytes + 2*tlsRecordBytes]byte) }}
+	batchPool  = sync.Pool{New: func() any { return new([batchCapacityBytes]byte) }}
 )
 
 // frameConn is an ordered, reliable channel for frames. It allows one reader and one writer.
@@ -40,7 +41,7 @@ type secureConn struct {
 // batchSocket is the socket under a tls.Conn, which by itself makes one system call per record.
 type batchSocket struct {
 	net.Conn
-	// readBuffer is set for connections that carry bulk data.
+	// readBuffer is set by the reading goroutine once the connection has carried bulk data.
 	readBuffer *bufio.Reader
 	// onRead receives the estimated wire size of each read.
 	onRead func(wireBytes int)
@@ -121,8 +122,12 @@ func (s *batchSocket) Write(data []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.batch == nil {
-		s.batch = batchPool.Get().(*[socketBatchBytes + 2*tlsRecordBytes]byte)[:0]
+	// Most batches are one short record, which does not need a large buffer.
+	if s.batch == nil && len(data) <= tlsRecordBytes {
+		s.batch = recordPool.Get().(*[tlsRecordBytes]byte)[:0]
+	} else if previous := s.batch; cap(previous) < min(len(previous)+len(data), batchCapacityBytes) {
+		s.batch = append(batchPool.Get().(*[batchCapacityBytes]byte)[:0], previous...)
+		releaseBatch(previous)
 	}
 	s.batch = append(s.batch, data...)
 	return len(data), nil
@@ -139,6 +144,15 @@ func (s *batchSocket) flushBatch(minLength int) error {
 	s.batch = nil
 	s.mu.Unlock()
 	_, err := s.Conn.Write(batch)
-	batchPool.Put((*[socketBatchBytes + 2*tlsRecordBytes]byte)(batch[:cap(batch)]))
+	releaseBatch(batch)
 	return err
+}
+
+func releaseBatch(batch []byte) {
+	switch storage := batch[:cap(batch)]; len(storage) {
+	case tlsRecordBytes:
+		recordPool.Put((*[tlsRecordBytes]byte)(storage))
+	case batchCapacityBytes:
+		batchPool.Put((*[batchCapacityBytes]byte)(storage))
+	}
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"math"
 	"net"
@@ -87,7 +86,6 @@ func (t *Transport) newStream(conn *secureConn, peer ids.HostID, class linksched
 		readable: workqueue.NewSignal(), writable: workqueue.NewSignal(), controlChanged: workqueue.NewSignal(),
 		sendCredit: initialCreditBytes, grantedCredit: initialCreditBytes,
 	}
-	conn.socket.readBuffer = bufio.NewReaderSize(conn.socket.Conn, readBufferBytes)
 	if socket, ok := conn.socket.Conn.(*systemConn); ok {
 		socket.useStreamTimeouts()
 	}

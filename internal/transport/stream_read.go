@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,9 @@ func (s *Stream) readFrames() error {
 		s.receiveFlow.RecordTransfer(linksched.EstimateWireBytes(frameHeaderSize+length), getCreditCost(length))
 		switch {
 		case f.kind == frameData:
+			if socket := s.conn.socket; socket.readBuffer == nil && length > tlsRecordBytes {
+				socket.readBuffer = bufio.NewReaderSize(socket.Conn, readBufferBytes)
+			}
 			err = s.receiveData(length)
 		case length > 0:
 			err = fmt.Errorf("frame of kind %d has a payload of %d bytes", f.kind, length)
@@ -79,7 +83,7 @@ func (s *Stream) receiveData(length int) error {
 		if err != nil {
 			return err
 		}
-		s.unread.length += len(space)
+		s.unread.commitBytes(len(space))
 		s.grantedCredit -= len(space)
 		s.receivedBytes += len(space)
 		length -= len(space)
@@ -127,15 +131,20 @@ const blockBytes = 64 << 10
 
 var blockPool = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 
-// blockQueue is a byte queue in pooled blocks. Only full blocks are released, so the producer may
-// fill the result of getSpace without the lock, and then adds its size to length.
+// blockQueue is a byte queue in pooled blocks. The producer may fill the result of getSpace without
+// the lock, and then calls commitBytes. An empty queue holds no block.
 type blockQueue struct {
 	blocks []*[blockBytes]byte
 	offset int // of the first unread byte in blocks[0]
 	length int
+	// isFilling is set between getSpace and commitBytes.
+	isFilling bool
 }
 
+func (q *blockQueue) commitBytes(length int) { q.length, q.isFilling = q.length+length, false }
+
 func (q *blockQueue) getSpace(maxLength int) []byte {
+	q.isFilling = true
 	end := q.offset + q.length
 	if end == len(q.blocks)*blockBytes {
 		q.blocks = append(q.blocks, blockPool.Get().(*[blockBytes]byte))
@@ -148,7 +157,7 @@ func (q *blockQueue) consumeBytes(buffer []byte) (totalLength int) {
 	for q.length > 0 && totalLength < len(buffer) {
 		length := copy(buffer[totalLength:], q.blocks[0][q.offset:min(q.offset+q.length, blockBytes)])
 		totalLength, q.offset, q.length = totalLength+length, q.offset+length, q.length-length
-		if q.offset == blockBytes {
+		if q.offset == blockBytes || q.length == 0 && !q.isFilling {
 			blockPool.Put(q.blocks[0])
 			q.blocks[0], q.blocks, q.offset = nil, q.blocks[1:], 0
 		}
