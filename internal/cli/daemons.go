@@ -23,6 +23,7 @@ import (
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/pki"
 	"evac/internal/placement"
+	"evac/internal/runtimetune"
 	"evac/internal/standby"
 )
 
@@ -130,6 +131,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
 			agent.LimitProcessors(config.Member.LinkBytesPerSecond)
+			runtimetune.LimitHeapGrowth()
 			if err = agent.Run(ctx, config); errors.Is(err, agent.ErrInvalidSetup) {
 				return exitError{err, exitUsage}
 			}
