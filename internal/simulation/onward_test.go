@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"evac/internal/agent"
+	"evac/internal/evacuation"
 	"evac/internal/failpoint"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/supervisor"
@@ -41,5 +42,21 @@ func TestLossOfPageSourceDuringOnwardMoveIsReportedAsRestart(t *testing.T) {
 		waitUntilEvent(c, subjectVM, vmrecord.EventRestarted, vmrecord.CausePostcopyFailure)
 		target.EraseData()
 		restoreCluster(c)
+	})
+}
+
+func TestOnwardMoveMeetsDeadlineWhenPostcopyEndsLate(t *testing.T) {
+	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		source, target, result := holdPostcopy(c)
+		deadline := time.Now().Add(testNotice)
+		c.RequireNoError(target.Revoke(testNotice))
+		time.Sleep(time.Until(deadline) - 2*evacuation.StopMargin)
+		source.SetFailpoint(failpoint.Postcopy, nil)
+		c.RequireNoError(<-result)
+		time.Sleep(time.Until(deadline))
+		target.Crash()
+		target.EraseData()
+		restoreCluster(c)
+		requireBootCount(c, subjectVM, 1)
 	})
 }

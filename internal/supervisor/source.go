@@ -50,7 +50,9 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 			pauseStart = time.Now()
 			// After a failed pause the abort resumes the guest, if it is still alive.
 			if deviceState, err = i.parkGuest(outgoing); err == nil {
+				stopDuration := time.Since(pauseStart)
 				err = i.handOver(outgoing, deviceState, committed)
+				i.logger.Debug("handover ended", "stop", stopDuration, "total", time.Since(pauseStart))
 			}
 		}
 	}

@@ -191,16 +191,19 @@ func getCause(ctx context.Context, err error) error {
 
 // commitAndResume needs nothing more from the source, so a source that fails now costs nothing.
 func (i *instance) commitAndResume(incoming *incomingMigration, handoff migration.Handoff) error {
+	start := time.Now()
 	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.CommitMigration(i.key.Epoch, i.Local, handoff.Postcopy))
 	if err != nil {
 		return err
 	}
 	close(i.committed)
+	commitDuration := time.Since(start)
 	i.region.Activate()
 	if err := i.guest.Resume(i.ctx, handoff.DeviceState); err != nil {
 		return &stopReason{cause: vmrecord.CauseGuestExit, message: fmt.Sprintf("resume: %v", err)}
 	}
 	i.startDelivery()
+	i.logger.Debug("guest resumed", "commit", commitDuration, "resume", time.Since(start)-commitDuration)
 	i.attachDisk()
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	i.updateRecord(record)
