@@ -14,6 +14,9 @@ import (
 const (
 	// maxUnconfirmedBlocks bounds the messages that a broken stream makes the uploader repeat.
 	maxUnconfirmedBlocks = 1024
+	// activatingReadCount is the number of reads after which Linux moves a page to its active list.
+	// That takes a lock which page allocation needs too, so it must not be left to a migration.
+	activatingReadCount = 2
 	// readerThread labels the page faults of this package in a region with missing pages.
 	readerThread = math.MaxUint32 - 2
 )
@@ -123,8 +126,10 @@ func (u *uploader) uploadBlock(ctx context.Context, set *memory.Bitmap, selected
 	u.mu.Unlock()
 	u.unconfirmed = append(u.unconfirmed, selected)
 	u.contents = slices.Grow(u.contents[:0], selected.getSizeBytes())[:selected.getSizeBytes()]
-	if err := u.guest.Region.ReadPages(ctx, pages, u.contents, readerThread); err != nil {
-		return err
+	for range activatingReadCount {
+		if err := u.guest.Region.ReadPages(ctx, pages, u.contents, readerThread); err != nil {
+			return err
+		}
 	}
 	if err := u.stream.writeMessage(selected, u.stream.compressContents(u.contents)); err != nil || len(u.unconfirmed) < maxUnconfirmedBlocks {
 		return err
