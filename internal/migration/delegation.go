@@ -27,6 +27,9 @@ import (
 const (
 	// maxStableScore is the highest write score that is sent while pages are delegated.
 	maxStableScore = 147
+	// maxDelegationGain bounds the factor by which delegation lowers the waste that ends a pre-copy.
+	// Beyond it, a post-copy would stall the guest in order to save a negligible time.
+	maxDelegationGain = 4
 	// reclaimRankOffset puts a reclaiming sender behind every rank that a planner uses.
 	reclaimRankOffset = 1 << 24
 )

@@ -173,12 +173,14 @@ func (s *Sender) advanceRounds() action {
 		return actionContinue
 	}
 	// Waste is judged against the pages that have to cross the link.
-	state.nonZeroCount -= s.pages.delegatedCount
+	state.nonZeroCount = max(state.nonZeroCount-s.pages.delegatedCount, state.nonZeroCount/maxDelegationGain)
 	isRoundSent := s.pages.countQueued() == 0
 	state.remainingCount = s.pages.countRemaining()
 	state.isDrained = isRoundSent && s.pages.inFlight.GetCount() == 0
 	if s.pages.delegated.GetCount() > 0 {
-		// Further rounds would be invalidated while the target is still loading.
+		// Further rounds would be invalidated while the target is still loading. What is invalidated
+		// meanwhile had the link to itself, and says nothing about convergence.
+		state.wastedCount = 0
 		if state.roundIndex == 0 {
 			s.startRoundLocked(false)
 		}
