@@ -136,7 +136,9 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 		transfers, loads = append(transfers, transfer), append(loads, getPendingLoad(instance))
 	}
 	addReclaimedBytes(transfers, loads, linkRate)
-	return BuildPlan(transfers, linkRate, timeToDeadline)
+	plan := BuildPlan(transfers, linkRate, timeToDeadline)
+	plan.Duration += estimateFirstLoadTime(instances)
+	return plan
 }
 
 func getTransferDeadline(deadline time.Time) time.Time {

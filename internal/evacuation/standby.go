@@ -68,6 +68,15 @@ func estimateTransferBytes(instance supervisor.InstanceStatus, linkRate int64) i
 	return migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(loadedBytes)
 }
 
+// estimateFirstLoadTime returns the time for which the link will wait for the first load.
+func estimateFirstLoadTime(instances []supervisor.InstanceStatus) time.Duration {
+	hasStarted := slices.ContainsFunc(instances, func(instance supervisor.InstanceStatus) bool { return instance.Outgoing != nil })
+	if hasStarted || !slices.ContainsFunc(instances, hasSubstantialCopy) {
+		return 0
+	}
+	return loadSetupTime
+}
+
 // getTarget returns the host that a waiting instance will move to.
 func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owner, bool) {
 	if isQueued(instance) {

@@ -257,7 +257,7 @@ func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
 		if err != nil {
 			return err
 		}
-		contents, err := held.file.readPages(pages, buffer)
+		contents, err := m.loadPages(m.ctx, held, pages, buffer)
 		if err == nil {
 			err = stream.sendMessage(pages, stream.compressContents(contents))
 		}

@@ -107,7 +107,7 @@ func (l *Load) openReader(ctx context.Context, source location) (pageReader, err
 	if source.Holder == m.config.Transport.GetHost() {
 		held, err := m.getHeldCopy(source.ID)
 		buffer := newBlockBuffer()
-		return func(pages selection) ([]byte, error) { return held.file.readPages(pages, buffer) }, err
+		return func(pages selection) ([]byte, error) { return m.loadPages(ctx, held, pages, buffer) }, err
 	}
 	stream, err := m.openStream(ctx, source.Holder, fetchStream, linksched.ClassMigration, streamHeader{Location: source}, l.pageCount)
 	return func(pages selection) ([]byte, error) {

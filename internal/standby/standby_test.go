@@ -327,3 +327,14 @@ func TestLeavingHolderRemovesFilesOnlyAfterItsGuestsHaveLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestSourceSendsPagesWhileHolderSyncsSlowly(t *testing.T) {
+	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootGuest(1)
+		holder := guest.waitUntilFilled()
+		holder.disk.syncLatency.Store(int64(time.Second))
+		if sentFraction := guest.startAttempt(holder).finishAttempt(); sentFraction < maxHotFraction {
+			t.Errorf("the source sent only %.3f of the memory, so the load did not yield", sentFraction)
+		}
+	})
+}

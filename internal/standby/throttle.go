@@ -18,6 +18,13 @@ const (
 	maxBlockDelay        = time.Second
 )
 
+// A load yields only to syncs that approach the stall which a revocation may cause. The source sends
+// the pages that a slowed load does not reach.
+const (
+	loadSyncLatency = 100 * time.Millisecond
+	maxReadDelay    = 100 * time.Millisecond
+)
+
 // throttle delays one block at a time, so its delay bounds the block rate of the whole host.
 type throttle chan struct{}
 
@@ -45,4 +52,15 @@ func (m *Manager) computeSendDelay() time.Duration {
 // because a write cache absorbs them at the expense of the next sync.
 func (m *Manager) computeStoreDelay() time.Duration {
 	return max(m.computeSendDelay(), m.config.Disks.GetSyncLatency()-toleratedSyncLatency)
+}
+
+// loadPages is pageFile.readPages for a load, whose deep queue of reads can starve the syncs of the
+// disk replicas.
+func (m *Manager) loadPages(ctx context.Context, held *heldCopy, pages selection, buffer []byte) ([]byte, error) {
+	if delay := m.config.Disks.GetSyncLatency() - loadSyncLatency; delay > 0 {
+		if err := workqueue.Sleep(ctx, min(delay, maxReadDelay)); err != nil {
+			return nil, err
+		}
+	}
+	return held.file.readPages(pages, buffer)
 }
