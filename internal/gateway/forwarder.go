@@ -48,6 +48,8 @@ type shard struct {
 	batches chan *messageBatch
 	// pending belongs to the receiver.
 	pending *messageBatch
+	// unfinishedBatchCount covers pending, batches and the batch that is being handled.
+	unfinishedBatchCount atomic.Int64
 
 	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
 	// epochs of a VM never decrease on the device. It is acquired before the inboundMu of any shard.

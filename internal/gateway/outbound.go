@@ -13,6 +13,8 @@ import (
 const (
 	// shardQueueLength is the number of batches at which the receiver waits for a shard.
 	shardQueueLength = 1024
+	// maxInlineMessageCount is the size of the largest received batch that shows no backlog.
+	maxInlineMessageCount = 8
 	// staleReportInterval limits the reports about one VM's packets to their sender.
 	staleReportInterval = 50 * time.Millisecond
 )
@@ -28,12 +30,18 @@ type messageBatch struct {
 	storage  []byte
 }
 
-// dispatchMessages passes copies of messages to their shards. It must be called by one goroutine.
+// dispatchMessages passes copies of messages to their shards. It handles a few messages for idle
+// shards itself, which saves waking their goroutines. It must be called by one goroutine.
 func (f *forwarder) dispatchMessages(ctx context.Context, messages []tunnel.Message) {
-	for _, message := range messages {
+	for index, message := range messages {
 		shard := f.shards[uint64(message.VM)%uint64(len(f.shards))]
+		if len(messages) <= maxInlineMessageCount && shard.unfinishedBatchCount.Load() == 0 {
+			shard.handleMessages(messages[index : index+1])
+			continue
+		}
 		if shard.pending == nil {
 			shard.pending = f.freeBatches.Get().(*messageBatch)
+			shard.unfinishedBatchCount.Add(1)
 		}
 		batch := shard.pending
 		batch.storage = append(batch.storage, message.Payload...)
@@ -59,6 +67,7 @@ func (s *shard) runOutbound(ctx context.Context) {
 			return
 		case batch := <-s.batches:
 			s.handleMessages(batch.messages)
+			s.unfinishedBatchCount.Add(-1)
 			batch.messages, batch.storage = batch.messages[:0], batch.storage[:0]
 			s.freeBatches.Put(batch)
 		}
