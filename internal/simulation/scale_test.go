@@ -32,11 +32,12 @@ const (
 	scaleNotice        = 2 * time.Minute
 	// maxScaleRatio bounds a measure of one fleet size relative to the same measure of another.
 	maxScaleRatio = 1.5
-	// trafficWindow is the virtual time over which traffic is counted, when idle and from the notice on.
+	// trafficWindow is the virtual time over which idle traffic is counted, and to which the traffic
+	// between the notices and the last release is normalized.
 	trafficWindow = 5 * time.Second
 )
 
-// waveResult has times on the virtual clock, and the control bytes sent during trafficWindow.
+// waveResult has times on the virtual clock, and the control bytes sent per trafficWindow.
 type waveResult struct {
 	hostCount                                   int
 	creationTime                                time.Duration
@@ -44,7 +45,7 @@ type waveResult struct {
 	releaseTime                                 time.Duration
 	idleBytes, waveBytes                        int64 // mean of all hosts
 	maxIdleBytes, maxWaveBytes, revokedMaxBytes int64
-	// maxOrdinaryWaveBytes is maxWaveBytes without the hosts of catalog replicas.
+	// maxOrdinaryWaveBytes is maxWaveBytes without the revoked hosts and those of catalog replicas.
 	maxOrdinaryWaveBytes int64
 	heapBytesPerHost     uint64
 }
@@ -123,7 +124,9 @@ func measureWave(c *Cluster) waveResult {
 	waitUntilGroupsAreHealthy(c)
 	time.Sleep(trafficWindow)
 
-	idleBytes := countControlBytes(hosts)
+	finishIdleCount := startControlByteCount(hosts)
+	time.Sleep(trafficWindow)
+	idleBytes := finishIdleCount()
 	result.idleBytes, result.maxIdleBytes = computeMean(idleBytes), slices.Max(idleBytes)
 	runtime.GC()
 	var memory runtime.MemStats
@@ -132,17 +135,7 @@ func measureWave(c *Cluster) waveResult {
 
 	revoked := slices.DeleteFunc(slices.Clone(hosts), func(host *Host) bool { return host.Zone != hosts[0].Zone })[:max(1, len(hosts)/10)]
 	c.t.Logf("revoking %d hosts", len(revoked))
-	var counters sync.WaitGroup
-	counters.Go(func() {
-		waveBytes := countControlBytes(hosts)
-		result.waveBytes, result.maxWaveBytes = computeMean(waveBytes), slices.Max(waveBytes)
-		for index, host := range hosts {
-			if member, _ := host.GetNode().API.Members.GetMember(host.GetID()); member.CatalogShards == 0 {
-				result.maxOrdinaryWaveBytes = max(result.maxOrdinaryWaveBytes, waveBytes[index])
-			}
-		}
-	})
-	counters.Go(func() { result.revokedMaxBytes = slices.Max(countControlBytes(revoked)) })
+	finishCount := startControlByteCount(hosts)
 	evacuationTimes := make([]time.Duration, len(revoked))
 	start = time.Now()
 	err := forEachHost(revoked, func(host *Host) (err error) {
@@ -150,7 +143,15 @@ func measureWave(c *Cluster) waveResult {
 		return err
 	})
 	result.releaseTime = time.Since(start)
-	counters.Wait()
+	waveBytes := finishCount()
+	result.waveBytes, result.maxWaveBytes = computeMean(waveBytes), slices.Max(waveBytes)
+	for index, host := range hosts {
+		if slices.Contains(revoked, host) {
+			result.revokedMaxBytes = max(result.revokedMaxBytes, waveBytes[index])
+		} else if member, _ := host.GetNode().API.Members.GetMember(host.GetID()); member.CatalogShards == 0 {
+			result.maxOrdinaryWaveBytes = max(result.maxOrdinaryWaveBytes, waveBytes[index])
+		}
+	}
 	c.RequireNoError(err)
 	slices.Sort(evacuationTimes)
 	result.medianEvacuationTime, result.maxEvacuationTime = evacuationTimes[len(revoked)/2], slices.Max(evacuationTimes)
@@ -191,8 +192,8 @@ func evacuateHost(host *Host) (evacuationTime time.Duration, err error) {
 	return 0, fmt.Errorf("%s is not released after %v", host.Name, scaleNotice)
 }
 
-// countControlBytes returns what each host sends during the next trafficWindow.
-func countControlBytes(hosts []*Host) []int64 {
+// startControlByteCount returns a function that returns what each host has sent since, per trafficWindow.
+func startControlByteCount(hosts []*Host) (finishCount func() []int64) {
 	getTotal := func(host *Host) int64 {
 		return host.GetNode().API.Transport.GetScheduler().GetSentBytes(linksched.ClassControl)
 	}
@@ -200,11 +201,13 @@ func countControlBytes(hosts []*Host) []int64 {
 	for index, host := range hosts {
 		byteCounts[index] = getTotal(host)
 	}
-	time.Sleep(trafficWindow)
-	for index, host := range hosts {
-		byteCounts[index] = getTotal(host) - byteCounts[index]
+	start := time.Now()
+	return func() []int64 {
+		for index, host := range hosts {
+			byteCounts[index] = int64(float64(getTotal(host)-byteCounts[index]) * trafficWindow.Seconds() / time.Since(start).Seconds())
+		}
+		return byteCounts
 	}
-	return byteCounts
 }
 
 func computeMean(values []int64) (sum int64) {
