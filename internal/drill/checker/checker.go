@@ -45,9 +45,9 @@ type checker struct {
 	result     *Result
 	violations map[string][]string
 	// Samples in milliseconds.
-	pauses, latencies, diskWrites   []float64
-	pageWrites, pageWritesRequested int64
-	pairCounts, liveCounts          map[string]int // by VM group
+	pauses, diskWrites        []float64
+	evacuationLoad, quietLoad loadMeasures
+	pairCounts, liveCounts    map[string]int // by VM group
 }
 
 // Check judges a history. It does not modify it.
@@ -141,6 +141,7 @@ func (c *checker) checkVM(vm *vmHistory) {
 	c.checkMemory(vm)
 	c.measurePauses(vm, requests)
 	c.measureEvacuations(vm, requests)
+	c.measureQuietLoad(vm, requests)
 }
 
 func (c *checker) summarizePromises() {

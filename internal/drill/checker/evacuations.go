@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"sort"
 
 	"evac/internal/drill/history"
 )
@@ -38,8 +37,8 @@ func (c *checker) measureEvacuations(vm *vmHistory, requests []history.Request) 
 		}
 	}
 	for _, window := range windows {
-		c.measureLatencies(window, requests)
-		c.measurePageWrites(vm, window)
+		c.evacuationLoad.measureLatencies(window, requests)
+		c.evacuationLoad.measurePageWrites(vm, window)
 	}
 }
 
@@ -104,30 +103,6 @@ func (vm *vmHistory) findSample(t history.Time, bootID history.BootID) (found *h
 		}
 	}
 	return found
-}
-
-// measureLatencies counts a request without a reply with the least latency that it could have had.
-func (c *checker) measureLatencies(window interval, requests []history.Request) {
-	for _, request := range requests {
-		if request.Kind != history.KindLoad || !window.contains(request.Scheduled) {
-			continue
-		}
-		if request.Outcome == history.OutcomeNotSent {
-			request.Ended = window.end
-		}
-		c.latencies = append(c.latencies, convertToMilliseconds(request.Ended.Sub(request.Scheduled)))
-	}
-}
-
-// measurePageWrites adds the guest's progress between the samples that enclose window.
-func (c *checker) measurePageWrites(vm *vmHistory, window interval) {
-	first := sort.Search(len(vm.samples), func(index int) bool { return vm.samples[index].Replied > window.start })
-	for index := max(first, 1); index < len(vm.samples) && vm.samples[index-1].Replied < window.end; index++ {
-		if before, after := vm.samples[index-1], vm.samples[index]; before.BootID == after.BootID {
-			c.pageWrites += after.PageWrites - before.PageWrites
-			c.pageWritesRequested += after.PageWritesRequested - before.PageWritesRequested
-		}
-	}
 }
 
 // summarizeEvacuation runs after measureEvacuations has seen every VM.

@@ -56,12 +56,8 @@ func (c *checker) summarizeMeasures() {
 		r.LiveFraction = new(float64(r.Counts.LiveVMs) / float64(r.Counts.EvacuatedVMs))
 	}
 	r.PauseMS, r.DiskWriteMS = summarizeSamples(c.pauses), summarizeSamples(c.diskWrites)
-	if len(c.latencies) > 0 {
-		r.LatencyP99MS = new(summarizeSamples(c.latencies).P99)
-	}
-	if c.pageWritesRequested > 0 {
-		r.GuestWriteFraction = new(float64(c.pageWrites) / float64(c.pageWritesRequested))
-	}
+	r.LatencyP99MS, r.GuestWriteFraction = c.evacuationLoad.summarizeLoad()
+	r.QuietLatencyP99MS, r.QuietWriteFraction = c.quietLoad.summarizeLoad()
 	if r.Counts.StaleWritesRejected+r.Counts.StalePacketsRejected == 0 && c.hasReturnedStaleOwner() {
 		c.addWarning("a stale owner returned from a freeze or a partition, but no stale write or packet was rejected")
 	}

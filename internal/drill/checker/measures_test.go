@@ -45,6 +45,19 @@ func TestMeasuresOfLiveMigration(t *testing.T) {
 	}
 }
 
+func TestQuietMeasuresCoverLastQuarterOfWarmup(t *testing.T) {
+	r := newTestRun()
+	r.Add(history.Phase{Time: convertSeconds(-8), Name: history.PhaseWarmup})
+	for scheduled, ended := range map[float64]float64{-3: -2.5, -1: -0.993} {
+		r.requests = append(r.requests, history.Request{
+			Kind: history.KindLoad, Connection: 3, Scheduled: convertSeconds(scheduled), Sent: convertSeconds(scheduled), Ended: convertSeconds(ended),
+		})
+	}
+	result := r.checkHistory()
+	requireMeasure(t, "quiet_latency_p99_ms", result.QuietLatencyP99MS, 7)
+	requireMeasure(t, "quiet_write_fraction", result.QuietWriteFraction, 0.75)
+}
+
 func TestEvacuationTimeIgnoresFalseClaim(t *testing.T) {
 	r := newTestRun()
 	for index := range r.HostStatuses {

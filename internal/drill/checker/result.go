@@ -38,6 +38,8 @@ type Result struct {
 	RefusedPlacements  int                `json:"refused_placements"`
 	Bytes              Bytes              `json:"bytes"`
 	GuestWriteFraction *float64           `json:"guest_write_fraction"`
+	QuietLatencyP99MS  *float64           `json:"quiet_latency_p99_ms"`
+	QuietWriteFraction *float64           `json:"quiet_write_fraction"`
 	ControlPlane       ControlPlane       `json:"control_plane"`
 
 	Scenario       string  `json:"scenario"`
