@@ -2,7 +2,9 @@
 GOLANGCI_LINT_VERSION := v2.13.2
 GOLANGCI_LINT := .tools/golangci-lint
 # Network namespaces, TUN devices and traffic control need root.
-SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI env "PATH=$$PATH")
+SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,RAPID_SEED env "PATH=$$PATH")
+# The seed of the property tests. RAPID_SEED=0 selects a random one.
+export RAPID_SEED ?= 1
 
 .PHONY: build demo test lint unit-test simulation-test cluster-test test-packages generate release clean
 
