@@ -89,6 +89,11 @@ A review found that weaker than before: later handoffs may be of either kind. It
 exemptions. Only the random test lets VMs wait for room, and only a group's latest configuration can excuse a
 restart in a partition.
 
+The cause of that post-copy showed later, in 4 of 364 undisturbed handoffs. A simulated guest has 50 to 250 pages to
+send, so 8 to 50 rewritten pages, which a delay of 200 ms produces, exceed the limit of 8% on resent pages. The policy
+was right and the test too exact. The last handoff of every case must again be of the intended kind; in the
+pre-copy sweep it may be repeated three times. Of the handoffs with a fault in that sweep, 14 of 307 became post-copies.
+
 Two more test errors showed in repeated runs. The sweep could start a second 2 s outage before any
 heartbeat had followed the first, which is one outage of 4 s; it now waits in between. The test of
 a withdrawn notice missed its precondition in 3 of 22 runs on 8 cores, because transfers ended

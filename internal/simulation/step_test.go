@@ -17,7 +17,13 @@ const (
 	subjectVM = "vm-0"
 	// outageDuration exceeds failure detection and the takeover delay together.
 	outageDuration = 10 * time.Second
+	// maxRepeatCount limits the repetitions of one case after errUnintendedPostcopy.
+	maxRepeatCount = 3
 )
+
+// errUnintendedPostcopy occurs in about 1% of the pre-copy handoffs without a fault. A simulated guest
+// is so small that the writes during one election exceed the share of memory that pre-copy may resend.
+var errUnintendedPostcopy = errors.New("the handoff used post-copy, expected pre-copy")
 
 // stepFault starts a fault that ends after duration.
 type stepFault struct {
@@ -41,8 +47,6 @@ var stepFaults = []stepFault{
 type stepOperation struct {
 	parties []string
 	prepare func(c *Cluster) (hosts []*Host, run func() error)
-	// checkPath, if set, checks on a cluster without faults that the operation takes the intended path.
-	checkPath func(c *Cluster)
 }
 
 // sweepSteps injects each fault into each party before each step of operation.
@@ -64,12 +68,17 @@ func sweepSteps(t *testing.T, operation stepOperation) {
 				t.Parallel()
 				RunCluster(t, Options{Seed: seed}, func(t *testing.T, c *Cluster) {
 					createVMs(c, 2)
-					if operation.checkPath != nil {
-						operation.checkPath(c)
-					}
 					stepIndex := offset % stride
-					for injectAtStep(c, operation, partyIndex, fault, stepIndex) {
-						stepIndex += stride
+					for repeatCount := 0; ; {
+						hasFired, err := injectAtStep(c, operation, partyIndex, fault, stepIndex)
+						if hasFired {
+							stepIndex += stride
+						} else if errors.Is(err, errUnintendedPostcopy) && repeatCount < maxRepeatCount {
+							repeatCount++
+						} else {
+							c.RequireNoError(err)
+							break
+						}
 					}
 					t.Logf("the operation has at most %d steps", stepIndex)
 				})
@@ -78,8 +87,8 @@ func sweepSteps(t *testing.T, operation stepOperation) {
 	}
 }
 
-// injectAtStep returns false if the operation ended before the step.
-func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault stepFault, stepIndex int) bool {
+// injectAtStep returns whether the operation reached the step, and the result of the operation.
+func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault stepFault, stepIndex int) (hasFired bool, err error) {
 	hosts, run := operation.prepare(c)
 	victim, ended := hosts[partyIndex], make(chan struct{})
 	trigger := c.SetTrigger(stepIndex, func() {
@@ -90,20 +99,18 @@ func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault ste
 			close(ended)
 		})
 	})
-	err := run()
+	err = run()
 	trigger.Disarm()
 	c.SetWorkload(subjectVM, IdleWorkload)
 	if trigger.HasFired() {
 		<-ended
 		// A cordon outlasts a restart, and the victim may have been down when run lifted it.
 		setCordoned(c, false, victim)
-	} else {
-		c.RequireNoError(err)
 	}
 	restoreCluster(c)
 	// Without a heartbeat in between, two short outages would be one long one.
 	time.Sleep(liveness.SuspectTimeout)
-	return trigger.HasFired()
+	return trigger.HasFired(), err
 }
 
 // listFollowers returns the hosts of the disk replicas that do not lead the VM group.
@@ -111,16 +118,8 @@ func (h vmHosts) listFollowers() []*Host {
 	return slices.DeleteFunc(slices.Clone(h.replicas), func(host *Host) bool { return host == h.leader })
 }
 
-// newHandoff expects its kind of migration only before the first fault. Afterwards the sender may
-// choose the other kind, from what it has measured.
 func newHandoff(workload Workload, expectedMessage string) stepOperation {
-	var operation stepOperation
-	operation = stepOperation{
-		checkPath: func(c *Cluster) {
-			hosts, run := operation.prepare(c)
-			c.RequireNoError(run())
-			c.RequireNoError(checkLastEvent(hosts[1], subjectVM, vmrecord.EventMigrated, expectedMessage))
-		},
+	return stepOperation{
 		parties: []string{"source", "target", "leader", "replica"},
 		prepare: func(c *Cluster) ([]*Host, func() error) {
 			// The owner stays where the last step left it, so the roles overlap in varying ways.
@@ -134,21 +133,24 @@ func newHandoff(workload Workload, expectedMessage string) stepOperation {
 				if err := hosts.owner.MigrateVM(subjectVM, target); err != nil {
 					return err
 				}
-				return checkLastEvent(target, subjectVM, vmrecord.EventMigrated, "", "post-copy")
+				err := checkLastEvent(target, subjectVM, vmrecord.EventMigrated, expectedMessage)
+				if err != nil && expectedMessage == "" && checkLastEvent(target, subjectVM, vmrecord.EventMigrated, "post-copy") == nil {
+					return errUnintendedPostcopy
+				}
+				return err
 			}
 		},
 	}
-	return operation
 }
 
-func checkLastEvent(host *Host, name string, eventType vmrecord.EventType, messages ...string) error {
+func checkLastEvent(host *Host, name string, eventType vmrecord.EventType, message string) error {
 	time.Sleep(time.Second)
 	events, err := host.ListEvents(name)
 	if err != nil {
 		return err
 	}
-	if last := events[len(events)-1]; last.Type != string(eventType) || !slices.Contains(messages, last.Message) {
-		return fmt.Errorf("the last event is %v, expected type %s and a message among %q", last, eventType, messages)
+	if last := events[len(events)-1]; last.Type != string(eventType) || last.Message != message {
+		return fmt.Errorf("the last event is %v, expected type %s and message %q", last, eventType, message)
 	}
 	return nil
 }
