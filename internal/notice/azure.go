@@ -24,8 +24,9 @@ const (
 
 // azureSource reads scheduled events. It never approves one, which would give up the remaining time.
 type azureSource struct {
-	client    *metadataClient
-	vmName    string
+	client *metadataClient
+	vmName string
+	// isEnabled stays set after an error, because the first timeout exceeds a notice.
 	isEnabled bool
 }
 
@@ -44,9 +45,10 @@ func (s *azureSource) poll(ctx context.Context) (observation, error) {
 		request.timeout = azureFirstRequestTimeout
 	}
 	body, err := s.client.fetch(ctx, request)
-	if s.isEnabled = err == nil; err != nil {
+	if err != nil {
 		return observation{}, err
 	}
+	s.isEnabled = true
 	return parseAzureEvents(body, s.vmName)
 }
 

@@ -133,7 +133,8 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 	case SourceAWS:
 		cloud = &awsSource{client: client, rebalanceAction: config.RebalanceAction}
 	case SourceGCP:
-		cloud = &gcpSource{client: client, notice: config.GCPNotice}
+		// The flag may have been set right after the previous poll.
+		cloud = &gcpSource{client: client, notice: max(config.GCPNotice-config.PollInterval, minUsefulNotice)}
 	default:
 		cloud = &azureSource{client: client}
 	}

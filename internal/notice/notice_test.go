@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -135,6 +136,45 @@ func TestRebalanceRecommendationFollowsAction(t *testing.T) {
 		f.setDeadline(deadline)
 		f.expectDeadline(deadline)
 	}
+}
+
+func TestAzureRequestAfterAnErrorHasTheShortTimeout(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch requestCount.Add(1) {
+		case 1:
+			fmt.Fprint(writer, `{"Events":[]}`)
+		case 2:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			<-request.Context().Done()
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), azureFirstRequestTimeout/2)
+	defer cancel()
+	source := &azureSource{client: &metadataClient{endpoint: server.URL, transport: &http.Transport{}}, vmName: "vm"}
+	for index := range 3 {
+		if _, err := source.poll(ctx); (err == nil) != (index == 0) || ctx.Err() != nil {
+			t.Fatalf("poll %d returned %v, and the test's context has error %v", index, err, ctx.Err())
+		}
+	}
+}
+
+func TestGCPDeadlineAllowsForThePollInterval(t *testing.T) {
+	var mock noticemock.Server
+	mock.Update(func(state *noticemock.State) { state.Deadline = time.Now().Add(time.Hour) })
+	server := httptest.NewServer(&mock)
+	defer server.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := Config{Source: SourceGCP, Endpoint: server.URL, PollInterval: 10 * time.Second, GCPNotice: time.Hour}
+	Watch(ctx, config, slog.New(slog.DiscardHandler), func(notice Notice) {
+		if remaining, limit := time.Until(notice.Deadline), config.GCPNotice-config.PollInterval; remaining <= 0 || remaining > limit {
+			t.Errorf("the deadline is in %v, expected at most %v", remaining, limit)
+		}
+		cancel()
+	})
 }
 
 func TestParseAzureEvents(t *testing.T) {
