@@ -26,6 +26,8 @@ import (
 const (
 	maxRequestBytes    = 2 << 20
 	maxPendingRequests = 32
+	// maxDiscardedBytes is the longest write that the protocol expects to fail without a disconnect.
+	maxDiscardedBytes = 32 << 20
 
 	requestMagic = 0x25609513
 	replyMagic   = 0x67446698
@@ -135,7 +137,7 @@ func (s *Server) serveRequests(ctx context.Context, reader io.Reader, connection
 	}
 }
 
-// readRequest returns the next request and, for a write, its data.
+// readRequest returns the next request and, for a write of at most maxRequestBytes, its data.
 func readRequest(reader io.Reader) (next request, data []byte, err error) {
 	if err := binary.Read(reader, binary.BigEndian, &next); err != nil {
 		return next, nil, err
@@ -146,8 +148,12 @@ func readRequest(reader io.Reader) (next request, data []byte, err error) {
 	if next.Command != commandWrite {
 		return next, nil, nil
 	}
+	if next.Length > maxDiscardedBytes {
+		return next, nil, fmt.Errorf("NBD write of %d bytes exceeds the limit of %d", next.Length, maxDiscardedBytes)
+	}
 	if next.Length > maxRequestBytes {
-		return next, nil, fmt.Errorf("NBD write of %d bytes exceeds the limit of %d", next.Length, maxRequestBytes)
+		_, err = io.CopyN(io.Discard, reader, int64(next.Length))
+		return next, nil, err
 	}
 	data = make([]byte, next.Length)
 	_, err = io.ReadFull(reader, data)

@@ -103,6 +103,7 @@ func TestInvalidRequestsFailWithoutEndingTheConnection(t *testing.T) {
 	for _, encoded := range [][]byte{
 		encodeRequest(commandWrite, 512, 4096), encodeRequest(commandRead, 0, 512), encodeRequest(commandRead, 0, 0),
 		encodeRequest(commandWrite, 8192, 4096), encodeRequest(commandRead, 1<<64-4096, 8192), encodeRequest(commandRead, 0, 1<<31), encodeRequest(4, 0, 4096),
+		encodeRequest(commandWrite, 0, maxRequestBytes+4096),
 	} {
 		client.writeBytes(encoded)
 		client.expectReply(errorInvalid)

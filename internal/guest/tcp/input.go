@@ -25,7 +25,8 @@ func (s *Stack) handleSegment(received *segment) {
 	isOpenRequest := received.flags&(flagSYN|flagACK|flagRST|flagFIN) == flagSYN
 	id := *s.findLink(received.remote)
 	c := &s.connections[id]
-	if id != 0 && isOpenRequest && c.state == stateTimeWait && isBefore(c.receiveNext, received.sequence) {
+	isReplaceable := c.state == stateTimeWait || c.state == stateSynReceived
+	if id != 0 && isOpenRequest && isReplaceable && isBefore(c.receiveNext, received.sequence) {
 		s.terminateConnection(id)
 		id = 0
 	}
@@ -120,6 +121,8 @@ func (s *Stack) handleSynchronizedSegment(id ConnectionID, received *segment) {
 		if c.acceptsData() {
 			s.receivePayload(id, received)
 			s.handleFIN(id, received)
+		} else if c.state == stateTimeWait && received.flags&flagFIN != 0 {
+			s.enterWaitState(id, stateTimeWait) // The peer has not received the last ACK.
 		}
 	}
 	s.notifyApplication(id)

@@ -187,9 +187,27 @@ func TestSimultaneousCloseEndsInTimeWait(t *testing.T) {
 	p.expectState(stateClosing)
 	p.sendSegment(flagACK, 1, 1, nil)
 	p.expectState(stateTimeWait)
+	p.now += closeTimeout / 2
 	p.sendSegment(flagACK|flagFIN, 0, 1, nil)
 	p.expectOneSegment(1, 0)
+	if deadline, _ := p.stack.GetNextDeadline(); deadline != p.now+closeTimeout {
+		t.Errorf("TIME-WAIT ends at %v after a repeated FIN at %v, expected %v later", deadline, p.now, closeTimeout)
+	}
 	p.runNextTimer()
+	p.expectNoResources()
+}
+
+func TestNewSYNReplacesHalfOpenConnection(t *testing.T) {
+	p := newTestPeer(t, 1)
+	p.sendSegment(flagRST, 0, 0, nil)
+	p.runStep(func() { p.stack.Close(p.id) })
+	for _, step := range []struct{ offset, acknowledgedOffset int }{{100, 101}, {100, 101}, {200, 201}, {100, 201}} {
+		p.sendSegment(flagSYN, step.offset, 0, nil)
+		if expected := peerInitialSequence + 1 + uint32(step.acknowledgedOffset); len(p.output) != 1 || p.output[0].acknowledgment != expected {
+			t.Fatalf("SYN at offset %d was answered by %+v, expected acknowledgment %d", step.offset, p.output, expected)
+		}
+	}
+	p.sendSegment(flagRST, 201, 0, nil)
 	p.expectNoResources()
 }
 
