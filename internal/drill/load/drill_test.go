@@ -11,12 +11,7 @@ import (
 	"evac/internal/drill/history"
 )
 
-const (
-	testMemoryBytes = 16 << 20
-	ipHeaderBytes   = 20
-	tcpFlagsOffset  = ipHeaderBytes + 13
-	tcpResetFlag    = 0x04
-)
+const testMemoryBytes = 16 << 20
 
 // updateChecksums recomputes the IPv4 and TCP checksums of a packet without IP options.
 func updateChecksums(packet []byte) {
@@ -38,11 +33,11 @@ func updateChecksums(packet []byte) {
 	binary.BigEndian.PutUint16(segment[16:], computeChecksum(append(pseudoHeader, segment...)))
 }
 
-// alterPacket lets alter see the guest's packets until it has changed one.
+// alterPacket lets alter see the guest's packets, except retransmissions, until it has changed one.
 func (f *fixture) alterPacket(alter func(packet []byte) bool) {
 	var altered atomic.Bool
-	f.setOutputFilter(func(packet []byte) bool {
-		if !altered.Load() && alter(packet) {
+	f.setOutputFilter(func(packet []byte, isRetransmission bool) bool {
+		if !altered.Load() && !isRetransmission && alter(packet) {
 			updateChecksums(packet)
 			altered.Store(true)
 		}
@@ -59,7 +54,7 @@ func TestLiveMigrationsPassAndAreMeasured(t *testing.T) {
 	const pause = 300 * time.Millisecond
 	f := startFixture(t, testMemoryBytes, getTestLoad())
 	f.migrateGuest(func([]byte) { time.Sleep(pause) })
-	time.Sleep(3 * time.Second) // The probe stops, and the checks after a move run.
+	f.waitForCondition("the probe has stopped and the checks after a move have run", f.observer.hasVerification)
 	f.migrateGuest(func([]byte) {})
 	h, result := f.finishRun()
 	requireViolations(t, result)
@@ -137,7 +132,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		}, []string{"Memory: VM.VERIFY under epoch 2 failed"}},
 		"counter changed": {func(f *fixture) {
 			f.alterPacket(func(packet []byte) bool {
-				payload := packet[ipHeaderBytes+int(packet[ipHeaderBytes+12]>>4)*4:]
+				payload := getTCPPayload(packet)
 				if !bytes.HasPrefix(payload, []byte(":")) || len(payload) < 4 || payload[2] != '\r' {
 					return false
 				}
@@ -180,7 +175,7 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		"restart without a fault":  {func(f *fixture) { f.restartGuest(0, false, true) }, []string{"No bystanders: no host serving it crashed"}},
 		"restart without an event": {func(f *fixture) { f.restartGuest(0, true, false) }, []string{"Restart: no event gives the cause"}},
 		"old connections never end": {func(f *fixture) {
-			f.setOutputFilter(func(packet []byte) bool { return packet[tcpFlagsOffset]&tcpResetFlag == 0 })
+			f.setOutputFilter(func(packet []byte, _ bool) bool { return packet[tcpFlagsOffset]&tcpResetFlag == 0 })
 			f.restartGuest(0, true, true)
 		}, []string{"Restart: but its old connection"}},
 		"no restart": {func(f *fixture) {

@@ -49,12 +49,13 @@ type fixture struct {
 	historyPath string
 	generator   *Generator
 	load        Load
+	observer    *trafficObserver
 
 	mu       sync.Mutex
 	instance driver.Instance // nil while input is held
 	held     [][]byte
 	// filterOutput may change a packet of the guest. It returns false to drop the packet.
-	filterOutput func(packet []byte) bool
+	filterOutput func(packet []byte, isRetransmission bool) bool
 }
 
 func getTestLoad() Load {
@@ -64,6 +65,7 @@ func getTestLoad() Load {
 func startFixture(t testing.TB, memoryBytes int64, load Load) *fixture {
 	subnet := byte(subnetCount.Add(1))
 	f := &fixture{t: t, load: load, disk: &memoryDisk{data: make([]byte, testDiskBytes)}, historyPath: filepath.Join(t.TempDir(), history.FileName)}
+	f.observer = newTrafficObserver()
 	f.config = driver.Config{
 		Name: testVMName, Address: netip.AddrFrom4([4]byte{10, 200, subnet, 2}), MemoryBytes: memoryBytes, Disk: f.disk, DiskBytes: testDiskBytes,
 		SendPackets: f.sendPackets, Options: map[string]string{"dirty_rate": "1MiB/s"},
@@ -96,6 +98,7 @@ func (f *fixture) readPackets() {
 		if err != nil {
 			return
 		}
+		f.observer.observeInput(buffer[:size])
 		f.mu.Lock()
 		if f.instance == nil {
 			f.held = append(f.held, bytes.Clone(buffer[:size]))
@@ -111,13 +114,13 @@ func (f *fixture) sendPackets(packets [][]byte) {
 	filter := f.filterOutput
 	f.mu.Unlock()
 	for _, packet := range packets {
-		if filter == nil || filter(packet) {
+		if isRetransmission := f.observer.observeOutput(packet); filter == nil || filter(packet, isRetransmission) {
 			_, _ = f.tun.Write(packet) // It fails after cleanup.
 		}
 	}
 }
 
-func (f *fixture) setOutputFilter(filter func(packet []byte) bool) {
+func (f *fixture) setOutputFilter(filter func(packet []byte, isRetransmission bool) bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.filterOutput = filter
@@ -160,6 +163,7 @@ func (f *fixture) bootGuest() {
 // migrateGuest moves the guest under a probe. modify runs during the pause and may change memory.
 func (f *fixture) migrateGuest(modify func(image []byte)) {
 	requireNoError(f.t, f.generator.StartProbes(f.t.Context(), testVMName))
+	f.waitForProbeReplies()
 	f.waitForWrites(5)
 	source := f.switchInstance(nil)
 	deviceState, err := source.Pause(f.t.Context())
@@ -172,6 +176,7 @@ func (f *fixture) migrateGuest(modify func(image []byte)) {
 	target := f.startInstance(image)
 	requireNoError(f.t, target.Resume(f.t.Context(), deviceState))
 	f.switchInstance(target)
+	f.waitForProbeReplies()
 	f.waitForWrites(20)
 	f.generator.StopProbes(testVMName)
 }
@@ -190,13 +195,22 @@ func (f *fixture) restartGuest(outage time.Duration, recordFault, recordEvent bo
 	f.waitForWrites(20)
 }
 
-func (f *fixture) waitForWrites(count int64) {
+func (f *fixture) waitForCondition(description string, condition func() bool) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 40*time.Second)
 	defer cancel()
-	expected := f.disk.writeCount.Load() + count
-	if !waitUntil(ctx, func() bool { return f.disk.writeCount.Load() >= expected }) {
-		f.t.Fatalf("timeout waiting for %d disk writes", count)
+	if !waitUntil(ctx, condition) {
+		f.t.Fatalf("timeout waiting until %s", description)
 	}
+}
+
+func (f *fixture) waitForWrites(count int64) {
+	expected := f.disk.writeCount.Load() + count
+	f.waitForCondition(fmt.Sprintf("the disk has %d more writes", count), func() bool { return f.disk.writeCount.Load() >= expected })
+}
+
+func (f *fixture) waitForProbeReplies() {
+	f.observer.clearProbeReplies()
+	f.waitForCondition("the guest answers the probe", f.observer.hasProbeReplies)
 }
 
 // finishRun returns the history and the verdict.
