@@ -160,8 +160,11 @@ func TestTransferResumesSoonAfterLinkBreak(t *testing.T) {
 			}
 		}
 		healTime := time.Now()
+		// A receiver that closes before it has reported completion causes one more session.
+		requireSuccess(t, attempt.receiver.WaitUntilComplete(attempt.ctx))
+		progress := attempt.sender.GetProgress()
 		attempt.waitUntilComplete()
-		if elapsed, progress := time.Since(healTime), attempt.sender.GetProgress(); elapsed > 2*time.Second || progress.ReconnectCount != 2 {
+		if elapsed := time.Since(healTime); elapsed > 2*time.Second || progress.ReconnectCount != 2 {
 			t.Errorf("completed %v after the link healed, with progress %+v", elapsed, progress)
 		}
 		simulation.guest.verifyMemory()
