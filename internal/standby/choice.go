@@ -25,6 +25,8 @@ const (
 	callerWeight = 8
 	// shortageWeight applies to the memory that the holder would lack to be the VM's target.
 	shortageWeight = 16
+	// waveDivisor is the ratio of a zone's hosts to those that one wave is expected to revoke.
+	waveDivisor = 3
 )
 
 type candidate struct {
@@ -50,7 +52,8 @@ func (m *Manager) isHolderAvailable(host ids.HostID) bool {
 // computeScore returns a weighted transfer time in seconds; the lowest is the best holder. It
 // evens out the bytes that holders receive, in the first fill and at a notice.
 func computeScore(reply offer, sizeBytes, linkBytesPerSecond int64) float64 {
-	shortageBytes := max(0, reply.CallerBytes+sizeBytes-reply.FreeMemoryBytes)
+	arrivingBytes := sizeBytes + reply.CallerBytes + (reply.ZoneBytes-reply.CallerBytes)/waveDivisor
+	shortageBytes := max(0, arrivingBytes-reply.FreeMemoryBytes)
 	weightedBytes := sizeBytes + reply.HeldBytes + zoneWeight*reply.ZoneBytes + callerWeight*reply.CallerBytes + shortageWeight*shortageBytes
 	return float64(weightedBytes) / float64(max(linkBytesPerSecond, 1))
 }
