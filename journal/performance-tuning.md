@@ -60,5 +60,5 @@ source. Nine of the ten longest gaps belonged to migrations that began within a 
 | Both | 158, 132, 77 |
 
 The guess had been the disk copies. The runs are noisy, and the last row contradicts the third, so the gain is
-likely rather than shown. A group whose only problem is one voter under notice now waits for 2 to 10% of the
-notice, at most 8 s. A group with a second leaving, silent or missing voter is repaired at once.
+likely rather than shown. A group whose only problem is one voter under notice now waits for a part of the
+notice, at first 2 to 10% and [later](wave-overload.md) 6 to 15%. A group with a second leaving, silent or missing voter is repaired at once.

@@ -24,8 +24,8 @@ The price is one read of all cold memory at the notice, and hashes of 0.2% of it
 **The file is the memory image, with direct I/O.** A log of compressed frames would be 22% smaller but
 needs an index and compaction (not built). Blocks of 256 KiB are read and written whole.
 
-**All loads start at the notice; the link is still used in turn.** Such a migration is queued until the
-evacuator gives it a rank, loaded VMs first.
+**Loads start ahead of their turn on the link.** Such a migration is queued until the evacuator gives it a
+rank, loaded VMs first. At first all started at the notice; [wave-overload.md](wave-overload.md) says why not now.
 
 **An idle source reclaims pages** from the top of memory while the load works from the bottom, behind
 every other sender. A slow or silent holder therefore needs no tuned timeout: with an isolated holder,
@@ -82,6 +82,13 @@ new memory is a limit too.
 I had assumed that the lowest link priority was enough. Targets that were in their first fill received
 migrations at 25 to 70% of the link. A unit test later showed one reason: upload streams were opened
 unpaced and kept 4 MiB of credit. That fix came after these runs.
+
+With the paced streams, three seeds each, alternating; the two cases ran at the same time:
+
+| Case | On | Off | Median |
+|---|---|---|---|
+| Every page hot (working set 0.9, uniform, 1 GiB/s) | 13.38, 13.36, 13.23 | 13.30, 13.29, 13.68 | +0.5% |
+| Notice 1 s after the load began | 13.10, 13.17, 13.22 | 13.08, 13.20, 13.08 | +0.7% |
 
 ## Quiet times
 
@@ -152,7 +159,7 @@ although 42 first fills are about 19 GB. There were 503 elections. Only the firs
 kept; both are missing probe replies around a cutover. In both killed runs the disks' replicas were still
 being replaced, and some disks had one complete replica.
 
-The cause was not isolated: the two sides differ in both commit and standby, and the logs were not kept.
+The causes were [found later](wave-overload.md). This series could not isolate them: the two sides differ in both commit and standby, and the logs were not kept.
 Killed runs may have left processes that affected later runs. These failures also show that other work
 on the machine does not explain the earlier failure of `wave`. `short-notice` and `full-size` were not
 run in this series.

@@ -1,0 +1,100 @@
+# Why `wave` collapsed with standby memory
+
+## Problem
+
+With standby memory, `wave` failed three times of three on a quiet machine: two runs never ended, with
+over 500 degraded disks, and one had a ratio of 0.52 and no probe replies
+([standby-memory.md](standby-memory.md)). The guess was that the first fill saturates the shared disk.
+That was one of five causes, and the least important.
+
+All runs here are at scale 1/256 on 32 vCPUs with one ext4 disk. Other work ran at the lowest priority,
+and the hypervisor took 0 to 46% of the CPU time. The steady load of `wave` needs 18 to 20 cores and about
+half of the disk's 8,000 to 15,000 writes a second, so little is left for any burst. Each figure is one run.
+
+## The two collapses
+
+Both sustained themselves after their trigger was gone.
+
+**Clients and gateways.** Three minutes after the start, the drill was still opening connections. The
+clients had dialed 979,000 times for 26,000 connections, and a gateway's TUN device had dropped a million
+packets. Its queue of 30,000 packets delayed each by over 900 ms, the dial timeout, so every dial failed
+and was repeated.
+
+| Change | Result |
+|---|---|
+| A pool drops to one dialer after a failure | 4,500 dials a second instead of 13,000; still no dial succeeded |
+| `renice -15` of the gateways | None. The kernel weighs sessions, and each node is one |
+| Nice -10 for the gateways' sessions | All connections were open within 10 s |
+
+The forwarding thread used only 0.37 cores; its threads waited for a processor 3.5 times as long as they
+ran. A gateway had the CPU weight of one host, but carries the packets of 21. The testbed now gives
+gateways and clients, which stand for separate machines, nine times that weight. Hosts are not favoured,
+not even revoked ones: that would move the delay to where no measure sees it.
+
+**Rebuilds blocked the journal.** Ten seconds after the notices, owners removed 565 replicas, 59 to 66 on
+each of nine hosts. These were the survivors of the revoked zone, which received all 180 rebuilds. The
+journal has two segments of 32 MiB, and a full one waits for the checkpoint of the other. A rebuild fills a
+segment in 3 s, while the checkpoint's random writes took much longer. All writes then stalled, the replicas
+were removed, and their replacements did the same to the next hosts. Any slow disk could cause this, with or
+without standby. A rebuild may now fill only a quarter of a segment while a checkpoint runs. It loses no
+throughput, since checkpoints bound it anyway. Letting the segment grow was rejected: replay recognizes a
+damaged segment by its length.
+
+**The first fill** did cause one burst of 518 removals, when it overlapped with the seeding of the disks.
+Uploads now wait in proportion to the replicas' sync latency and to the lateness of the host's timers.
+The copies' own writes are no signal, because the disk's write cache absorbs them. This change was not
+measured alone.
+
+With these changes `wave` kept every promise at a ratio of 0.156, but with pauses of 575 ms.
+
+## The pause
+
+The pauses were equal for all VMs of a source, and fell in the first three seconds. Rows after the first
+have a warm-up of 65 s, and each includes the changes above it.
+
+| Change | Ratio | Pause p50 / p99, ms | Commit p99, ms |
+|---|---|---|---|
+| All loads start within 0.3 s | 0.156 | 328 / 575 | 509 |
+| A load starts when the link's backlog no longer covers it | 0.120 | 169 / 318 | 457 |
+| Replicas and voters are replaced at 6 to 15% of the notice | 0.102 | 60 / 128 | 438 |
+| Dropped standby files are removed after the migrations | 0.083, 0.098 | 86 / 148, 72 / 133 | 85, 60 |
+| Loads start up to 150 ms apart; also the gateway's queues and the engine's buffer pool | 0.112 | 35 / 75 | 207 |
+
+- **Replacing later costs margin.** A disk whose other two replicas are complete, in contact and not under
+  notice starts its rebuild up to 18 s later. Meanwhile it has three complete replicas instead of two. A
+  second notice or a silent host ends the wait, and a drain has none. The head start is lost only if all
+  three holders get their notices one after the other. A first version waited at most 3 s, which is inside
+  the evacuation; a wait for the end of the evacuation would be unbounded without standby.
+- **A notice deleted 2.3 GB of standby files.** On a file system mounted with `discard`, that stalled every
+  sync for 450 ms, and with it the first commits. I had blamed the creation of 180 replicas.
+- The longest requests to bystanders looked like lost packets. They were checks that had queued behind a
+  disk write on the same connection.
+
+## The projection
+
+It was 0.5 to 1 s too low on almost every host, because the link is idle until the first load has ended.
+It now adds 0.5 s. One host in about eight still took 2 s more: its last VM's holder had given its memory to
+the VMs of other sources, so 53 MB crossed the holder's link. The choice of a holder now reckons with a third
+of the copies from the owner's zone. A host cannot know who else will get a notice, so this error remains
+possible.
+
+## Full size
+
+`full-size` with standby, a warm-up of 50 to 75 s and one move of 16 GiB:
+
+| Variant | Ratio | Pause, ms | Latency p99, ms | From the disk |
+|---|---|---|---|---|
+| Before | 1.23 | 213 | 383 | 4.9 GiB |
+| At most 6 threads fill the memfd (dropped) | 1.48 | 194 | 533 | 6.7 GiB |
+| Waste during a load is not counted, and uploads read pages twice | 1.01 | 30 | 23 | 6.1 GiB |
+| The same with at most 5 filling threads, beside a test run (dropped) | 1.62 | 41 | 35 | 8.1 GiB |
+
+- Pages that were invalidated during the load counted as waste, against only the pages that cross the link.
+  The engine therefore chose post-copy for a calm guest, and requests waited for up to 1.2 s.
+- Linux moves a page to its active list at the second read, under a lock that allocation needs too. With
+  standby, that was the read of the migration. Reading took 11% of the machine before, and 3.5% after.
+- What remains is the lock of the target's memfd: 52% of 32 cores at 3.2 GB/s. Limiting the threads freed
+  the cores but lowered the rate. The disk gave 1.3 GB/s. A ratio of 0.35 needs 9 GB/s into one memfd and
+  6 GB/s from one disk; huge pages or several memfds per guest might give the first, and were not built.
+- Disk writes stalled for up to 2.5 s during these loads, close to the removal of a replica. A load now
+  pauses while a sync has taken over 100 ms.
