@@ -67,6 +67,8 @@ type Evacuator struct {
 	retargetCounts map[migration.Key]int
 
 	// Only the run goroutine uses the rest.
+	// isLinkUnclaimed is set if the last pass found spare link time and no saved VM to give it to.
+	isLinkUnclaimed bool
 	nextRank        int
 	lastLoadTime    time.Time
 	lastStartTime   time.Time
@@ -189,7 +191,8 @@ func (e *Evacuator) advanceEvacuation() bool {
 	saved = sortArrivingLast(sortLoadedFirst(e.startLoads(saved, plan, deadline)))
 	e.reviewLeadTransfer(instances, plan)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
-	if e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan) && !slices.ContainsFunc(instances, isTransferring) {
+	e.isLinkUnclaimed = e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan)
+	if e.isLinkUnclaimed && !slices.ContainsFunc(instances, isTransferring) {
 		e.startNext(instances, atRisk, deadline, plan)
 	}
 	return len(instances) > 0

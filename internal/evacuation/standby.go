@@ -86,9 +86,10 @@ func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owne
 }
 
 // isLoadDue reports whether a load must start now to end before the link has sent its backlog.
-// The duration is unknown without a read rate, or if the pages cross the holder's link.
-func isLoadDue(status standby.Status, target ids.HostID, backlog time.Duration) bool {
-	if status.LoadBytesPerSecond == 0 || status.Holder != target {
+// The duration is unknown without a read rate, or if the pages cross the holder's link. An unclaimed
+// link is not sending its backlog, which may be stuck at a slow target.
+func isLoadDue(status standby.Status, target ids.HostID, backlog time.Duration, isLinkUnclaimed bool) bool {
+	if isLinkUnclaimed || status.LoadBytesPerSecond == 0 || status.Holder != target {
 		return true
 	}
 	return (backlog - loadSetupTime).Seconds() <= loadTimeFactor*float64(status.CurrentBytes)/float64(status.LoadBytesPerSecond)
@@ -117,7 +118,8 @@ func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, plan Plan, d
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		if time.Since(e.lastLoadTime) < max(planInterval, min(maxLoadInterval, backlog/backlogDivisor)) || !isLoadDue(instance.Standby, target.Host, backlog) {
+		if time.Since(e.lastLoadTime) < max(planInterval, min(maxLoadInterval, backlog/backlogDivisor)) ||
+			!isLoadDue(instance.Standby, target.Host, backlog, e.isLinkUnclaimed) {
 			return true
 		}
 		e.lastLoadTime = time.Now()
