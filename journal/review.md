@@ -7,16 +7,23 @@ scheduling, overlay, most of the transport, the CLI and the drill.
 
 ## Sources
 
+A second reader checked what the first had compared with memory only, and the assumptions of the later changes. The
+RFC and the kernel's newer headers were read as copies in other repositories and in patches. No cloud was contacted.
+
 | Dependency | Compared with | Result |
 |---|---|---|
-| etcd raft | `raft.go` and `rawnode.go` of v3: asynchronous storage writes, `MustSync` | Used correctly. A split vote was slow. |
-| memberlist | `UpdateNode`, `Leave` | Used correctly. Our generations had a defect. |
-| Pebble | `DB.Apply`, `vfs` | `vfs` creates files with mode 0666. |
+| etcd raft 3.7.0 | `raft.go`, `rawnode.go`: asynchronous storage writes, `MustSync`. Every append carries the leader's commit index and the follower adopts it, on which the exemption of learners rests. | Used correctly. A split vote was slow. |
+| memberlist 0.7.0 | `UpdateNode` queues its broadcast before it waits, so a timeout of 1 ns loses nothing; `Join`, `Leave` | Used correctly. Our generations had a defect. |
+| Pebble 2.1.7 | `DB.Apply` does not sync an empty batch (ours holds a sequence number), empties a large one (we reuse none) and reports a failure through `Fatalf` (ours panics). The compaction scheduler grants at the end of each compaction. `vfs`. | `vfs` creates files with mode 0666. The scheduler's constructor is meant for tests and may disappear. |
 | `fsync`, `rename` | The rule that a directory entry needs its own sync | Several files missed it. |
-| `PAGEMAP_SCAN` | Its manual page | The structures and flags match. |
-| NBD | `proto.md` (an edition without `NBD_OPT_GO`) | One mismatch. |
+| `PAGEMAP_SCAN` | Its manual page; `linux/fs.h` | The request number, structures and flags match. |
+| userfaultfd | `linux/userfaultfd.h`; an edition of the kernel's guide without asynchronous write protection | The features and modes match. `MADV_DONTNEED` raises no event, because none is enabled. The `EAGAIN` and `EEXIST` cases rest on our tests. |
+| NBD | `proto.md`; its size constraints in an edition with `NBD_OPT_GO` | Two mismatches. A write past the end still gets `EINVAL`, because QEMU repeats a request after `ENOSPC`. |
+| QMP | `qmp-spec.rst`; the table of rate-limited events in `monitor.c` | Replies are in order without `oob`, and `STOP`, `RESUME` and `MIGRATION` are not limited. `x-ignore-shared` has no compatibility promise. The migration states rest on our tests with QEMU 10.0. |
+| TCP | RFC 9293, 3.10.7.4, which includes the checks of RFC 5961 | Three mismatches. Challenge ACKs are not throttled, and urgent data is ordinary data. |
 | AWS notices | The EC2 guide's page on interruptions | No mismatch. |
-| RFC 9293 and 5961, userfaultfd, QMP, GCP and Azure notices | The reader's knowledge only | One mismatch, in TCP. |
+| GCP notices | Excerpts of Google's pages: the `preempted` key and its header, the notice duration and the shutdown period | The deadline ignored the poll interval, and our page did not say that the 30 s are best effort. |
+| Azure notices | The page on scheduled events, version 2020-07-01 | Fields, time format, scope and states match. One mismatch. |
 
 ## Defects fixed
 
@@ -32,6 +39,11 @@ scheduling, overlay, most of the transport, the CLI and the drill.
 | The API accepted 4 TiB of memory and 64 TiB of disk; regions end at 1 TiB and replicas at 8 TiB. | Equal limits. | `TestEveryValidSpecFitsTheStorageLimits` |
 | TCP accepted data with an arbitrarily old acknowledgment (RFC 5961, 5.2). | Challenge ACK. | `TestDataWithImpossiblyOldAcknowledgmentGetsChallengeAck` |
 | `NBD_OPT_LIST` ignored a payload. | `NBD_REP_ERR_INVALID`. | None |
+| An NBD write of 2 to 32 MiB ended the connection. | `EINVAL`. | `TestInvalidRequestsFailWithoutEndingTheConnection` |
+| A SYN with a later sequence number did not replace a half-open connection, and a repeated FIN did not restart TIME-WAIT. | Both do. | `TestNewSYNReplacesHalfOpenConnection`, `TestSimultaneousCloseEndsInTimeWait` |
+| After any failed poll, the next request to Azure had the 150 s timeout of the first. One that hung hid a notice of 30 s. | Only until the first success. | `TestAzureRequestAfterAnErrorHasTheShortTimeout` |
+| A GCP deadline could be 1 s late, which exceeds the stop margin of 0.6 s. | One poll interval earlier. | `TestGCPDeadlineAllowsForThePollInterval` |
+| A standby load waited for the link's backlog even if that was stuck at a slow target. Found by reading, and not measured. | It is due when the link has spare time that no other VM takes. | `TestLoadIsDueWhenBacklogNoLongerCoversIt` (the rule only) |
 
 ## Defaults changed
 
@@ -51,14 +63,32 @@ scheduling, overlay, most of the transport, the CLI and the drill.
 source side is three files. The package table had `gateway` above its importers and lacked several
 packages; `test/layers` now checks it.
 
+## Second review
+
+It covered the gateway's confirmations and queues, group creation, seeding and recovery locks, the exemption of
+learners, delayed replacement, the journal's bulk share, standby throttling and removal, page tables, pooled buffers
+and the shared window. It found no defect of safety, and the one of liveness above.
+
+| Test change | Finding |
+|---|---|
+| `TestCutoversUnderLoadLoseNoPacket` pauses a source only with no reply in flight | As strict as before, when it waited for idle clients. Neither covers replies that a lagging gateway now drops. |
+| The scale test counts a wave's traffic until the last release | Needed, since replacements now start after the old window of 5 s. It compares means, which the idle wait dilutes, and no peak. |
+| The handoff sweep repeats an unintended post-copy up to three times | Stricter: it accepted either kind before. |
+| The checker charges a retry with a long gap; the driver tests time out per command | Stricter; equally strict. |
+
 ## Left as it is
 
+- SIGTERM counts as a notice, so the delayed replacement adds up to 18 s to each restart of an agent.
+- During that delay a disk's controller does not inspect a replica whose host restarted without becoming suspect.
+- A restarted host opens a connection to every agent at once, and keeps it for 2 minutes.
+- A packet between guests that waits for a crashed sender's confirmation delays later packets to its recipient by
+  up to 3 s. That needs a recipient which had no route for 40 ms.
 - A damaged manifest stops the agent until the operator removes the replicas. Discarding them
   automatically could destroy last copies. A file system that replicas have filled also stops it.
 - The capacity check compares totals. It ignores cgroup limits and other users of the machine.
 - A copied data directory is not detected if the original has since changed its address, or if two
   copies of a stopped host start together. Rollback detection then erases one or both.
-- Two concurrent recoveries of one group that reach different survivors create two groups. A recovery
+- Two concurrent recoveries of one group that reach no common survivor create two groups. A recovery
   that is interrupted between the rebuild and its event can omit the event when it is repeated.
 - `evac status` measures redundancy against the hosts that are left: with two of three hosts, no disk
   counts as degraded once gossip has dropped the third.
