@@ -78,11 +78,11 @@ const testSecret = "0123456789abcdef"
 
 func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 	runInSandbox(t, func(directory string) {
-		const gatewayCount, hostCount = 2, 7
-		m := createMachines(t, directory, 1+gatewayCount+hostCount)
+		const gatewayCount, hostMachineCount = 2, 6
+		m := createMachines(t, directory, 1+gatewayCount+hostMachineCount)
 		var waitFunctions []func(int) string
 		for index := range m.addresses {
-			waitFunctions = append(waitFunctions, m.startDrill(index, testSecret))
+			waitFunctions = append(waitFunctions, m.startDrill(index, testSecret, "--host-machines", strconv.Itoa(hostMachineCount)))
 		}
 		for _, waitForExit := range waitFunctions {
 			t.Log(waitForExit(0))

@@ -22,16 +22,18 @@ const peersFileName = "peers.json"
 
 // machineOptions are the flags of a drill on several machines.
 type machineOptions struct {
-	index      int
-	peers      []string
-	port       uint16
-	secretPath string
+	index            int
+	peers            []string
+	hostMachineCount int
+	port             uint16
+	secretPath       string
 }
 
 func (o *machineOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.peers, "peers", nil, "names or IPv4 addresses of all machines of the drill, in the same order on each")
 	flags.IntVar(&o.index, "machine-index", 0, "index of this machine in --peers, from 0")
+	flags.IntVar(&o.hostMachineCount, "host-machines", 0, "run the hosts on at most this many machines, to leave more for the gateways (default: one for each host)")
 	flags.Uint16Var(&o.port, "peer-port", 7399, "UDP port that carries all traffic between the machines")
 	flags.StringVar(&o.secretPath, "secret-file", "", "file with a random secret that all machines of the drill share")
 }
@@ -39,7 +41,7 @@ func (o *machineOptions) addFlags(command *cobra.Command) {
 // savePeers validates the options and writes them to dataDirectory. It returns false for a drill on
 // one machine.
 func (o *machineOptions) savePeers(ctx context.Context, dataDirectory string) (bool, error) {
-	if len(o.peers) == 0 && o.index == 0 && o.secretPath == "" {
+	if len(o.peers) == 0 && o.index == 0 && o.hostMachineCount == 0 && o.secretPath == "" {
 		return false, nil
 	}
 	if len(o.peers) == 0 || o.secretPath == "" {
@@ -52,7 +54,7 @@ func (o *machineOptions) savePeers(ctx context.Context, dataDirectory string) (b
 	if err != nil {
 		return false, fmt.Errorf("--secret-file: %w", err)
 	}
-	peers := machines.Peers{Index: o.index, Port: o.port, Secret: bytes.TrimSpace(secret)}
+	peers := machines.Peers{Index: o.index, Port: o.port, Secret: bytes.TrimSpace(secret), MaxHostMachineCount: o.hostMachineCount}
 	for _, name := range o.peers {
 		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
 		if err != nil {

@@ -20,6 +20,7 @@
 package machines
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -45,6 +46,8 @@ type Peers struct {
 	// Port is the UDP port that carries all traffic between the machines.
 	Port   uint16
 	Secret []byte
+	// MaxHostMachineCount, unless it is 0, limits the machines that run hosts.
+	MaxHostMachineCount int
 	// Network is the machine's own network namespace: see testbed.OpenMachineNetwork.
 	Network *os.File `json:"-"`
 }
@@ -56,6 +59,8 @@ func (p *Peers) Validate() error {
 		return fmt.Errorf("the peer list has %d machines, expected 2 to %d", count, testbed.MaxMachineCount)
 	case p.Index < 0 || p.Index >= count:
 		return fmt.Errorf("machine index %d must be between 0 and %d", p.Index, count-1)
+	case p.MaxHostMachineCount < 0:
+		return fmt.Errorf("host machine count %d must not be negative", p.MaxHostMachineCount)
 	case p.Port == 0:
 		return fmt.Errorf("peer port %d must be positive", p.Port)
 	case len(p.Secret) < minSecretBytes:
@@ -85,7 +90,7 @@ type Config struct {
 
 // computeDigest covers everything on which the machines must agree.
 func (c Config) computeDigest() ([sha256.Size]byte, error) {
-	data, err := json.Marshal([]any{protocolVersion, c.Plan, c.Peers.Addresses})
+	data, err := json.Marshal([]any{protocolVersion, c.Plan, c.Peers.Addresses, c.Peers.MaxHostMachineCount})
 	return sha256.Sum256(data), err
 }
 
@@ -105,16 +110,17 @@ func (l layout) listGatewayMachines() []int {
 	return listIndexes(l.getFirstHostMachine())[l.firstGatewayMachine:]
 }
 
-// computeLayout gives each host a machine of its own if there are enough, and spreads the gateways
-// over the remaining machines, of which there is at least one. If a machine is still left over, the
-// coordinator runs no node and no client. machineCount must be at least 2.
-func computeLayout(plan *scenario.Plan, machineCount int) layout {
+// computeLayout gives each host a machine of its own if there are enough and maxHostMachineCount is 0
+// or allows it. It spreads the gateways over the remaining machines, of which there is at least one.
+// If a machine is still left over, the coordinator runs no node and no client. machineCount must be
+// at least 2.
+func computeLayout(plan *scenario.Plan, machineCount, maxHostMachineCount int) layout {
 	l := layout{hosts: slices.Clone(plan.Hosts), nodeMachines: map[string]int{}}
 	for _, step := range plan.Steps {
 		l.hosts = append(l.hosts, step.NewHosts...)
 	}
-	l.gatewayMachineCount = max(1, min(len(plan.Gateways), machineCount-len(l.hosts)))
-	l.hostMachineCount = min(len(l.hosts), machineCount-l.gatewayMachineCount)
+	l.hostMachineCount = min(len(l.hosts), machineCount-1, cmp.Or(maxHostMachineCount, machineCount))
+	l.gatewayMachineCount = max(1, min(len(plan.Gateways), machineCount-l.hostMachineCount))
 	l.firstGatewayMachine = min(1, machineCount-l.gatewayMachineCount-l.hostMachineCount)
 	for index, name := range plan.Gateways {
 		l.nodeMachines[name] = l.firstGatewayMachine + index%l.gatewayMachineCount

@@ -14,10 +14,11 @@ func TestLayoutSeparatesGatewaysFromHosts(t *testing.T) {
 	for index := range 4 {
 		plan.Hosts = append(plan.Hosts, scenario.Host{Name: fmt.Sprintf("a-%d", index)})
 	}
-	for _, expected := range []struct{ machineCount, firstGatewayMachine, gatewayMachineCount, hostMachineCount int }{
-		{2, 0, 1, 1}, {4, 0, 1, 3}, {7, 0, 2, 5}, {8, 0, 3, 5}, {9, 1, 3, 5}, {20, 1, 3, 5},
+	for _, expected := range []struct{ machineCount, maxHostMachineCount, firstGatewayMachine, gatewayMachineCount, hostMachineCount int }{
+		{2, 0, 0, 1, 1}, {4, 0, 0, 1, 3}, {7, 0, 0, 2, 5}, {8, 0, 0, 3, 5}, {9, 0, 1, 3, 5}, {20, 0, 1, 3, 5},
+		{6, 2, 1, 3, 2}, {4, 2, 0, 2, 2}, {2, 9, 0, 1, 1},
 	} {
-		l := computeLayout(plan, expected.machineCount)
+		l := computeLayout(plan, expected.machineCount, expected.maxHostMachineCount)
 		usedMachines := map[int]bool{}
 		for name, machineIndex := range l.nodeMachines {
 			usedMachines[machineIndex] = true
@@ -38,6 +39,7 @@ func TestValidateRejectsInvalidPeers(t *testing.T) {
 		"":                  func(*Peers) {},
 		"has 1 machines":    func(p *Peers) { p.Addresses = p.Addresses[:1] },
 		"machine index 2":   func(p *Peers) { p.Index = 2 },
+		"machine count -1":  func(p *Peers) { p.MaxHostMachineCount = -1 },
 		"peer port 0":       func(p *Peers) { p.Port = 0 },
 		"secret has 3 byte": func(p *Peers) { p.Secret = p.Secret[:3] },
 		"the same address":  func(p *Peers) { p.Addresses[1] = first },

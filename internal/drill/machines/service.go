@@ -67,7 +67,7 @@ type NodeExit struct{ Name, Message string }
 func newService(ctx context.Context, config Config) (_ *Service, err error) {
 	peers := config.Peers
 	s := &Service{
-		ctx: ctx, config: config, layout: computeLayout(config.Plan, len(peers.Addresses)),
+		ctx: ctx, config: config, layout: computeLayout(config.Plan, len(peers.Addresses), peers.MaxHostMachineCount),
 		nodes: map[string]testbed.Node{}, exits: make(chan NodeExit),
 	}
 	config.Testbed.Span = &testbed.Span{
