@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,8 +21,8 @@ import (
 const (
 	// publishInterval is the shortest time between two summaries of one VM.
 	publishInterval = 250 * time.Millisecond
-	// replacementPublishDelay is how long a step in the replacement of a leaving voter, or of its disk
-	// replica, waits for the next steps. There are about five, for 45 VMs per host.
+	// replacementPublishDelay is the mean time for which a step in the replacement of a leaving voter, or
+	// of its disk replica, waits for the next steps. There are about five, for 45 VMs per host.
 	replacementPublishDelay = 5 * time.Second
 )
 
@@ -83,12 +84,13 @@ func (r *Reconciler) postponeSummary(summary catalog.Summary) (isPostponed bool)
 	}
 	vm := summary.Record.ID
 	r.withState(vm, func(state *vmState) {
-		if !hasLeavingVoter || summary.DiskLost || state.published == "" || state.publishedRevision != summary.Record.Revision {
+		if !hasLeavingVoter || summary.DiskLost || state.publishedRevision != summary.Record.Revision {
 			return
 		}
 		if state.publishDeadline.IsZero() {
-			state.publishDeadline = time.Now().Add(replacementPublishDelay)
-			time.AfterFunc(replacementPublishDelay, func() { r.publishQueue.Add(vm) })
+			delay := replacementPublishDelay/2 + rand.N(replacementPublishDelay)
+			state.publishDeadline = time.Now().Add(delay)
+			time.AfterFunc(delay, func() { r.publishQueue.Add(vm) })
 		}
 		isPostponed = time.Now().Before(state.publishDeadline)
 	})
@@ -160,7 +162,7 @@ func (r *Reconciler) handleRepublish(context.Context, ids.HostID, struct{}) (str
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for vm, state := range r.vms {
-		state.published = ""
+		state.published, state.publishedRevision = "", 0
 		r.publishQueue.Add(vm)
 	}
 	return struct{}{}, nil

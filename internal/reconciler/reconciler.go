@@ -56,7 +56,8 @@ type vmState struct {
 	syncedRecord vmrecord.Record
 	syncedVoters []ids.HostID
 	// published is the encoding of the summary that was last sent to the catalog.
-	published         string
+	published string
+	// publishedRevision is that of the record in published. A follower assumes that its leader is current.
 	publishedRevision uint64
 	// publishDeadline is when a postponed summary is due, or zero.
 	publishDeadline time.Time
@@ -204,6 +205,7 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	}
 	if !info.IsLeader {
 		state.syncedVoters, state.published, state.quorumTime = nil, "", time.Time{}
+		state.publishedRevision, state.publishDeadline = record.Revision, time.Time{}
 	}
 	state.watches = r.replaceWatches(state.watches, hosts)
 	r.mu.Unlock()
