@@ -32,6 +32,9 @@ the time and picks the hosts. The other machines accept a fixed set of typed mes
 nodes and VMs of the plan, and build their own command lines. The first message compares a digest
 of the plan and the peer list.
 
+With a spare machine the coordinator runs no clients: its polls overloaded the gateway beside it
+([full-wave.md](full-wave.md)). `--host-machines` keeps that arrangement when hosts share machines.
+
 ## Clocks
 
 All clients of one VM run on one machine, so the checks of durability, fencing and connections

@@ -26,6 +26,27 @@ namespace, on a shared 32-vCPU AMD EPYC virtual machine, two runs. Packets count
 
 The gain of packing alone was not isolated; the two loaded rows also differ in bytes.
 
+## Threads
+
+On rented 8-core machines a gateway with 500 VMs forwards about 25,000 packets a second. In a profile of such a
+machine (`perf record -a`), `sendmmsg` took 14% of the samples of the gateway and the clients, TUN writes 13%, and
+the Go scheduler 27%. Both system calls run the kernel's whole forwarding path, so batching them further saves
+little; the costs are one saturated thread and wake-ups.
+
+`BenchmarkEcho` with 8 processors on a machine at a load of 30 to 90, three alternating runs, in thousands of
+packets a second. CPU time is that of the whole test for 20,000 round trips.
+
+| Variant | One at a time | CPU time | 64 bytes | 1,352 bytes |
+|---|---|---|---|---|
+| One TUN reader | 18, 19, 25 | 2.5 to 3.4 s | 377, 443, 541 | 114, 140, 249 |
+| A TUN queue per shard | 17, 18, 21 | 2.5 to 3.8 s | 154, 396, 399 | 182, 189, 206 |
+| And small batches handled by the receiver | 49, 53, 57 | 1.0 to 1.1 s | 341, 403, 406 | 177, 197, 223 |
+
+The benchmark shows no clear gain from the queues, and perhaps a loss of packing: it has one VM, whose flows
+the kernel steers to one queue. They are for many VMs behind a slow forwarding path, where the one reader had a
+backlog; their gain there was not measured apart from other changes. A redirect is acknowledged only after every
+shard has flushed, which keeps the order below.
+
 ## Ending the forwarding
 
 Waiting for the address group, or for a fixed time, would add to every evacuation. The source instead

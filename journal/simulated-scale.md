@@ -19,7 +19,51 @@ of TLS handshakes. It shows how the protocols scale, not how fast a real fleet i
 
 ## Result
 
-One run per size, standby copies off. Bytes are control bytes sent in 5 s, idle or from the notice
+One run per size at commit a3b7600, on an 8-core virtual machine, standby copies off. Bytes are control
+bytes sent per 5 s: idle, or on average from the notices to the last release, which takes 18.5 s.
+
+| | 100 | 400 | 1,000 | Ratio |
+|---|---|---|---|---|
+| Evacuation, median host | 1.76 s | 1.76 s | 1.75 s | 1.01 |
+| Evacuation, worst host | 1.88 s | 1.88 s | 1.91 s | 1.02 |
+| Idle, mean of all hosts | 100 kB | 99 kB | 98 kB | 1.02 |
+| Wave, mean of all hosts | 213 kB | 209 kB | 208 kB | 1.02 |
+| Wave, busiest revoked host | 209 kB | 212 kB | 231 kB | 1.11 |
+| Wave, busiest other host without a catalog replica | 270 kB | 304 kB | 312 kB | 1.16 |
+| Wave, busiest host | 445 kB | 765 kB | 1,498 kB | **3.4** |
+| Wall time | 51 s | 3 min | 8.5 min | |
+
+The busiest host still misses 1.5x. It leads catalog shards, and the 16 shards share a load that grows
+with the wave. Its 300 kB/s are 0.01% of a 25 Gbit/s link. To stay within 1.5x the shards would have to
+grow with the fleet. Their number is part of the disk format and of address allocation, so that was not done.
+
+### Each change alone
+
+These runs counted the first 5 s of the wave, like the first result below.
+
+| Commit, hosts | Change | Idle mean | Wave mean | Busiest |
+|---|---|---|---|---|
+| 0e098cf, 100 | | 115 kB | 482 kB | 1,439 kB |
+| 6e85579, 100 | Neighborhoods of 48 hosts | 98 kB | 452 kB | 1,762 kB |
+| 103548e, 100 | The steps of a replacement are published together | 99 kB | 412 kB | 854 kB |
+| 12b1929, 400 | Both, and disk repairs spread over 3 s | 98 kB | 375 kB | 2,162 kB |
+| df17347, 100 and 400 | Replacements start after the first migrations | 100, 99 kB | 205, 199 kB | 568, 1,109 kB |
+
+The last row is not a saving: most replacements had moved out of the 5 s. The test therefore now counts
+until the last release. A run of 1,000 hosts with the old window was stopped for that reason. The busiest
+host varies from run to run with the number of shards that one host leads.
+
+### Options for the idle traffic
+
+| Option | Assessment |
+|---|---|
+| Followers do not watch each other | 150 possible peers instead of 180; by calculation the ratio stays near 1.8. |
+| A longer heartbeat interval with many peers | Halves the freeze that a host of a large fleet survives unsuspected. |
+| **All hosts of a VM come from 48 that its ID selects** | About 67 peers at every size. It needs no state, does not drift as VMs move, and changes nothing below 49 hosts. Full neighborhoods spill over to the whole fleet. The two extra voters of a group of five still come from anywhere. |
+
+## First result
+
+Before these changes. One run per size, standby copies off. Bytes are control bytes sent in 5 s, idle or from the notice
 on. Repeated runs at 100 and 400 hosts differed by under 5% in times and means.
 
 | | 100 | 400 | 1,000 | Ratio |
@@ -39,7 +83,7 @@ With standby copies (`EVAC_SIMULATION_STANDBY=1`), the worst host takes 340 ms a
 at 400, and the mean wave traffic is 580 kB and 704 kB. That needs 40 MB per host, so 1,000 hosts were
 not run. A fleet of 10 is no baseline: it has too few peers, and sends 420 kB.
 
-The target is met for evacuation time and for the mean traffic of a wave. Two measures miss it:
+The target was met for evacuation time and for the mean traffic of a wave. Two measures missed it:
 
 - **Idle traffic** is heartbeats, one per peer. An agent can have 180 peers: 90 other voters, 45
   owners that it watches and 45 voters that watch it. In a fleet of 100 most of these coincide. The

@@ -52,7 +52,7 @@ type waveResult struct {
 
 // TestWaveCostIsIndependentOfFleetSize revokes a tenth of the hosts, all in one zone, for each size
 // in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000". 1,000 hosts need GOMEMLIMIT=27GiB
-// and 20 minutes.
+// and 10 minutes.
 func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 	hostCounts := cmp.Or(os.Getenv("EVAC_SIMULATION_HOST_COUNTS"), "6")
 	var results []waveResult
