@@ -34,13 +34,39 @@ Commit 678bda3, seeds 21, 22 and 23.
 | `link-collapse` | 1.18, 1.19, 1.20 | 80, 66, 159 | the third **failed** |
 | `dirty-jump` | 1.14, 1.15, 1.15 | 32, 34, 24 | passed |
 
+## Disk writes during a revocation
+
+The slowest write of `capacity` took 98 to 281 ms in 12 runs (seeds 31 to 33 before 0d87a87 was rebased; 161 to 163,
+171 to 173 and 181 to 183 with a build that logged each round of more than 80 ms and each attachment). The guess that
+this was the VM's own pause explains only part of it. The logged rounds that were examined each sent one request per
+replica and waited for one slow answer; none waited for a change of the replica set.
+
+| Part | Evidence |
+|---|---|
+| The VM's own migration | Up to 226 ms: a pause of 30 to 170 ms, and then the attachment, which is a commit and two rounds (median 68 ms, maximum 175 ms, with 20 to 60 runnable threads on 8 cores). |
+| A neighbor that seeds its disk | 204 to 260 ms at 1.7 to 2.0 s, when `capacity` creates VMs; also in the warm-up. Both remote replicas answer late and the local one at once. Batches grow until they take 200 ms and share a connection. The largest is 2 MiB, which is not scaled: two copies take 350 ms on this link and 1.3 ms at 25 Gbit/s. |
+| A lost packet | 278 to 281 ms in the first 0.7 s, in three runs. That is inferred from the 200 ms of a retransmission timeout, and from `tc`: in 13 of 16 shortened runs, the queues towards targets dropped 2 to 61 packets in that second. |
+
+Halving each stream's credit window from 8 to 4 ms did not end the drops (7 of 9 runs, against 6 of 7), so it was
+left alone. The report now has `stationary_disk_write_ms`, which leaves out the first part and the warm-up only.
+
 ## Disk writes after a zone is cut off
 
-A crash of one replica's host stalls writes for 0.8 to 2.0 s. When `faults` cuts off a whole zone, though, the
-VMs that write fastest fall behind for up to 26 s, counted from the scheduled time. In the one run that was
-examined, the median write of every VM took 75 to 240 ms for 40 s, while 35 VMs booted and 108 disks were
-repaired on one shared disk and eight cores. That points at the machine. It has not been confirmed on a larger
-one.
+A crash of one replica's host stalls writes for 0.8 to 2.0 s. When `faults` cuts off a whole zone, the eight VMs
+that write fastest fall behind for up to 26 s, counted from the scheduled time. **That is a queue in the client,
+behind a saturated machine.** The replicas of the zone were removed within 1 to 5 s. Then 39 boots, 108 disk repairs
+and the standby uploads kept about 90 threads runnable on 8 cores for 40 s, with under 5% idle, and the median write of
+the other VMs took 60 to 150 ms. A fast writer's client offers 60 operations a second on 5 connections, each of which
+the guest serves in order, so it falls behind whenever an operation takes more than 83 ms.
+
+| Variant | Seeds | Slowest write | Slowest restart |
+|---|---|---|---|
+| Unchanged | 31, 31, 32 | 18.7, 13.5, 13.6 s | 10.005 (**failed**), 9.1, 8.7 s |
+| `--no-standby` | 31, 32 | 4.9, 11.8 s | 8.9, 9.1 s |
+| Data directories on tmpfs | 31 | 2.1 s | 8.4 s |
+
+Each figure is one run on its own machine, and machines differ by up to a factor of 2. Without a fault, these
+machines are already half busy. The failed restart booted after 8.6 s and took 1.4 s more to answer.
 
 ## Timed runs on a shared 32-core machine
 

@@ -112,6 +112,8 @@ Each seed of `TestRandomFaultsKeepInvariants` ran in its own process, on machine
 | fb5c07d | 100000 to 110239 | 100151, 105764, 107007 (bug 16 or 18); 100422 (16); 101637 (17) |
 | 0d87a87, before a rebase | 200000 to 209999 | none |
 | the same | 7,964 of 210000 to 217999 | 214354 (19) |
+| With the fix of bug 19 | 300000 to 309999 | none |
+| dc3f15d | 1 to 300, six times each | none |
 
 No failure was a lost write or a stale epoch: each had not converged 2 minutes after its faults. An earlier 300 clean
 seeds were too few to show a rate of 1 in 2,000, and 10,000 were too few to show bug 19.
@@ -123,6 +125,8 @@ seeds were too few to show a rate of 1 in 2,000, and 10,000 were too few to show
 | 18 | An acknowledged VM never ran: its groups had no quorum after the loss of **one** host. | A second voter had been cut off during the creation. If the survivor had applied an entry, it no longer sent the snapshot. If it did send it, the receiver could not prove that it had no earlier replica, and waited for the lost host's report. | A candidate sends its applied state. `CreateGroup` first reads every host's boot ID and records it in the configuration, so the late member needs no verification. |
 | 19 | Groups lost two voters, although one host failed. | The other had been [rolled back](rollback-detection.md#late-detection) 26 s earlier, and learned it only now. | A restarted host asks every agent. |
 | 20 | Two concurrent recoveries left two groups (found by reading, then reproduced). | They reached different survivors, and each started the same generation. | A recovery locks the survivors in the order of their IDs before it checks for a quorum. |
+
+The sweep of every step passed again at dc3f15d.
 
 Each has a scripted test that failed before its fix. The five seeds failed 32 of 150 repetitions before the fixes
 (101637 in 25 of 30) and none of 150 after. One more change has no test, because no run showed the state: the

@@ -46,6 +46,7 @@ type checker struct {
 	violations map[string][]string
 	// Samples in milliseconds.
 	pauses, diskWrites        []float64
+	stationaryDiskWrites      []float64
 	evacuationLoad, quietLoad loadMeasures
 	pairCounts, liveCounts    map[string]int // by VM group
 }

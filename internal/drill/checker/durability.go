@@ -30,7 +30,7 @@ func (c *checker) checkDurability(vm *vmHistory) {
 			counts.UnknownDiskOperations++
 		case operation.Write:
 			counts.DiskWrites++
-			c.diskWrites = append(c.diskWrites, convertToMilliseconds(operation.Ended.Sub(operation.Scheduled)))
+			c.measureDiskWrite(vm, interval{operation.Scheduled, operation.Ended})
 		default:
 			counts.DiskReads++
 		}

@@ -34,6 +34,16 @@ func summarizeSamples(samples []float64) Distribution {
 	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(samples)}
 }
 
+// measureDiskWrite samples an acknowledged write. A write is stationary if it was scheduled from
+// time 0 on, and cannot have waited for the pause or the disk attachment of a migration of its VM.
+func (c *checker) measureDiskWrite(vm *vmHistory, write interval) {
+	milliseconds := convertToMilliseconds(write.end.Sub(write.start))
+	c.diskWrites = append(c.diskWrites, milliseconds)
+	if write.start >= c.origin && !slices.ContainsFunc(vm.migrations, func(m *migration) bool { return write.overlaps(m.getPauseWindow()) }) {
+		c.stationaryDiskWrites = append(c.stationaryDiskWrites, milliseconds)
+	}
+}
+
 func (c *checker) summarizeMeasures() {
 	r := c.result
 	for _, revoked := range c.revocations {
@@ -56,6 +66,7 @@ func (c *checker) summarizeMeasures() {
 		r.LiveFraction = new(float64(r.Counts.LiveVMs) / float64(r.Counts.EvacuatedVMs))
 	}
 	r.PauseMS, r.DiskWriteMS = summarizeSamples(c.pauses), summarizeSamples(c.diskWrites)
+	r.StationaryDiskWriteMS = summarizeSamples(c.stationaryDiskWrites)
 	r.LatencyP99MS, r.GuestWriteFraction = c.evacuationLoad.summarizeLoad()
 	r.QuietLatencyP99MS, r.QuietWriteFraction = c.quietLoad.summarizeLoad()
 	if r.Counts.StaleWritesRejected+r.Counts.StalePacketsRejected == 0 && c.hasReturnedStaleOwner() {

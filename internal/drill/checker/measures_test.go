@@ -45,6 +45,17 @@ func TestMeasuresOfLiveMigration(t *testing.T) {
 	}
 }
 
+func TestStationaryDiskWritesExcludeWarmupAndOwnMigration(t *testing.T) {
+	r := newTestRun()
+	for index, write := range [][2]float64{{-2, -1.5}, {1.99, 2.3}, {6, 6.04}} {
+		scheduled, ended := convertSeconds(write[0]), convertSeconds(write[1])
+		r.Add(history.DiskOperation{VM: testVM, Write: true, Block: 4, Value: uint64(index + 2), Scheduled: scheduled, Sent: scheduled, Ended: ended})
+	}
+	result := r.checkHistory()
+	requireMeasure(t, "disk_write_ms.max", &result.DiskWriteMS.Max, 500)
+	requireMeasure(t, "stationary_disk_write_ms.max", &result.StationaryDiskWriteMS.Max, 40)
+}
+
 func TestQuietMeasuresCoverLastQuarterOfWarmup(t *testing.T) {
 	r := newTestRun()
 	r.Add(history.Phase{Time: convertSeconds(-8), Name: history.PhaseWarmup})

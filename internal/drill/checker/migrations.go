@@ -33,6 +33,10 @@ type migration struct {
 	sentBytes           int64
 }
 
+func (m *migration) getPauseWindow() interval {
+	return interval{m.start, m.end.Add(pauseWindowExtension)}
+}
+
 func (vm *vmHistory) getMigration(epoch uint64, source, target string) *migration {
 	index := slices.IndexFunc(vm.migrations, func(m *migration) bool { return m.epoch == epoch })
 	if index < 0 {
@@ -156,7 +160,7 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 	// failedAttempt is the previous migration if a fault of its own hosts aborted it.
 	var failedAttempt *migration
 	for _, m := range vm.migrations {
-		window := interval{m.start, m.end.Add(pauseWindowExtension)}
+		window := m.getPauseWindow()
 		result := MigrationResult{
 			VM: vm.name, Source: m.source, Target: m.target, Epoch: m.epoch, Completed: m.completed, Postcopy: m.postcopy,
 			StartAtSeconds: c.convertToSeconds(m.start), EndAtSeconds: c.convertToSeconds(m.end), SentBytes: m.sentBytes,

@@ -26,21 +26,22 @@ type Result struct {
 	// Warnings name the limits of this run's evidence. They do not fail it.
 	Warnings []string `json:"warnings"`
 
-	LiveFraction       *float64           `json:"live_fraction"`
-	LiveFractionOf     map[string]float64 `json:"live_fraction_of"`
-	EvacuationSeconds  *float64           `json:"evacuation_seconds"`
-	EvacuationRatio    *float64           `json:"evacuation_ratio"`
-	PauseMS            Distribution       `json:"pause_ms"`
-	LatencyP99MS       *float64           `json:"latency_p99_ms"`
-	DiskWriteMS        Distribution       `json:"disk_write_ms"`
-	RestartSeconds     *float64           `json:"restart_seconds"`
-	RedundancySeconds  *float64           `json:"redundancy_seconds"`
-	RefusedPlacements  int                `json:"refused_placements"`
-	Bytes              Bytes              `json:"bytes"`
-	GuestWriteFraction *float64           `json:"guest_write_fraction"`
-	QuietLatencyP99MS  *float64           `json:"quiet_latency_p99_ms"`
-	QuietWriteFraction *float64           `json:"quiet_write_fraction"`
-	ControlPlane       ControlPlane       `json:"control_plane"`
+	LiveFraction          *float64           `json:"live_fraction"`
+	LiveFractionOf        map[string]float64 `json:"live_fraction_of"`
+	EvacuationSeconds     *float64           `json:"evacuation_seconds"`
+	EvacuationRatio       *float64           `json:"evacuation_ratio"`
+	PauseMS               Distribution       `json:"pause_ms"`
+	LatencyP99MS          *float64           `json:"latency_p99_ms"`
+	DiskWriteMS           Distribution       `json:"disk_write_ms"`
+	StationaryDiskWriteMS Distribution       `json:"stationary_disk_write_ms"`
+	RestartSeconds        *float64           `json:"restart_seconds"`
+	RedundancySeconds     *float64           `json:"redundancy_seconds"`
+	RefusedPlacements     int                `json:"refused_placements"`
+	Bytes                 Bytes              `json:"bytes"`
+	GuestWriteFraction    *float64           `json:"guest_write_fraction"`
+	QuietLatencyP99MS     *float64           `json:"quiet_latency_p99_ms"`
+	QuietWriteFraction    *float64           `json:"quiet_write_fraction"`
+	ControlPlane          ControlPlane       `json:"control_plane"`
 
 	Scenario       string  `json:"scenario"`
 	Seed           uint64  `json:"seed"`
