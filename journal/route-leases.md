@@ -58,21 +58,34 @@ the tests set that.
 In two 400-host runs one packet of the source reached a client 121 and 182 ms after the target's first
 reply. `TestFrozenGatewayPassesNoPacketOfSupersededEpoch` reproduces it: it stops a gateway process for
 200 ms, too short to void its leases, while the source sends and the target takes over. Before the fix the
-old packet passed, both with the announcement queued behind it and with none.
+old packet passed.
 
 | Option | Assessment |
 |---|---|
 | The target waits for every gateway's acknowledgement | A slow gateway stretches every pause. Not built. |
-| Handle announcements ahead of queued packets | A full socket drops the announcement, which is exactly the overloaded case. It would also reject the source's last packets in a healthy cutover. Not built. |
-| Drop every packet older than a bound | Safe, but each scheduling delay of a gateway becomes a TCP timeout for all VMs. Not built. |
-| Send times in the datagram | Also covers delay in the network, but needs a clock estimate per pair, and a link with a standing queue would pass nothing. Not built. |
-| **Hold a packet older than 40 ms until its sender confirms** | Does not depend on any message arriving. A running VM loses one round trip and no packet. Chosen. |
+| Handle announcements ahead of the packets of the same socket | A full socket drops the announcement, which is exactly the overloaded case. Not built. |
+| Drop every packet older than a bound | Each scheduling delay of a gateway becomes a TCP timeout for all VMs. Not built. |
+| Hold a packet older than 40 ms until its sender confirms that it still runs | Safe even if every announcement is lost, and was the first fix (commit 17a2dec). **It collapses under overload**, see below. |
+| The same, with confirmations recorded ahead of the shards' queues | No better. Not committed. |
+| **A second socket for announcements, read before forwarding** | Packets cannot delay or fill it, and a backlog costs nothing extra. Chosen. |
 
-The age counts from the kernel's receive timestamp. A later packet of the same epoch also confirms, so a busy
-VM needs no extra message. 40 ms leaves 60 ms of the checker's allowance for the network.
+A gateway reads the fence socket every 5 ms while it forwards, and applies a fence 30 ms after its kernel
+timestamp, so that the source's last packets still pass a gateway that is slightly behind. The sum of at most
+40 ms leaves 60 ms of the checker's allowance for the network. The price is one more UDP port, and that safety
+depends on one copy of the announcement or the redirect arriving. A stall of the gateway's whole machine delays
+packets before the timestamp, and so counts as network delay.
 
-The price: if a gateway lags by more than 40 ms at a cutover, the source's last packets are dropped and the
-target retransmits them. `TestCutoversUnderLoadLoseNoPacket` assumed that they always pass, and failed once on
-a loaded machine after the change. It now pauses the source with no output in flight, and changes the route
-while input is in flight. A freeze of the gateway's whole machine delays packets before the timestamp, and so
-counts as network delay.
+The first fix passed its tests and five rehearsals. Its defect was found only after a 400-host run had failed on a
+starved gateway ([full-wave.md](full-wave.md)). A temporary test then sent 25,000 UDP echoes a second to 250 VMs,
+through a gateway process that was stopped and continued in a cycle. The table has the share that was answered within
+the 3 s of the load, in two runs each. Each variant ran beside one without a check, on a machine at a load of 35 to 70.
+
+| Stopped / running | No check (six runs) | Confirmations | Recorded ahead | Fence socket |
+|---|---|---|---|---|
+| 60 / 15 ms | 95 to 99% | 49, 62% | 0, 21% | 97, 97% |
+| 60 / 6 ms | 72 to 97% | 5, 13% | 15, 15% | 87, 89% |
+| 60 / 2 ms | 32 to 69% | 8, 10% | 7, 10% | 32, 40% |
+| 30 / 1 ms | 47 to 98% | 40, 64% | 70, 75% | 61, 80% |
+
+At 10,000 echoes a second the confirmations looked harmless in one of two runs. They need a round trip whose answer is
+read within 40 ms, and a saturated gateway rarely manages that.

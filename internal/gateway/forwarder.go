@@ -22,17 +22,17 @@ const (
 
 // forwarder moves packets between the TUN device and the overlay. Inbound is towards guests.
 type forwarder struct {
-	socket    *tunnel.Socket
-	leases    *routelease.Client
-	table     *routelease.Table
-	vmNetwork netip.Prefix
+	socket, fenceSocket *tunnel.Socket
+	leases              *routelease.Client
+	table               *routelease.Table
+	vmNetwork           netip.Prefix
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 
 	staleCount, staleAnnouncementCount, invalidCount, writeFailureCount atomic.Int64
 	forwardedPacketCount, forwardedByteCount                            atomic.Int64
 
-	confirmations confirmationTable
+	fences fenceReader
 
 	shards      []*shard
 	freeBatches sync.Pool
@@ -70,8 +70,12 @@ type shard struct {
 func getShardCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) }
 
 // newForwarder creates a shard for each queue of device.
-func newForwarder(device tunDevice, socket *tunnel.Socket, leases *routelease.Client, vmNetwork netip.Prefix) *forwarder {
-	f := &forwarder{socket: socket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork, packetHeld: make(chan struct{}, 1)}
+func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, vmNetwork netip.Prefix) *forwarder {
+	f := &forwarder{
+		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork,
+		packetHeld: make(chan struct{}, 1),
+	}
+	f.fences.table, f.fences.receiver = f.table, fenceSocket.NewReceiver()
 	f.freeBatches.New = func() any { return new(messageBatch) }
 	for _, queue := range device {
 		f.shards = append(f.shards, &shard{
@@ -135,7 +139,7 @@ func (f *forwarder) getStats() Stats {
 		ForwardedBytes:             f.forwardedByteCount.Load(),
 		UnroutablePackets:          droppedCount,
 		InvalidPackets:             f.invalidCount.Load(),
-		InvalidDatagrams:           f.socket.GetInvalidDatagramCount(),
+		InvalidDatagrams:           f.socket.GetInvalidDatagramCount() + f.fenceSocket.GetInvalidDatagramCount(),
 		SendFailures:               f.socket.GetSendFailureCount() + f.writeFailureCount.Load(),
 		RouteCount:                 f.table.CountValidRoutes(),
 	}

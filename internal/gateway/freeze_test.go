@@ -16,6 +16,7 @@ import (
 
 	"evac/internal/ids"
 	"evac/internal/overlay"
+	"evac/internal/overlay/tunnel"
 	"evac/internal/pki"
 )
 
@@ -52,6 +53,19 @@ func (c *testCluster) startGatewayProcess() (runWhileFrozen func(action func()))
 		action()
 		time.Sleep(freezeDuration)
 		c.requireSuccess(child.Process.Signal(syscall.SIGCONT))
+	}
+}
+
+// fillOverlaySocket sends invalid datagrams to gateway 0. 30,000 exceed its receive buffer.
+func (c *testCluster) fillOverlaySocket(datagramCount int) {
+	node := getNodeAddress(10)
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(node.Addr(), node.Port()+tunnel.PortOffset)))
+	c.requireSuccess(err)
+	defer connection.Close()
+	datagram := make([]byte, maxUDPPayloadSize)
+	for range datagramCount {
+		_, err = connection.Write(datagram)
+		c.requireSuccess(err)
 	}
 }
 
@@ -95,7 +109,7 @@ func (m markerClient) requireMarker(expected byte) {
 }
 
 func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
-	for name, isAnnounced := range map[string]bool{"announcement is queued": true, "announcement is lost": false} {
+	for name, fillerCount := range map[string]int{"socket has room": 0, "socket is full": 30000} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			runWhileFrozen := c.startGatewayProcess()
@@ -105,12 +119,12 @@ func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
 			runWhileFrozen(func() {
 				client.sendMarker(source, 1)
 				source.Hold()
-				if isAnnounced {
-					startEchoGuest(target)
-				}
+				c.fillOverlaySocket(fillerCount)
+				startEchoGuest(target)
 			})
-			time.Sleep(freezeDuration)
-			startEchoGuest(target)
+			// The marker must not be dropped by a socket that is still full.
+			c.waitUntilStats("the old packet is rejected", 0, func(stats Stats) bool { return stats.StalePacketsRejected == 1 })
+			c.waitUntil("the target answers", func() bool { return exchangePackets(c.dialGuest(1), 0, 1, 16, time.Second) == nil })
 			client.sendMarker(target, byte(targetEpoch))
 			client.requireMarker(byte(targetEpoch))
 		})

@@ -9,12 +9,11 @@
 // pass the same checks without entering the kernel.
 //
 // A live migration waits for no gateway, so a gateway with a backlog can hold packets whose sender
-// has been superseded, ahead of the announcement or without one. It therefore forwards a guest's
-// packet only within 40 ms of the kernel's arrival time of that packet, of a later one under the same
-// epoch, or of a confirmation, which it requests. The source of a migration sends none of these after
-// its pause. A backlog thus costs a running VM one round trip and no packet.
+// has been superseded, ahead of the announcement. Each announcement therefore also goes to a fence
+// socket, which the gateway reads before it forwards. No packet of an older epoch passes later than
+// 40 ms after the announcement reached the kernel.
 //
-// The lease and the age are checked for each packet immediately before its write to the device. User
+// The lease and the fences are checked for each packet immediately before its write to the device. User
 // space cannot make the check and the write atomic: a process that is stopped within those few
 // instructions completes that one write when it continues.
 package gateway
@@ -99,11 +98,18 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer members.Leave()
-	socket, err := tunnel.Listen(tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members, RecordsArrivalTimes: true})
+	socketConfig := tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members}
+	socket, err := tunnel.Listen(socketConfig)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
+	socketConfig.IsFenceSocket = true
+	fenceSocket, err := tunnel.Listen(socketConfig)
+	if err != nil {
+		return err
+	}
+	defer fenceSocket.Close()
 	peers, err := transport.New(transport.Config{
 		Host: host, Address: config.Address, Network: transport.SystemNetwork{}, Authority: config.Authority,
 		Scheduler: scheduler, Resolve: members.Resolve, Logger: logger,
@@ -116,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	defer leases.Close()
 	defer members.Subscribe(leases.DiscoverAgent)()
 
-	f := newForwarder(device, socket, leases, vmNetwork)
+	f := newForwarder(device, socket, fenceSocket, leases, vmNetwork)
 	getStats := func() Stats {
 		stats := f.getStats()
 		for _, member := range members.ListMembers() {
@@ -146,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		f.runRetries(workerCtx)
 		return nil
 	})
-	<-workerCtx.Done()
+	f.fences.runIdleReads(workerCtx)
 	device.stopReceiving()
 	_ = socket.Close()
 	if err := workers.Wait(); ctx.Err() == nil {

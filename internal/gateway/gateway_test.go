@@ -57,15 +57,11 @@ func TestCutoversUnderLoadLoseNoPacket(t *testing.T) {
 	defer stopLoad()
 	var clients errgroup.Group
 	var windowCount atomic.Int64
-	var exchanges sync.RWMutex // Each client holds a read lock while it has packets in flight.
 	for index := range 8 {
 		connection, size := c.dialGuest(1), 16+index*190
 		clients.Go(func() error {
 			for first := uint64(0); ctx.Err() == nil; first += 16 {
-				exchanges.RLock()
-				err := exchangePackets(connection, first, 16, size, testTimeout)
-				exchanges.RUnlock()
-				if err != nil {
+				if err := exchangePackets(connection, first, 16, size, testTimeout); err != nil {
 					return err
 				}
 				windowCount.Add(1)
@@ -79,12 +75,9 @@ func TestCutoversUnderLoadLoseNoPacket(t *testing.T) {
 		c.waitUntil("clients make progress", func() bool { return windowCount.Load() > previousCount+20 })
 		owner := c.agents[(epoch+1)%2]
 		target := owner.openPort(1, epoch)
-		// A slow gateway forwards no output of a paused source, so none is in flight at the pause.
-		exchanges.Lock()
 		source.Hold()
-		exchanges.Unlock()
-		// The clients' next windows are held, or still in flight when the route changes.
-		time.Sleep(time.Duration(epoch%5) * time.Millisecond)
+		// The pause lasts until the source's output has passed the gateways, however slow they are.
+		c.waitUntilIdle(&windowCount)
 		if epoch%4 < 2 {
 			startEchoGuest(target)
 		}
@@ -106,6 +99,12 @@ func TestCutoversUnderLoadLoseNoPacket(t *testing.T) {
 		if stats, err := c.getStats(index); err != nil || stats.StalePacketsRejected != 0 || stats.RouteCount != 1 {
 			t.Errorf("gateway %d has stats %+v, error %v", index, stats, err)
 		}
+	}
+}
+
+func (c *testCluster) waitUntilIdle(progress *atomic.Int64) {
+	for previous := int64(-1); previous != progress.Load(); time.Sleep(50 * time.Millisecond) {
+		previous = progress.Load()
 	}
 }
 
@@ -144,7 +143,6 @@ func TestGuestsReachEachOtherOnlyFromTheirOwnAddress(t *testing.T) {
 			markers <- packet[27]
 		}
 	})
-	startEchoGuest(sender)
 	c.createAddress(1)
 	c.createAddress(2)
 	misconfigured.SendPackets([][]byte{buildPacket(getVMAddress(3), getVMAddress(2), 1)})
@@ -177,7 +175,6 @@ func TestHeldPacketOfSupersededEpochIsDropped(t *testing.T) {
 		}
 	})
 	c.createAddress(2)
-	startEchoGuest(successor)
 	successor.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
 	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })
 	if epoch := <-markers; epoch != 2 {

@@ -31,8 +31,8 @@ type holdQueue struct {
 	byteCount int
 }
 
-// holdQueues keeps packets that cannot be forwarded yet, in order per key. Only droppedCount is safe
-// for concurrent use. The zero value is empty.
+// holdQueues keeps packets that have no valid route, in order per key. Only droppedCount is safe for
+// concurrent use. The zero value is empty.
 type holdQueues[Key comparable] struct {
 	queues       map[Key]*holdQueue
 	byteCount    int
@@ -63,29 +63,26 @@ func (h *holdQueues[Key]) holdPacket(key Key, message tunnel.Message) {
 	h.byteCount += size
 }
 
-// retryPackets calls retryQueue for every key. It reports whether packets remain.
+// retryPackets drops expired packets and offers the others to consume, in order, until it returns
+// false for a key. It reports whether packets remain.
 func (h *holdQueues[Key]) retryPackets(consume func(Key, tunnel.Message) bool) bool {
-	for key := range h.queues {
-		h.retryQueue(key, consume)
+	now := time.Now()
+	for key, queue := range h.queues {
+		for len(queue.packets) > 0 {
+			packet := queue.packets[0]
+			if now.Sub(packet.arrivalTime) > maxHoldDuration {
+				h.droppedCount.Add(1)
+			} else if !consume(key, packet.message) {
+				break
+			}
+			queue.packets[0] = heldPacket{}
+			queue.packets = queue.packets[1:]
+			queue.byteCount -= packet.getSize()
+			h.byteCount -= packet.getSize()
+		}
+		if len(queue.packets) == 0 {
+			delete(h.queues, key)
+		}
 	}
 	return len(h.queues) > 0
-}
-
-// retryQueue drops the expired packets of key, which must have packets, and offers the others to
-// consume, in order, until it returns false.
-func (h *holdQueues[Key]) retryQueue(key Key, consume func(Key, tunnel.Message) bool) {
-	queue := h.queues[key]
-	for len(queue.packets) > 0 {
-		packet := queue.packets[0]
-		if time.Since(packet.arrivalTime) > maxHoldDuration {
-			h.droppedCount.Add(1)
-		} else if !consume(key, packet.message) {
-			return
-		}
-		queue.packets[0] = heldPacket{}
-		queue.packets = queue.packets[1:]
-		queue.byteCount -= packet.getSize()
-		h.byteCount -= packet.getSize()
-	}
-	delete(h.queues, key)
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/netip"
-	"time"
 
 	"evac/internal/overlay/tunnel"
 	"evac/internal/routelease"
@@ -39,19 +38,12 @@ func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message)
 }
 
 // retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
-// delay, so a packet from a guest is dropped unless its epoch is still accepted, and waits for a
-// confirmation like any other delayed packet.
+// delay, so a packet from a guest is dropped unless its epoch is still accepted.
 func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
 	if message.Kind == tunnel.KindFromGuest {
-		if _, verdict := s.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict != routelease.VerdictAccepted {
+		if _, verdict := s.fences.judgePacket(message); verdict != routelease.VerdictAccepted {
 			s.inboundHeld.droppedCount.Add(1)
 			return true
-		}
-		if time.Until(s.confirmations.getDeadline(message)) <= 0 {
-			if _, hasRoute := s.table.GetRoute(destination); hasRoute && s.confirmations.startRequest(message) {
-				s.writer.Append(message.From, tunnel.Record{Kind: tunnel.KindConfirmRequest, VM: message.VM, Epoch: message.Epoch})
-			}
-			return false
 		}
 	}
 	return s.tryInboundLocked(destination, message)

@@ -78,17 +78,12 @@ func (s *shard) handleMessages(messages []tunnel.Message) {
 	s.outboundMu.Lock()
 	defer s.outboundMu.Unlock()
 	for _, message := range messages {
-		hasHeldPackets := s.outboundHeld.hasPackets(message.VM)
 		switch message.Kind {
 		case tunnel.KindFromGuest:
-			if hasHeldPackets || !s.tryOutboundLocked(message.VM, message) {
-				s.confirmations.recordEvidence(message)
+			if s.outboundHeld.hasPackets(message.VM) || !s.tryOutboundLocked(message.VM, message) {
 				s.outboundHeld.holdPacket(message.VM, message)
 				workqueue.Notify(s.packetHeld)
 			}
-		case tunnel.KindConfirm:
-			s.confirmations.recordEvidence(message)
-			workqueue.Notify(s.packetHeld) // A packet for another guest may wait in inboundHeld.
 		case tunnel.KindAnnounce:
 			if route, verdict := s.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict == routelease.VerdictStale {
 				s.staleAnnouncementCount.Add(1)
@@ -104,23 +99,19 @@ func (s *shard) handleMessages(messages []tunnel.Message) {
 				s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
 			}
 		}
-		if hasHeldPackets {
-			s.outboundHeld.retryQueue(message.VM, s.tryOutboundLocked)
-		}
 	}
 	s.flushRepliesLocked()
 }
 
-// tryOutboundLocked forwards or rejects a guest's packet, or returns false if its VM has no lease or
-// its sender must first confirm that it still runs the VM.
-func (s *shard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) bool {
+// tryOutboundLocked forwards or rejects a guest's packet, or returns false if its VM has no lease.
+func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	source, destination, ok := tunnel.ParseAddresses(message.Payload)
 	if !ok {
 		s.invalidCount.Add(1)
 		return true
 	}
-	isForGuest, deadline := s.vmNetwork.Contains(destination), s.confirmations.getDeadline(message)
-	route, verdict := s.table.ObserveOwner(vm, message.From, message.Epoch)
+	isForGuest := s.vmNetwork.Contains(destination)
+	route, verdict := s.fences.judgePacket(message)
 	switch {
 	case verdict == routelease.VerdictNoLease:
 		return false
@@ -129,11 +120,6 @@ func (s *shard) tryOutboundLocked(vm ids.VMID, message tunnel.Message) bool {
 		s.reportStaleLocked(message.From, route)
 	case source != route.Address:
 		s.invalidCount.Add(1)
-	case time.Until(deadline) <= 0:
-		if s.confirmations.startRequest(message) {
-			s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindConfirmRequest, VM: vm, Epoch: message.Epoch})
-		}
-		return false
 	case isForGuest:
 		s.inboundMu.Lock()
 		s.routeInboundLocked(destination, message)

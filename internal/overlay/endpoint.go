@@ -193,10 +193,6 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message) {
 			for _, port := range e.getPorts(message.VM) {
 				port.handleRedirectAck(message.From, message.Epoch)
 			}
-		case tunnel.KindConfirmRequest:
-			for _, port := range e.getPorts(message.VM) {
-				port.handleConfirmRequest(message.From, message.Epoch)
-			}
 		case tunnel.KindStale:
 			for _, port := range e.getPorts(message.VM) {
 				port.handleStaleReport(message.Epoch)

@@ -123,7 +123,7 @@ func (p *Port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) 
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	interval := minRedirectInterval
-	p.sendToGateways(p.listUnredirectedGateways(), redirect)
+	p.endpoint.socket.SendFence(p.listUnredirectedGateways(), redirect)
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
@@ -138,7 +138,7 @@ func (p *Port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) 
 			return fmt.Errorf("forward VM %s: gateways %v have not acknowledged epoch %d: %w", p.vm, pending, epoch, ctx.Err())
 		case <-p.redirectAcknowledged:
 		case <-timer.C:
-			p.sendToGateways(pending, redirect)
+			p.endpoint.socket.SendFence(pending, redirect)
 			interval = min(2*interval, maxRedirectInterval)
 			timer.Reset(interval)
 		}
@@ -205,15 +205,6 @@ func (p *Port) handleRedirectAck(gateway ids.HostID, epoch ids.Epoch) {
 	workqueue.Notify(p.redirectAcknowledged)
 }
 
-// handleConfirmRequest sends its answer under mu, so that no confirmation is sent after Hold returns.
-func (p *Port) handleConfirmRequest(gateway ids.HostID, epoch ids.Epoch) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if epoch == p.epoch && p.deliver != nil {
-		p.sendToGateways([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindConfirm, VM: p.vm, Epoch: epoch})
-	}
-}
-
 func (p *Port) handleStaleReport(currentEpoch ids.Epoch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -235,20 +226,12 @@ func (p *Port) buildAnnouncement() tunnel.Record {
 
 func (p *Port) sendAnnouncement() {
 	if p.isDelivering() {
-		p.sendToGateways(p.endpoint.gateways.appendHeardWithin(nil, gatewayRetention), p.buildAnnouncement())
+		p.endpoint.socket.SendFence(p.endpoint.gateways.appendHeardWithin(nil, gatewayRetention), p.buildAnnouncement())
 	}
 }
 
 func (p *Port) stopAnnouncementLocked() {
 	if p.announcementTimer != nil {
 		p.announcementTimer.Stop()
-	}
-}
-
-func (p *Port) sendToGateways(gateways []ids.HostID, record tunnel.Record) {
-	writer := p.endpoint.socket.AcquireWriter()
-	defer writer.Release()
-	for _, gateway := range gateways {
-		writer.Append(gateway, record)
 	}
 }

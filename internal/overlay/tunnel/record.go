@@ -7,6 +7,9 @@
 //
 // A datagram fits a 1,500-byte link over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
 // from one Writer to one host are sent in order. Delivery is best effort.
+//
+// A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
+// KindRedirect of a change of owner, and no packets.
 package tunnel
 
 import (
@@ -47,10 +50,6 @@ const (
 	KindRedirectAck
 	// KindStale tells an agent that the gateway rejects the epochs below Epoch.
 	KindStale
-	// KindConfirmRequest asks an agent whether it still runs the VM under Epoch.
-	KindConfirmRequest
-	// KindConfirm answers KindConfirmRequest. It is sent only before the owner's pause.
-	KindConfirm
 )
 
 // Record is one message.
@@ -85,7 +84,7 @@ func appendRecord(plaintext []byte, record Record) []byte {
 // Message is a received record.
 type Message struct {
 	From ids.HostID
-	// ArrivalTime is when the kernel received the datagram, if Config.RecordsArrivalTimes is set.
+	// ArrivalTime is when the kernel received the datagram, on a fence socket.
 	ArrivalTime time.Time
 	Record
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,12 +17,13 @@ import (
 	"evac/internal/linksched"
 	"evac/internal/membership"
 	"evac/internal/pki"
-	"evac/internal/transport"
 )
 
 const (
 	// PortOffset is the distance from a node's port to its overlay port.
 	PortOffset = 2
+	// FencePortOffset is the distance from a gateway's port to that of its fence socket.
+	FencePortOffset = 3
 	// socketBufferBytes absorbs a flushed hold queue or a scheduling delay of hundreds of ms.
 	socketBufferBytes = 16 << 20
 	// batchSize is the number of datagrams in one recvmmsg or sendmmsg call.
@@ -43,8 +43,8 @@ type Config struct {
 	Members   membership.Directory
 	// Scheduler, if not nil, counts all traffic as linksched.ClassGuestIO.
 	Scheduler *linksched.Scheduler
-	// RecordsArrivalTimes enables Message.ArrivalTime.
-	RecordsArrivalTimes bool
+	// IsFenceSocket selects FencePortOffset and enables Message.ArrivalTime.
+	IsFenceSocket bool
 }
 
 // Socket is a node's overlay socket.
@@ -92,9 +92,16 @@ func transferDatagrams(trap, fd uintptr, headers []messageHeader) (int, syscall.
 	}
 }
 
+func getPortOffset(isFence bool) uint16 {
+	if isFence {
+		return FencePortOffset
+	}
+	return PortOffset
+}
+
 // Listen binds the overlay port.
 func Listen(config Config) (*Socket, error) {
-	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+PortOffset)
+	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+getPortOffset(config.IsFenceSocket))
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return nil, fmt.Errorf("bind overlay socket: %w", err)
@@ -103,7 +110,7 @@ func Listen(config Config) (*Socket, error) {
 	if err == nil {
 		err = raw.Control(enlargeBuffers)
 	}
-	if err == nil && config.RecordsArrivalTimes {
+	if err == nil && config.IsFenceSocket {
 		err = enableTimestamps(raw)
 	}
 	if err != nil {
@@ -146,53 +153,3 @@ func (s *Socket) GetInvalidDatagramCount() int64 { return s.invalidDatagramCount
 
 // GetSendFailureCount returns the number of datagrams that had no address or that the kernel refused.
 func (s *Socket) GetSendFailureCount() int64 { return s.sendFailureCount.Load() }
-
-// Receive passes batches of messages to handleBatch, in order of arrival, until the socket fails or
-// is closed (net.ErrClosed). The messages are valid during the call. Only one goroutine may receive.
-func (s *Socket) Receive(handleBatch func([]Message)) error {
-	var (
-		batch      datagramBatch
-		plaintexts [batchSize][maxDatagramSize]byte
-		controls   [batchSize][controlBufferBytes]byte
-		messages   []Message
-		count      int
-		errno      syscall.Errno
-	)
-	batch.initialize()
-	receiveBatch := func(fd uintptr) bool {
-		for i := range batch.headers {
-			batch.headers[i].header.Control = &controls[i][0]
-			batch.headers[i].header.SetControllen(controlBufferBytes)
-		}
-		count, errno = transferDatagrams(unix.SYS_RECVMMSG, fd, batch.headers[:])
-		return errno != unix.EAGAIN
-	}
-	for {
-		if err := s.raw.Read(receiveBatch); err != nil {
-			return err
-		} else if errno != 0 {
-			return fmt.Errorf("receive on overlay socket: %w", errno)
-		}
-		messages = messages[:0]
-		wireBytes := 0
-		for i := range count {
-			sealed := batch.buffers[i][:batch.headers[i].length]
-			wireBytes += len(sealed) + wireOverheadBytes
-			plaintext, from, err := s.opener.Open(plaintexts[i][:0], sealed)
-			if err == nil {
-				var arrivalTime time.Time
-				if s.config.RecordsArrivalTimes {
-					arrivalTime = transport.ParseArrivalTime(controls[i][:batch.headers[i].header.Controllen])
-				}
-				messages, err = decodeMessages(messages, from, arrivalTime, plaintext)
-			}
-			if err != nil {
-				s.invalidDatagramCount.Add(1)
-			}
-		}
-		if s.config.Scheduler != nil {
-			s.config.Scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
-		}
-		handleBatch(messages)
-	}
-}

@@ -17,6 +17,8 @@ type Writer struct {
 	socket       *Socket
 	pending      [batchSize]pendingDatagram
 	pendingCount int
+	// isFence directs the pending datagrams to fence sockets.
+	isFence bool
 
 	batch datagramBatch
 	// addresses is large enough for both address families.
@@ -44,6 +46,18 @@ func (s *Socket) NewWriter() *Writer {
 
 // AcquireWriter returns a pooled writer. The caller must call Release.
 func (s *Socket) AcquireWriter() *Writer { return s.writers.Get().(*Writer) }
+
+// SendFence sends record to both sockets of each gateway.
+func (s *Socket) SendFence(gateways []ids.HostID, record Record) {
+	w := s.AcquireWriter()
+	defer w.Release()
+	for _, w.isFence = range [...]bool{true, false} {
+		for _, gateway := range gateways {
+			w.Append(gateway, record)
+		}
+		w.Flush()
+	}
+}
 
 // Release flushes w and returns it to the pool.
 func (w *Writer) Release() {
@@ -131,5 +145,5 @@ func (w *Writer) setDestination(index int, node netip.AddrPort) {
 		header.Namelen = unix.SizeofSockaddrInet6
 	}
 	// The port has the same offset in both families.
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&storage.Port))[:], node.Port()+PortOffset)
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&storage.Port))[:], node.Port()+getPortOffset(w.isFence))
 }
