@@ -1,8 +1,9 @@
 # The full wave on 400 machines
 
-**`ferrowood` does not pass yet.** Every VM stays live and the worst host is done in 22 s, but the
-pause and commit latency targets are missed, and 36 migrations have no pause sample. Every figure
-here is at scale 1/256 (97.7 Mbit/s links), seed 1.
+**`ferrowood` does not pass yet.** In its last complete run every VM stayed live and the worst host was
+done in 22 s, but the pause and commit latency targets were missed, and 36 migrations had no pause sample.
+The [later fixes](#after-run-11) were measured on 36 hosts only, because the one further attempt on 400
+ended in its setup. Every figure here is at scale 1/256 (97.7 Mbit/s links), seed 1.
 
 ## Setup
 
@@ -77,13 +78,13 @@ notices, and the p99 of disk writes fell from 20 s to 306 ms.
 **A gateway that lags can pass an old epoch (runs 5 and 6).** In each run one packet of the source
 reached a client 121 or 182 ms after the target's first reply; the checker allows 100 ms. The likely
 cause is that the packet waited in one gateway's socket, ahead of the announcement, while the reply
-took another gateway. A live migration does not wait for the gateways. It did not recur in runs 8 and
-10, but nothing rules it out while a gateway is overloaded.
+took another gateway. A live migration does not wait for the gateways. A frozen gateway reproduces it, and
+[route-leases.md](route-leases.md) has the fix.
 
 **Back-to-back drills collided (run 7).** The kernel frees a sandbox's tunnels some seconds after its
 end. The testbed now waits for that.
 
-## What is left
+## The pause in run 8
 
 The pause in run 8 depends on the machine of the VM's clients, taken here from the migration's source:
 
@@ -93,8 +94,56 @@ The pause in run 8 depends on the machine of the VM's clients, taken here from t
 | 3, 6 and 10 | 225 | 326 to 757 ms | 2,384 ms |
 | The other eight | 430 | 85 to 188 ms | 775 ms |
 
-33 of the 36 unprobed cutovers belong to machine 0, the only one whose gateway dropped packets. The
-next steps are a coordinator without clients, and a profile of the gateway under 9,000 probes a second.
-They will not be enough for 100 ms on these machines: in the first seconds of a notice a two-core
-source has under a quarter of its time idle, and the agents of two sampled sources measured cutovers
-of 10 to 141 ms. The commit latency probably has the same cause; that was not isolated.
+33 of the 36 unprobed cutovers belong to machine 0, the only one whose gateway dropped packets. Their
+probes had started. Probably a lost reply of the old epoch was retransmitted only after the sample's window.
+
+## After run 11
+
+A rehearsal now has 36 hosts, 540 VMs, one gateway, a warm-up of 55 s, four notices and one revoked target.
+Its gateway carries the load of one of the 12 in `ferrowood`. The coordinator has its own machine, except in
+run 14. Runs 12 to 16 logged each commit and sync in a temporary patch. In all six rehearsals every VM stayed
+live, every promise held, every cutover was probed, and the verdict was "failed: pause".
+
+| Run | Commit | Machines for hosts | Worst host | Pause p50 / p99 | Pauses over 100 ms | Commit p99 |
+|---|---|---|---|---|---|---|
+| 12 | d316fb5 | 36 × 2 cores | 13.0 s | 51 / 155 ms | 7 of 76 | 59 ms |
+| 13 | 0d87a87 | 36 × 2 | 15.3 s | 70 / 244 ms | about a third | 39 ms |
+| 14 | 0d87a87 | 9 × 8 | 14.6 s | 46 / 129 ms | 1 of 77 | 57 ms |
+| 15 | df17347 with 56736e4, clients at normal priority | 36 × 2 | 17.4 s | 40 / 171 ms | 1 of 75 | 31 ms |
+| 16 | df17347 with 56736e4 | 36 × 2, those of run 15 | 8.8 s | 34 / 109 ms | 1 of 82 | 37 ms |
+| 17 | 4d7469c, `ferrowood` | 134 × 6, for 400 hosts | | | | could not run |
+| 18 | 01db44c | 36 × 2 | 18.9 s | 34 / 152 ms | 1 of 75 | 50.1 ms |
+
+The commit p99 is interpolated in buckets that double. The exact values of runs 12 to 16 were 51, 33, 42, 27
+and 34 ms. Each run but 16 had new machines, so differences between rows include the machines.
+
+**Slow commits came from one burst (run 12).** A proposal waited for the event loop for 6 ms at p99, and a sync
+took 10 to 15 ms, so neither explained it. The slow commits began 90 ms after the notices, when every disk with
+a replica on a revoked host changed its replica set, and every change was published to the catalog. Spreading
+the repairs over 3 s and publishing a replacement's steps together took the exact p99 from 51 to 33 ms (run 13);
+the two were not measured apart. The repairs have since moved behind the first migrations. In run 14 the remaining
+burst was the summaries of new leaders, which now wait too. Run 18 had no patch, so its 50.1 ms are unexplained.
+
+**The client machine limited run 13.** Its sources measured cutovers of 9 to 47 ms, while the client machine
+lost a quarter of its time to neighbours and used 1.6 times the CPU of run 12. The guess that the clients'
+raised priority starved the machine's tunnel was wrong: run 16, with that priority, was no worse than run 15.
+The gateway now wakes one thread less for most packets ([overlay-data-path.md](overlay-data-path.md)).
+
+**The pauses that remain are on the hosts.** A gap that coincides with gaps of other hosts' VMs points to the
+clients; none of the three did. Run 15: a post-copy of a VM that dirties 4 GiB/s at full scale. Run 16: a cutover to a
+host on which other VMs stalled too. Run 18: repeated gaps of one VM on its target, in the second after its
+migration had ended, while that machine lost half of its time to neighbours. Three samples in 232 are 1.3%, against the 1% that the limit allows.
+
+**Run 17 ended in its setup.** Starting 413 machines takes about five minutes, which the budget did not cover, so
+three hosts, one of each zone, shared a machine. 6,000 VMs were created in 19.9 s, none refused. One client machine
+then lost 40 to 55% of its time to neighbours, and sent 5,500 packets a second where the other eleven sent 13,000 to
+17,500. Its connections were not open after the drill's timeout of 90 s. The gateway of that commit made it worse, or
+may have caused it: its first fix for late packets collapsed under overload ([route-leases.md](route-leases.md)).
+The rest of the budget did not cover another start and run.
+
+## What is left
+
+- A complete run at a current commit. The neighborhoods of [simulated-scale.md](simulated-scale.md) affect only
+  fleets of over 48 hosts, so no wave or crash on real hosts has tested them.
+- One slow client machine of twelve spoils 8% of the samples. Rent spare ones, and drop the slowest under load
+  before the hosts are started.
