@@ -143,8 +143,8 @@ func (r *Region) markPresentLocked(page uint32) bool {
 	return wasRequested
 }
 
-// finishIfCompleteLocked releases the resources for installing pages. Because that takes up to
-// 8 ms, it waits for Activate, which ends the pause.
+// finishIfCompleteLocked releases the resources for installing pages. Because that takes about
+// 15 ms per GiB, it waits for Activate, which ends the pause.
 func (r *Region) finishIfCompleteLocked() {
 	if r.incoming.isActive && r.incoming.missing.GetCount() == 0 && !r.isClosed {
 		r.incoming.installing = nil

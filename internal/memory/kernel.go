@@ -122,7 +122,7 @@ func (k *kernelBackend) finishWrites() {
 	if mapping == nil {
 		return
 	}
-	k.pageTables.dropEntries(k.pageTables.used)
+	k.pageTables.closeSet()
 	_ = unix.Munmap(mapping)
 	_ = k.userfaultfd.Close()
 }
