@@ -19,7 +19,8 @@ const (
 	minWindowFrames = 4
 	// sharedWindowBytes bounds the unacknowledged data of all senders of a host, beyond the
 	// round-trip time, because a slow target holds that data in memory. Each flow may still have
-	// reservedWindowFrames, so a stalled target does not stop the other migrations.
+	// reservedWindowFrames, so a stalled target does not stop the other migrations. A sole sender
+	// keeps its whole window, which absorbs the scheduling delays of the target.
 	sharedWindowBytes    = 20 << 20
 	reservedWindowFrames = 2
 
@@ -65,9 +66,10 @@ type tuning struct {
 }
 
 // hasWindowSpace reports whether a bulk flow with frameCount unacknowledged frames may send another
-// while the host has hostPageCount unacknowledged pages.
-func (t tuning) hasWindowSpace(frameCount, hostPageCount int) bool {
-	return frameCount < reservedWindowFrames || frameCount < t.windowFrames && hostPageCount < t.sharedWindowPages
+// while its sender and its host have the given numbers of unacknowledged pages.
+func (t tuning) hasWindowSpace(frameCount, senderPageCount, hostPageCount int) bool {
+	isShareFree := hostPageCount <= senderPageCount || hostPageCount < t.sharedWindowPages
+	return frameCount < reservedWindowFrames || frameCount < t.windowFrames && isShareFree
 }
 
 func countPages(linkRate int64, duration time.Duration) int {

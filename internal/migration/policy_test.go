@@ -64,10 +64,13 @@ func TestFaultQueueLimitsWritersAndServesLightThreadAtOnce(t *testing.T) {
 
 func TestSharedWindowLimitsFlowsDownToTheirReserve(t *testing.T) {
 	sizes := computeTuning(3125e6, 0, 0)
-	if !sizes.hasWindowSpace(reservedWindowFrames-1, 2*sizes.sharedWindowPages) {
+	if !sizes.hasWindowSpace(reservedWindowFrames-1, 0, 2*sizes.sharedWindowPages) {
 		t.Error("a flow below its reserve is blocked")
 	}
-	if sizes.hasWindowSpace(reservedWindowFrames, sizes.sharedWindowPages) || !sizes.hasWindowSpace(reservedWindowFrames, sizes.sharedWindowPages-1) {
+	if !sizes.hasWindowSpace(sizes.windowFrames-1, 2*sizes.sharedWindowPages, 2*sizes.sharedWindowPages) {
+		t.Error("a sole sender does not have its whole window")
+	}
+	if sizes.hasWindowSpace(reservedWindowFrames, 0, sizes.sharedWindowPages) || !sizes.hasWindowSpace(reservedWindowFrames, 0, sizes.sharedWindowPages-1) {
 		t.Errorf("the limit for all senders is not %d pages", sizes.sharedWindowPages)
 	}
 }

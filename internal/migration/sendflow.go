@@ -91,7 +91,7 @@ func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint3
 		queue = &s.pages.bulk
 		// The required pages have the link and the target's CPUs to themselves.
 		isHeld := isFinal && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten)
-		if isHeld || !session.tuning.hasWindowSpace(len(flow.unacknowledged), int(s.engine.inFlightPageCount.Load())) {
+		if isHeld || !session.tuning.hasWindowSpace(len(flow.unacknowledged), s.pages.inFlight.GetCount(), int(s.engine.inFlightPageCount.Load())) {
 			return nil, isFinal, false
 		}
 	}

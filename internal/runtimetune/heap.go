@@ -10,6 +10,8 @@ import (
 const (
 	// minHeapGrowthBytes is the garbage that may accumulate however cheap a collection is.
 	minHeapGrowthBytes = 16 << 20
+	// unlimitedHeapBytes is the heap size below which the default growth is not reduced.
+	unlimitedHeapBytes = 144 << 20
 	defaultGCPercent   = 100
 	// gcPercentStep keeps the setting stable, because each change stops the world.
 	gcPercentStep = 5
@@ -37,6 +39,6 @@ func updateGCPercent(currentPercent int) {
 }
 
 func computeGCPercent(liveBytes, scannedBytes uint64) int {
-	percent := 100 * max(scannedBytes, minHeapGrowthBytes) / max(liveBytes, 1)
+	percent := 100 * max(scannedBytes, minHeapGrowthBytes, unlimitedHeapBytes-min(liveBytes, unlimitedHeapBytes)) / max(liveBytes, 1)
 	return int(min(percent/gcPercentStep*gcPercentStep+gcPercentStep, defaultGCPercent))
 }
