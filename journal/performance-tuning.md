@@ -62,3 +62,106 @@ source. Nine of the ten longest gaps belonged to migrations that began within a 
 The guess had been the disk copies. The runs are noisy, and the last row contradicts the third, so the gain is
 likely rather than shown. A group whose only problem is one voter under notice now waits for a part of the
 notice, at first 2 to 10% and [later](wave-overload.md) 6 to 15%. A group with a second leaving, silent or missing voter is repaired at once.
+
+## Three runs of each scenario on a quiet machine
+
+32 vCPUs, unchanged scenarios, alternating with the baseline. wave-cold ran alone; hot-writers ran beside
+two sequences of the other five. Each cell lists the runs in order, as ratio (pause p99 in ms). Bold runs
+failed. No run had a violation.
+
+| Scenario | 1e610ff | 0e098cf |
+|---|---|---|
+| wave-cold | 1.238 (100), **1.284 (192)**, **1.177 (147)** | 1.153 (65), 1.157 (53), 1.153 (84) |
+| hot-writers | 1.255 (55), 1.144 (108), 1.134 (26) | 1.137 (48), 1.135 (32), 1.135 (45) |
+| missed-deadline, live fraction | 0.54 (47), 0.62 (41), **0.42 (28), a broker was lost** | 0.54 (23), 0.56 (22), 0.50 (19) |
+| mixed-hosts | **2.382 (28)**, **1.341 (22)**, **1.691 (21)** | 1.180 (19), 1.200 (26), 1.166 (30) |
+| uneven-vms | 1.142 (19), 1.233 (37), 1.162 (22) | 1.155 (19), 1.158 (18), 1.159 (67) |
+| link-collapse | **2.374 (170)**, **4.144 (158)**, **4.359 (67)** | **1.350 (77)**, 1.209 (82), 1.200 (75) |
+| dirty-jump | **1.347 (38)**, 1.153 (32), **1.474 (19)** | 1.142 (23), 1.134 (26), 1.138 (27) |
+
+wave-cold's latency p99 was 88, 205 and 84 ms against 17, 21 and 17 ms. A whole round took 8,199 CPU s
+against 6,119 (medians). The logs of the failed link-collapse run were not kept. 24 further runs at dc3f15d
+on the shared machine did not repeat it: ratios of 1.19 to 1.22, pauses of 48 to 92 ms.
+
+## Agent memory during migrations
+
+`scripts/measure-agent-memory` on the shared machine, one run per row unless several are listed. The script
+had stopped working when the agent began to check `--memory` against the machine.
+
+| State | Source, MiB | Target, MiB |
+|---|---|---|
+| Before | 376 | 679 |
+| Pooled frame buffers, lazy read buffers, a shared window of 24 MiB, heap growth by scanned bytes, page tables released in the background | 226 | 413 |
+| A writer releases tables itself when the background is behind; empty queues hold no block; small batches | 216 | 256 |
+| Window of 20 MiB, 256 tables (dc3f15d) | 210 | 241 |
+| A sole migration keeps its tables and its window, and a small heap its default growth (b84defb) | 213, 210, 221 | 249, 253, 280 |
+
+The changes within a row were not measured separately. In the second row 165 MiB were page tables: one
+goroutine could not drop them as fast as 16 flows created them. The mapping is also not aligned to 2 MiB,
+which left one table per call. What remains is mostly 75 MiB of tracking state, 30 MiB of program text and
+the target's unread frames.
+
+## full-size: a regression that is only partly explained
+
+Quiet machine, unchanged scenario, alternating; each cell has the three migrations of a run. Only the
+newer commits ran with debug logging. "Wait" is the time that the vCPUs waited for the hypervisor.
+
+| Commit | Ratios | Pauses, ms | Wait, s |
+|---|---|---|---|
+| 1e610ff | 1.127, 1.139, 1.126 | 16, 24, 18 | 9 |
+| dc3f15d | 1.290, **1.509, 1.872** | 32, 23, 32 | 189 |
+| 1e610ff | 1.148, 1.125, 1.127 | 23, 20, 26 | 12 |
+| dc3f15d | 1.204, **1.338, 1.301** | 35, 23, 26 | 7 |
+| 1e610ff | 1.138, 1.148, 1.118 | 21, 41, 16 | 9 |
+| dc3f15d | **1.406, 1.444, 1.473** | 39, 21, 45 | 19 |
+| dc3f15d with the change of d617331, a single run | **1.541, 1.355, 1.425** | 33, 43, 35 | 60 |
+
+To separate the memory changes, one drill moved full-size's large VM 21 times among 27 hosts, without the
+two small VMs and without debug logging, and rotated the settings between migrations:
+
+| Shared window, MiB | Table limit | Heap limit | Seconds |
+|---|---|---|---|
+| None | None | No | 6.20, 6.69, 5.99 |
+| 20 | None | No | 6.42, 6.07, 6.03 |
+| None | None | Yes | 6.22, 6.13, 6.74 |
+| None | 256 | No | 6.73, 6.33, 6.44 |
+| 20 | 256 | Yes | 6.74, 6.54, 6.37 |
+| 40 | 256 | Yes | 6.60, 7.30, 6.37 |
+| 40 | 1,024 | Yes | 6.73, 6.43, 6.36 |
+
+I had expected the smaller window to be the cause. The medians are 6.1 to 6.2 s without a table limit and
+6.4 to 6.6 s with one, probably because of TLB flushes, so a sole incoming guest now keeps its tables. That
+did not repair full-size (last row of the first table). As a precaution, b84defb also exempts a sole migration
+from the window and the heap limit; it has not run on a quiet machine.
+
+Not excluded: debug logging, the hypervisor, disk repairs among only six hosts, and any other commit since
+ff6c276, where one run had 1.15. 0e098cf was not measured. On the shared machine, a 6 GiB version gave 4.2
+and 2.6 with the memory changes and 3.8 and 1.5 before them, which is too noisy to decide anything.
+
+The client's gap at the cutover was 24, 20, 26, 17, 21, 30, 15, 26 and 29 ms in the nine migrations whose
+history was analysed, 3 to 14 ms more than the source's pause. The assumption that the reported pause is the
+cutover was wrong: in seven of them a gap of 23 to 45 ms during pre-copy was longer.
+
+## Two cores
+
+At scale 1/256, a source agent with 15 guests used 0.7 cores in the 8 s after its first cutover (not pinned,
+`perf record`): 25% Go scheduler, 26% guest packets, about 19% stream writes and reads, 3% Raft. Page copying,
+compression and garbage collection were each below 3%, so there is no long bulk computation for a cutover to
+wait behind. The commit was 1.7 to 13.5 ms of a pause of 2.8 to 15 ms.
+
+With GOMAXPROCS at 2, a busy runtime polls the network only every 10 ms, so I tried a minimum of 4. `demo`
+without standby, the whole drill pinned to two cores of the shared machine at load 60, pause p99 in ms:
+
+| GOMAXPROCS | Runs |
+|---|---|
+| 2 | 62, 83, 126, 95, 108, 105 |
+| 4 | 65, 74, 113, 83, 190, 134 |
+
+There was no gain, so the change was dropped.
+
+## Waiting for post-copy before an onward cutover
+
+A host that relayed pages after an earlier cutover would be needed until the last page arrives too, so the wait
+adds only the final round: at most the working set, once more. Only fetching pages directly from the first
+source would free the host sooner, and that was not built. In `TestOnwardMoveMeetsDeadlineWhenPostcopyEndsLate`
+the post-copy is held until 1.2 s before the deadline, and the VM stays live. A hot guest was not tested that way.
