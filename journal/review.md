@@ -65,13 +65,17 @@ packages; `test/layers` now checks it.
 
 ## Second review
 
-It covered the gateway's confirmations and queues, group creation, seeding and recovery locks, the exemption of
+It covered the gateway's confirmations, fence socket and queues, group creation, seeding and recovery locks, the exemption of
 learners, delayed replacement, the journal's bulk share, standby throttling and removal, page tables, pooled buffers
 and the shared window. It found no defect of safety, and the one of liveness above.
 
+It misjudged another. The reader saw that a starved gateway reads confirmations too late, but argued without a
+measurement that holding packets is cheap enough to drain the backlog. The author then measured a
+[collapse](route-leases.md) and replaced the design.
+
 | Test change | Finding |
 |---|---|
-| `TestCutoversUnderLoadLoseNoPacket` pauses a source only with no reply in flight | As strict as before, when it waited for idle clients. Neither covers replies that a lagging gateway now drops. |
+| `TestFrozenGatewayPassesNoPacketOfSupersededEpoch` fills the packet socket instead of losing the announcement | Weaker, as is the promise: a fence that the network loses protects nothing. The limit is documented. |
 | The scale test counts a wave's traffic until the last release | Needed, since replacements now start after the old window of 5 s. It compares means, which the idle wait dilutes, and no peak. |
 | The handoff sweep repeats an unintended post-copy up to three times | Stricter: it accepted either kind before. |
 | The checker charges a retry with a long gap; the driver tests time out per command | Stricter; equally strict. |
@@ -81,8 +85,8 @@ and the shared window. It found no defect of safety, and the one of liveness abo
 - SIGTERM counts as a notice, so the delayed replacement adds up to 18 s to each restart of an agent.
 - During that delay a disk's controller does not inspect a replica whose host restarted without becoming suspect.
 - A restarted host opens a connection to every agent at once, and keeps it for 2 minutes.
-- A packet between guests that waits for a crashed sender's confirmation delays later packets to its recipient by
-  up to 3 s. That needs a recipient which had no route for 40 ms.
+- Nothing reports a firewall that blocks a gateway's fence port. Delayed packets are then not bounded.
+- A target that fails during post-copy leaves the cause `host_failure` and no `migrated` event.
 - A damaged manifest stops the agent until the operator removes the replicas. Discarding them
   automatically could destroy last copies. A file system that replicas have filled also stops it.
 - The capacity check compares totals. It ignores cgroup limits and other users of the machine.
