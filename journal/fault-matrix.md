@@ -21,6 +21,10 @@ saturates such a machine when a zone is cut off.
 | 678bda3 | `last-copy`, `capacity` | 21 to 25 | passed |
 | 678bda3 | `repeated-waves` | 21 to 25 | seed 25 **failed** the pause limit with 244 ms; its machine showed heavy CPU steal |
 | 678bda3 | `smoke`; `missed-deadline` | 21 to 23; 21 | passed |
+| 63dd707 | `faults`, `last-copy`, `repeated-waves`, `capacity` | 701 to 705 | passed. `repeated-waves` was fully redundant 301 to 458 s after its crash; moves for a better zone spread then took until about 740 s of the 840 s that the drill allows |
+| 63dd707 | `smoke` | 701 | passed |
+| 63dd707 | `missed-deadline` | 701 | **failed** the pause limit with 298 ms, in a migration of the first 5 s, with about 90 runnable threads. Not traced further |
+| 63dd707 | `short-notice` | 701 | 29 of 29 live, but **failed** the pause limit with 1,478 ms. The machine had under 5% idle for half of the run, and the slowest disk write took 42 s |
 
 ## Speed scenarios on the same 8-core machines
 
@@ -49,6 +53,10 @@ replica and waited for one slow answer; none waited for a change of the replica 
 
 Halving each stream's credit window from 8 to 4 ms did not end the drops (7 of 9 runs, against 6 of 7), so it was
 left alone. The report now has `stationary_disk_write_ms`, which leaves out the first part and the warm-up only.
+
+At 63dd707 its maximum was 293, 256, 309, 71 and 138 ms (seeds 701 to 705). Every write above 200 ms was scheduled at
+1.5 to 1.8 s, and every other took at most 138 ms, so the limit is still **missed**, by the second part. A lower `targetBatchDuration` should remove it, at
+the cost of throughput on disks with slow syncs, where batches would stay small. That has not been tried.
 
 ## Disk writes after a zone is cut off
 

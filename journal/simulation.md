@@ -114,6 +114,7 @@ Each seed of `TestRandomFaultsKeepInvariants` ran in its own process, on machine
 | the same | 7,964 of 210000 to 217999 | 214354 (19) |
 | With the fix of bug 19 | 300000 to 309999 | none |
 | dc3f15d | 1 to 300, six times each | none |
+| 63dd707 | 400000 to 409999 | none |
 
 No failure was a lost write or a stale epoch: each had not converged 2 minutes after its faults. An earlier 300 clean
 seeds were too few to show a rate of 1 in 2,000, and 10,000 were too few to show bug 19.
