@@ -29,6 +29,14 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 8 | 9f0043a | 11 machines | As run 5, with 468 migrations; 36 restarts | **Failed.** 62 connections were reset (B). Pause p99 186 ms of 44. |
 | 9 | ad3fdba | 11 machines | Full schedule; 71 restarts | **Failed.** Outage after the total power loss (C), so events and final reads are incomplete, and only recorder 0 was judged. Pause p99 356 ms of 181 (D). One partition hit an empty host (E). |
 | 10 | 678bda3 | 11 machines | Full schedule; 212 migrations, 75 restarts | **Failed.** Pause p99 238 ms of 153, again only in manual moves of three VMs at once (D). Two VMs and 13 catalog shards waited for the withheld host, and recovered with it (C). All else held. |
+| 11 | e307094 | Namespaces, at low priority under a load average of 60 to 130 | Full schedule; 194 migrations, 65 restarts | **Failed.** Pause p99 2.2 s of 116 (F). Two restarts were judged unexplained (G). |
+| 12 | fd4106a | 11 machines | A rehearsal: 2 revocations, gateway freezes and restarts, a partition, 2 power losses; 98 migrations, 26 restarts | Passed. Pause p99 129 ms of 34. |
+| 13 | 01b2ab7 | 11 machines | Full schedule; 160 migrations, 67 restarts | Passed. Pause p99 179 ms of 98. Three VMs and 8 catalog shards waited for the withheld host (C). |
+
+Runs 11 to 13 used the same clients and checker. Another reader, who wrote a few small fixes of the product before
+them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
+during a notice. So 238 and 179 ms are one run each of similar schedules, and no measurement of a gain. In run 13 an agent
+took 2 to 67 s to exit after SIGTERM.
 
 **A. The client's fault.** After a reconnect each writer read all its 256 blocks before it wrote. That took 20 s on the
 overloaded machine, and no write was attempted. A writer now reads each block just before it overwrites it, and sweeps
@@ -50,6 +58,15 @@ the gaps in the five replies after the cutover, so page faults are the likely di
 
 **E. A deadline follows the wall clock across a restart,** it seems. A host got a notice while its clock was 120 s
 ahead, was set back and restarted, and then accepted no VM two minutes later. Run 10 withdraws the notice first.
+
+**F. Starved processes.** Migrations that take 1.5 s on separate machines took over 4.5 s, and the sources themselves
+measured pauses of up to 0.5 s in the one window that was examined. That commit's gateway also held delayed packets for
+a confirmation, which [collapses](route-leases.md) without processor time. The shares of the two causes were not measured.
+
+**G. The checker's blind spot.** Those slow migrations committed to the target just before it was killed, and no client
+had seen a reply from there, so the checker took the source for the VM's host. The agents' logs show the target as the
+evicted owner in both cases, where a restart is permitted. The checker is unchanged: it errs toward a violation, and
+should not take the owner from the product's own events.
 
 ## Deployment page
 
