@@ -24,6 +24,9 @@ const (
 	minBatchBlockCount  = 32
 	maxBatchBlockCount  = 512
 	targetBatchDuration = 200 * time.Millisecond
+	// maxBatchLinkTime bounds how long the copies of one batch occupy the link, and so how long the
+	// writes of other disks wait behind them.
+	maxBatchLinkTime = 40 * time.Millisecond
 )
 
 // Device is an attached disk. It implements driver.BlockDevice and is safe for concurrent use.
@@ -218,10 +221,19 @@ func (d *Device) serveRounds() error {
 		if duration := time.Since(start); duration > targetBatchDuration {
 			blockLimit = max(blockLimit/2, minBatchBlockCount)
 		} else if isFull && duration < targetBatchDuration/2 {
-			blockLimit = min(blockLimit*2, maxBatchBlockCount)
+			blockLimit = min(blockLimit*2, computeMaxBatchBlockCount(d.store.config.Transport.GetScheduler().GetRate()))
 		}
 	}
 	return d.Err()
+}
+
+// computeMaxBatchBlockCount takes the link rate in bytes per second, or zero if it is unlimited.
+func computeMaxBatchBlockCount(linkRate int64) int {
+	if linkRate == 0 {
+		return maxBatchBlockCount
+	}
+	blockCount := int(float64(linkRate) * maxBatchLinkTime.Seconds() / (diskrecord.TargetReplicaCount * blockSize))
+	return min(max(blockCount, minBatchBlockCount), maxBatchBlockCount)
 }
 
 // takeRequests dequeues writes of at most blockLimit blocks, and the pending round.

@@ -328,3 +328,11 @@ func TestBriefStallOfTwoReplicasLeavesNoSingleCopy(t *testing.T) {
 		c.requireBlock(c.attachDisk(2, 2), 0, 1)
 	})
 }
+
+func TestBatchLimitFollowsOnlySlowLinks(t *testing.T) {
+	for linkRate, expected := range map[int64]int{0: maxBatchBlockCount, 1e6: minBatchBlockCount, 12_288_000: 40, 1250e6: maxBatchBlockCount} {
+		if blockCount := computeMaxBatchBlockCount(linkRate); blockCount != expected {
+			t.Errorf("limit at %d bytes per second is %d blocks, expected %d", linkRate, blockCount, expected)
+		}
+	}
+}
