@@ -27,7 +27,7 @@ unit-test: test-packages
 # Under the race detector a simulation has one thread (see internal/racetest), so only one test of
 # each kind runs that way.
 simulation-test:
-	go test -timeout 20m ./internal/simulation
+	EVAC_SIMULATION_SEED_COUNT=200 go test -timeout 20m ./internal/simulation
 	go test -race -timeout 20m ./internal/simulation -run \
 		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
