@@ -58,3 +58,21 @@ and the scripted tests carry that load. With all safeguards, 500 seeds passed
 A rebuilding replica's live writes are not merged with an older copy from a former replica. It
 would help only if every complete replica is lost during a rebuild. Checksums are verified by reads,
 by rebuilds and by a slow scrub.
+
+## A batch's share of a slow link
+
+In `capacity`, writes stalled for up to 309 ms during a revocation, each time behind the batch of a new VM that
+filled its disk: a batch grew until it took 200 ms. A lower target duration would cut the throughput on disks with
+slow syncs. A batch is instead limited to 40 ms of the link, which changes nothing above 1.3 Gbit/s. Longest write
+of a VM that is not migrating, in a shortened `capacity`, both variants at the same time:
+
+| | Two drills at a time, ms | Six at a time, which overloads the machine |
+|---|---|---|
+| Before | 113, 64, 268 | 177, 297, 209 |
+| After | 59, 45, 71 | 223, 220, 275 |
+
+The change made `TestWaitingRebuildsMoveToFreeLinks` fail in 45% of its runs, and showed that the test could not
+fail before. A rebuild fetches the disk's last batch by an unpaced call, and that batch had been 40% of the test's
+disk: with relocation disabled, the six copies took 25 to 27 s against a limit of 30. They now take 27 to 36 s with
+relocation and 39 to 43 s without, and the limit is what one link needs. Two links could do it in 20 s; the gap was
+not examined.

@@ -98,3 +98,28 @@ possible.
   6 GB/s from one disk; huge pages or several memfds per guest might give the first, and were not built.
 - Disk writes stalled for up to 2.5 s during these loads, close to the removal of a replica. A load now
   pauses while a sync has taken over 100 ms.
+
+## The alternating runs
+
+Commit 07d0819 on a machine of its own, in this order. "Wait" is the time that its 32 vCPUs waited for the hypervisor.
+
+| Seed | Standby | Wait, s | Ratio | Pause p50 / p99, ms | Replicas removed | Projected and actual s | Verdict |
+|---|---|---|---|---|---|---|---|
+| 301 | off | 2,843 | | | | | no report after 600 s |
+| 301 | on | 1,961 | 0.156 | 143 / 486 | 103 | 3.7 5.8, 5.6 7.8, 4.0 5.8, 3.8 5.6 | failed: pause, latency |
+| 302 | off | 1,876 | 0.965 | 41 / 107 | 60 | within 5% | failed: ratio, pause |
+| 302 | on | 2,581 | | | | | no report after 600 s |
+| 303 | off | 754 | 0.934 | 27 / 118 | 0 | within 3% | failed: ratio, pause |
+| 303 | on | 1,299 | 0.121 | 42 / 92 | 0 | 4.2 5.7, 3.9 3.8, 4.2 4.2, 4.3 4.3 | passed |
+
+**A collapse remains, also without standby.** The two runs without a report used 18 to 19 cores to their
+end, and had not exited 80 s after SIGINT. Their logs were lost, because the command printed them only afterwards.
+Two complete runs removed replicas of healthy hosts, so the guess is the same cycle of removal and rebuild,
+started by a stall of the whole machine. Pinning the drill to 16 cores did not reproduce it in the first minute.
+
+`short-notice` on the shared machine, seeds 201 to 203, alternating:
+
+| Standby | Live | Seconds | Pause p99, ms | Projection error, worst host |
+|---|---|---|---|---|
+| On | 1.0, 1.0, 1.0 | 14.5, 13.7, 18.0 | 40, 90, 147 | 11%, 8%, 23% |
+| Off | 0.39, 0.36, 0.33 | The deadline | 48, 81, 18 | |
