@@ -65,8 +65,8 @@ func (c *controller) run() {
 		if c.publishRecord(record) {
 			retryDelay, c.rebalance = minControllerDelay, backoff{}
 		}
-		delay := c.getReplacementDelay(record)
-		if delay == 0 && !record.Deleted {
+		var delay time.Duration
+		if !record.Deleted {
 			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
 				c.startRelocation(record, info.Voters)
 				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
@@ -108,20 +108,6 @@ func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
 	}
 	c.published = record
 	return true
-}
-
-// getReplacementDelay is zero unless the disk's only problem is one complete replica on a host whose
-// notice has just begun. The two other replicas then satisfy every write.
-func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.Duration) {
-	s, hosts := c.store, record.ListCompleteHosts()
-	if len(record.Replicas) != diskrecord.TargetReplicaCount || len(hosts) != len(record.Replicas) || record.Lost ||
-		len(filterHosts(hosts, s.isStable)) != minStableReplicaCount || slices.ContainsFunc(hosts, s.isSuspect) {
-		return 0
-	}
-	for _, host := range hosts {
-		delay = max(delay, s.config.Liveness.GetStatus(host).GetReplacementDelay(uint64(c.disk)))
-	}
-	return delay
 }
 
 func (c *controller) isAtFullStrength(record diskrecord.Record) bool {
