@@ -86,3 +86,22 @@ machines are already half busy. The failed restart booted after 8.6 s and took 1
 | ae92281 | `wave-cold` | 203 | 1.17 | 115 ms | failed: pause |
 | ae92281 | `full-size` | 202 | 1.69 | 49 ms | failed: ratio, latency; the three moves took 8.6, 9.1 and 7.2 s |
 | 1e610ff | `full-size` | 202 | 1.33 | 46 ms | failed: ratio, latency |
+
+## Seeds 801 to 805 at 6b7d00f: a lost disk
+
+The same method, with the batch limit of [disk-replication.md](disk-replication.md). 10,000 simulation seeds from
+900000 passed. The 18 drills that ended had no violation.
+
+| Scenario | Passed | Restart, s | Pause p99, ms | Longest write of a stationary VM |
+|---|---|---|---|---|
+| `capacity` | 3 | | 113, 52, 58, **292**, **212** | 135, 61, 80, **684**, **208** ms |
+| `faults` | 4 | 9.98, 8.86, 8.72, 9.34, **10.93** | 35 to 192 | 7.7 to 32.6 s |
+| `last-copy` | 5 | 6.7 to 7.7 | 37 to 60 | 1.1 to 1.5 s |
+| `repeated-waves` | 3 | 7.3 to 7.7 | 77 to 122 | 1.4 to 1.9 s |
+
+**`repeated-waves` with seed 802 lost a disk.** Host b-2 was still moving disks at its deadline of 190 s, c-3 crashed
+at 195 s, and at 226 s the disk of ledger-6 was reported lost, with one host in its record. Its second copy was
+evidently not complete in time. Only the console log was kept, so the cause is not traced. That commit delayed
+repair by 7 to 18 s after a notice; the delay is now removed, and the drill has not been repeated since. The order
+of rebuilds and their relocation are the other suspects: six copies on two links take 30 s where 20 s are possible.
+Seed 805 had converged, and was stopped during its final checks.

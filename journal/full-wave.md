@@ -121,7 +121,7 @@ and 34 ms. Each run but 16 had new machines, so differences between rows include
 took 10 to 15 ms, so neither explained it. The slow commits began 90 ms after the notices, when every disk with
 a replica on a revoked host changed its replica set, and every change was published to the catalog. Spreading
 the repairs over 3 s and publishing a replacement's steps together took the exact p99 from 51 to 33 ms (run 13);
-the two were not measured apart. The repairs have since moved behind the first migrations. In run 14 the remaining
+the two were not measured apart. The repairs [start at once again](wave-overload.md), because waiting costs durability. In run 14 the remaining
 burst was the summaries of new leaders, which now wait too. Run 18 had no patch, so its 50.1 ms are unexplained.
 
 **The client machine limited run 13.** Its sources measured cutovers of 9 to 47 ms, while the client machine

@@ -60,11 +60,12 @@ have a warm-up of 65 s, and each includes the changes above it.
 | Dropped standby files are removed after the migrations | 0.083, 0.098 | 86 / 148, 72 / 133 | 85, 60 |
 | Loads start up to 150 ms apart; also the gateway's queues and the engine's buffer pool | 0.112 | 35 / 75 | 207 |
 
-- **Replacing later costs margin.** A disk whose other two replicas are complete, in contact and not under
-  notice starts its rebuild up to 18 s later. Meanwhile it has three complete replicas instead of two. A
-  second notice or a silent host ends the wait, and a drain has none. The head start is lost only if all
-  three holders get their notices one after the other. A first version waited at most 3 s, which is inside
-  the evacuation; a wait for the end of the evacuation would be unbounded without standby.
+- **Replacing disk replicas later was a mistake, and is withdrawn** (it is in 6c9fcd8). I had argued that a disk
+  with two other complete replicas loses nothing by waiting up to 18 s. But the links idle meanwhile, and a second
+  wave needs that time: one run of `repeated-waves` [lost a disk](fault-matrix.md). The delay is not proven to be
+  the cause. Voters still wait. All `wave` figures below the second row include the delay, and `wave` has not run
+  without it; expect longer pauses. Delaying only rebuilds that take a fraction of a second would keep both gains,
+  but the controller does not know a disk's allocated size.
 - **A notice deleted 2.3 GB of standby files.** On a file system mounted with `discard`, that stalled every
   sync for 450 ms, and with it the first commits. I had blamed the creation of 180 replicas.
 - The longest requests to bystanders looked like lost packets. They were checks that had queued behind a
