@@ -142,6 +142,13 @@ The client's gap at the cutover was 24, 20, 26, 17, 21, 30, 15, 26 and 29 ms in 
 history was analysed, 3 to 14 ms more than the source's pause. The assumption that the reported pause is the
 cutover was wrong: in seven of them a gap of 23 to 45 ms during pre-copy was longer.
 
+At 6b7d00f, without debug logging, most of the regression is gone. Alternating, with 25 to 43 s of wait per run:
+
+| Commit | Ratios of the three runs | Pause p99, ms |
+|---|---|---|
+| 1e610ff | 1.140, 1.176, 1.198; 1.120, **1.332**, 1.168; 1.147, 1.169, 1.176 | 36, 32, 48 |
+| 6b7d00f | **1.313**, 1.244, 1.205; 1.149, 1.188, 1.226; 1.242, 1.204, 1.177 | **61**, 42, 45 |
+
 ## Two cores
 
 At scale 1/256, a source agent with 15 guests used 0.7 cores in the 8 s after its first cutover (not pinned,
