@@ -81,15 +81,23 @@ func Check(h *history.History) *Result {
 }
 
 // checkRun checks that the run was recorded from start to finish.
+func (c *checker) findPhaseStart(name string) (start history.Time, isReached bool) {
+	for _, phase := range c.history.Phases {
+		if phase.Name == name {
+			return phase.Time, true
+		}
+	}
+	return 0, false
+}
+
 func (c *checker) checkRun() {
 	h, r := c.history, c.result
 	c.origin = h.Header.Time
 	for _, name := range []string{history.PhaseStart, history.PhaseEnd} {
-		index := slices.IndexFunc(h.Phases, func(phase history.Phase) bool { return phase.Name == name })
-		if index < 0 {
+		if start, isReached := c.findPhaseStart(name); !isReached {
 			c.addViolation(PromiseEvidence, "the run did not reach phase %q", name)
 		} else if name == history.PhaseStart {
-			c.origin = h.Phases[index].Time
+			c.origin = start
 		}
 	}
 	if !h.Complete {

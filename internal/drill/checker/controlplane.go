@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"slices"
-
 	"evac/internal/drill/history"
 )
 
@@ -38,10 +36,10 @@ func (s *counterSeries) getIncrease(period interval) int64 {
 }
 
 func (c *checker) measureCreateTime() {
-	index := slices.IndexFunc(c.history.Phases, func(phase history.Phase) bool { return phase.Name == history.PhaseWarmup })
+	warmupStart, isReached := c.findPhaseStart(history.PhaseWarmup)
 	span := interval{start: endOfTime}
 	for _, create := range c.history.Creates {
-		if index >= 0 && create.Start < c.history.Phases[index].Time {
+		if isReached && create.Start < warmupStart {
 			span = interval{min(span.start, create.Start), max(span.end, create.End)}
 		}
 	}

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"sort"
 
 	"evac/internal/drill/history"
@@ -52,11 +51,11 @@ func (m *loadMeasures) summarizeLoad() (latencyP99MS, writeFraction *float64) {
 }
 
 func (c *checker) measureQuietLoad(vm *vmHistory, requests []history.Request) {
-	index := slices.IndexFunc(c.history.Phases, func(phase history.Phase) bool { return phase.Name == history.PhaseWarmup })
-	if index < 0 {
+	warmupStart, isReached := c.findPhaseStart(history.PhaseWarmup)
+	if !isReached {
 		return
 	}
-	window := interval{c.origin - (c.origin-c.history.Phases[index].Time)/quietDivisor, c.origin}
+	window := interval{c.origin - (c.origin-warmupStart)/quietDivisor, c.origin}
 	c.quietLoad.measureLatencies(window, requests)
 	c.quietLoad.measurePageWrites(vm, window)
 }
