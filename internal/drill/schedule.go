@@ -166,10 +166,8 @@ func (r *runner) applyStep(ctx context.Context, s *step, nodes []*node) {
 		r.progress.printLine("creating %d VMs of group %s", len(s.VMs), s.VMGroup)
 		r.tasks.startTask(func() {
 			accepted, _ := r.createVMs(ctx, s.VMs) // the checker judges failed creates
-			seedCtx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-			defer cancel()
 			// After a timeout the generator carries on, and its final checks cover the VM.
-			if err := r.startLoads(seedCtx, accepted); !errors.Is(err, context.DeadlineExceeded) {
+			if err := r.startLoads(ctx, accepted, 2*time.Minute); !errors.Is(err, errLoadStartStalled) {
 				r.recordUntested(ctx, s, err)
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +21,8 @@ import (
 
 // createTimeout exceeds the promised 10 s, so that a late answer is seen as one.
 const createTimeout = 20 * time.Second
+
+var errLoadStartStalled = errors.New("the start of the load made no progress")
 
 // getCallLimit bounds the concurrent API calls of one pass over the VMs.
 func (r *runner) getCallLimit() int { return max(32, len(r.plan.Hosts)/4) }
@@ -66,9 +69,7 @@ func (r *runner) createInitialVMs(ctx context.Context) error {
 		}
 		r.progress.printLine("filling memory, seeding disks and opening connections")
 		r.progress.setPhase("seeding", time.Time{})
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return r.startLoads(ctx, accepted)
+		return r.startLoads(ctx, accepted, timeout)
 	})
 }
 
@@ -129,8 +130,14 @@ func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.Ad
 	return address, response.GetVm().GetHost(), err
 }
 
-// startLoads puts vms under load and returns when all are.
-func (r *runner) startLoads(ctx context.Context, vms []load.VM) error {
+// startLoads puts vms under load and returns when all are. It waits for a slow machine, and returns
+// errLoadStartStalled only if no VM has become ready for stallTimeout.
+func (r *runner) startLoads(ctx context.Context, vms []load.VM, stallTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(stallTimeout, func() { cancel(errLoadStartStalled) })
+	defer stallTimer.Stop()
+	var readyCount atomic.Int64
 	var group errgroup.Group
 	for _, vm := range vms {
 		group.Go(func() error {
@@ -145,10 +152,16 @@ func (r *runner) startLoads(ctx context.Context, vms []load.VM) error {
 			if err != nil {
 				return fmt.Errorf("start the load on VM %s at %s: %w", vm.Name, vm.Address, err)
 			}
+			readyCount.Add(1)
+			stallTimer.Reset(stallTimeout)
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errLoadStartStalled) {
+		return fmt.Errorf("%w for %s with %d of %d VMs ready: %w", errLoadStartStalled, stallTimeout.Round(time.Second), readyCount.Load(), len(vms), err)
+	}
+	return err
 }
 
 // changeLoads applies a set_load event. A VM that is still being created gets its new load afterwards.
