@@ -161,6 +161,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushFallible(n.Groups.Close)
 	catalogClient := &catalog.Client{Groups: n.Groups, Network: settings.VMNetwork}
 	catalogClient.ServeLocations(t)
+	catalogClient.ServeBatches(t)
 
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{

@@ -37,6 +37,8 @@ type command struct {
 	Publish   *Summary         `cbor:",omitempty"`
 	Remove    *entryKey        `cbor:",omitempty"`
 	HostEvent *Event           `cbor:",omitempty"`
+	// PublishBatch is the encoding of a []Summary, compressed with DEFLATE.
+	PublishBatch []byte `cbor:",omitempty"`
 	// DeliveryCursor is the index of the first event that the webhook has not acknowledged.
 	DeliveryCursor *uint64 `cbor:",omitempty"`
 }
@@ -93,6 +95,9 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return nil, shard.setEntryState(*request.SetState)
 	case request.Publish != nil:
 		return nil, shard.publishSummary(*request.Publish)
+	case request.PublishBatch != nil:
+		rejections, err := shard.publishBatch(request.PublishBatch)
+		return wire.Encode(rejections), err
 	case request.Remove != nil:
 		return nil, shard.removeEntry(*request.Remove)
 	case request.DeliveryCursor != nil:
@@ -231,9 +236,9 @@ func (s shardState) publishSummary(summary Summary) error {
 		entry.Summary = summary
 		entry.Record = stored
 	}
-	if cmp.Or(cmp.Compare(record.LastEpoch, stored.LastEpoch), cmp.Compare(record.Revision, stored.Revision)) > 0 {
+	if entry.isOlderThan(record) {
 		for _, event := range record.Events {
-			if event.Sequence > entry.EventSequence || event.Epoch > stored.LastEpoch {
+			if entry.lacksEvent(event) {
 				s.appendEvent(newVMEvent(record.Spec, event))
 				entry.EventSequence = event.Sequence
 			}
@@ -242,6 +247,14 @@ func (s shardState) publishSummary(summary Summary) error {
 	}
 	s.putEntry(entry)
 	return nil
+}
+
+func (e *Entry) isOlderThan(record vmrecord.Record) bool {
+	return cmp.Or(cmp.Compare(record.LastEpoch, e.Record.LastEpoch), cmp.Compare(record.Revision, e.Record.Revision)) > 0
+}
+
+func (e *Entry) lacksEvent(event vmrecord.Event) bool {
+	return event.Sequence > e.EventSequence || event.Epoch > e.Record.LastEpoch
 }
 
 func (s shardState) removeEntry(key entryKey) error {

@@ -27,14 +27,15 @@ func (s shardState) addTombstone(vm ids.VMID) {
 }
 
 // restoreEntry returns an active entry, without a record yet, for a VM that has none. Unless the VM
-// was removed, the shard was rebuilt from a replica that had missed its creation.
+// was removed, the shard was rebuilt from a replica that had missed its creation. A record that
+// trimRecord has emptied restores nothing.
 func (s shardState) restoreEntry(summary Summary) (Entry, error) {
 	record := summary.Record
 	name, addressKey := record.Spec.Name, addressPrefix+record.Address.String()
 	switch {
 	case s.Get(tombstonePrefix+record.ID.String()) != nil:
 		return Entry{}, fmt.Errorf("VM %s with ID %s: %w", name, record.ID, ErrRemoved)
-	case len(summary.Voters) == 0 || record.Intent == vmrecord.IntentDeleted:
+	case len(summary.Voters) == 0 || record.Revision == 0 || record.Intent == vmrecord.IntentDeleted:
 		return Entry{}, fmt.Errorf("VM %s with ID %s: %w", name, record.ID, ErrNotFound)
 	case s.Get(entryPrefix+name) != nil || s.Get(addressKey) != nil:
 		return Entry{}, fmt.Errorf("VM %s with ID %s is not in the catalog, and another VM has its name or its address %s: %w",

@@ -54,7 +54,7 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	if !isPublished && r.postponeSummary(summary) {
 		return nil
 	}
-	switch err := r.Catalog.Publish(ctx, summary); {
+	switch err := r.Catalog.PublishBatched(ctx, r.Transport, r.Placer.Members, summary); {
 	case errors.Is(err, catalog.ErrRemoved):
 		// The VM was deleted, or its creation abandoned, while its group could not be reached.
 		if _, err := r.Provisioner.SetIntent(ctx, vm, vmrecord.IntentDeleted); err != nil {
