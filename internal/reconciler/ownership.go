@@ -10,7 +10,6 @@ import (
 	"evac/internal/ids"
 	"evac/internal/liveness"
 	"evac/internal/multiraft"
-	"evac/internal/ownership/addressrecord"
 	"evac/internal/ownership/diskrecord"
 	"evac/internal/ownership/quorumcheck"
 	"evac/internal/ownership/vmrecord"
@@ -21,10 +20,6 @@ import (
 
 const (
 	syncTimeout = time.Second
-	// confirmationInterval is how often the voters are asked again about an owner that this host
-	// has lost. Their timeouts expire up to one heartbeat interval apart.
-	confirmationInterval = 100 * time.Millisecond
-	confirmationAttempts = 8
 	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
 	restartBackoff    = 250 * time.Millisecond
 	maxRestartBackoff = 30 * time.Second
@@ -45,21 +40,17 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 		return r.Provisioner.DestroyVM(ctx, record.Spec.Name, vm)
 	}
 	// The former owner loses its address now rather than when a new owner is found.
-	released := make(chan error, 1)
-	go func() { released <- r.releaseAddress(ctx, record) }()
+	fenceTimes, released := make(chan time.Time, 1), make(chan error, 1)
+	go func() {
+		fenceTime, err := r.releaseAddress(ctx, record)
+		fenceTimes <- fenceTime
+		released <- err
+	}()
 	var err error
 	if record.Intent == vmrecord.IntentRunning {
-		err = r.placeVM(ctx, record)
+		err = r.placeVM(ctx, record, fenceTimes)
 	}
 	return errors.Join(err, <-released)
-}
-
-func (r *Reconciler) releaseAddress(ctx context.Context, record vmrecord.Record) error {
-	if address, _, _ := addressrecord.Type.GetLocal(r.Groups, record.ID); address.Epoch >= record.Epoch {
-		return nil
-	}
-	_, err := addressrecord.Type.Propose(ctx, r.Groups, record.ID, addressrecord.SetOwner(0, record.Epoch))
-	return ignoreRejection(err)
 }
 
 // ignoreRejection drops the error of a command whose record has changed. The change itself
@@ -133,20 +124,16 @@ func (r *Reconciler) confirmQuorum(ctx context.Context, vm ids.VMID, silence tim
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {
-	for range confirmationAttempts {
-		if quorumcheck.ConfirmFailure(ctx, r.Transport, info, record.Owner.Host) {
-			r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)
-			return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, cause))
-		}
-		if err := workqueue.Sleep(ctx, confirmationInterval); err != nil {
-			return err
-		}
+	if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, liveness.FailureTimeout) {
+		return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
 	}
-	return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
+	r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)
+	return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, cause))
 }
 
-// placeVM returns an error while the VM has to wait, so that the queue tries again.
-func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error {
+// placeVM returns an error while the VM has to wait, so that the queue tries again. fenceTimes
+// receives the result of releaseAddress.
+func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceTimes <-chan time.Time) error {
 	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
 		const reason = "every current copy of the disk is gone; bring back a host that held one"
 		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
@@ -162,7 +149,11 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record) error 
 	if err != nil {
 		return err
 	}
-	if _, err = vmrecord.Type.Propose(ctx, r.Groups, record.ID, vmrecord.Assign(record.Epoch, owner)); multiraft.IsRejected(err) {
+	var fenceAge time.Duration
+	if record.Unfenced {
+		fenceAge = waitForFenceAge(ctx, fenceTimes)
+	}
+	if _, err = vmrecord.Type.Propose(ctx, r.Groups, record.ID, vmrecord.Assign(record.Epoch, owner, fenceAge)); multiraft.IsRejected(err) {
 		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
 	}
 	return ignoreRejection(err)

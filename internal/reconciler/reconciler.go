@@ -3,7 +3,8 @@
 // The leader of each VM group reconciles that VM, in three independent queues so that slow work
 // never delays a failover: ownership (failure detection, placement, telling the owner), members
 // (the voters of the VM's three groups) and publication (the catalog's summary). The leader of
-// each catalog shard does the same for the shard. Every step is a compare-and-swap or is
+// each catalog shard does the same for the shard, and the replicas of an address group suspend and
+// resume its route. Every step is a compare-and-swap or is
 // idempotent, so two hosts that both believe that they lead do no harm.
 //
 // Work is triggered by changes to records, liveness and gossip, and every supervisor.SyncInterval.
@@ -20,6 +21,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/liveness"
 	"evac/internal/multiraft"
+	"evac/internal/ownership/addressrecord"
 	"evac/internal/ownership/vmrecord"
 	"evac/internal/placement"
 	"evac/internal/provision"
@@ -48,7 +50,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// vmState is what a host remembers about a VM whose group it has a replica of.
+// vmState is what a host remembers about a VM of whose VM or address group it has a replica.
 type vmState struct {
 	// watches holds the function that ends the liveness watch of each host.
 	watches map[ids.HostID]func()
@@ -65,6 +67,7 @@ type vmState struct {
 	needsAudit bool
 	// quorumTime caches the result of confirmQuorum.
 	quorumTime time.Time
+	suspension suspension
 }
 
 // Reconciler runs until it is closed.
@@ -75,9 +78,9 @@ type Reconciler struct {
 	unsubscribers []func()
 	fleetChanged  chan struct{}
 
-	watchQueue, ownershipQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
-	shardQueue, cleanupQueue                              *workqueue.Queue[catalog.Shard]
-	witnessQueue                                          *workqueue.Queue[ids.HostID]
+	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
+	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
+	witnessQueue                                                           *workqueue.Queue[ids.HostID]
 
 	mu  sync.Mutex
 	vms map[ids.VMID]*vmState
@@ -98,6 +101,7 @@ func Start(config Config) *Reconciler {
 	}
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
+	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
 	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
@@ -127,7 +131,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.witnessQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.witnessQueue} {
 		queue.Close()
 	}
 }
@@ -141,7 +145,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 	for {
 		r.enqueueWitnesses()
 		for _, info := range r.Groups.ListLocalGroups() {
-			if kind := info.Group.Kind; kind == ids.KindCatalog || kind == ids.KindVM {
+			if info.Group.Kind != ids.KindDisk {
 				r.enqueueGroup(info.Group)
 			}
 		}
@@ -190,7 +194,8 @@ func (r *Reconciler) enqueueHost(host ids.HostID) {
 // on to the other queues if this host leads its group.
 func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	record, info, exists := vmrecord.Type.GetLocal(r.Groups, vm)
-	hosts := []ids.HostID{record.Owner.Host, record.PageSource.Host}
+	address, _, hasAddress := addressrecord.Type.GetLocal(r.Groups, vm)
+	hosts := []ids.HostID{record.Owner.Host, record.PageSource.Host, address.Owner}
 	if info.IsLeader {
 		hosts = slices.Concat(hosts, info.Voters, info.OutgoingVoters, info.Learners)
 	}
@@ -200,15 +205,19 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 		state = &vmState{}
 		r.vms[vm] = state
 	}
-	if !exists {
+	if !exists && !hasAddress {
 		delete(r.vms, vm)
 	}
+	state.suspension.observeAddress(address, time.Now())
 	if !info.IsLeader {
 		state.syncedVoters, state.published, state.quorumTime = nil, "", time.Time{}
 		state.publishedRevision, state.publishDeadline = record.Revision, time.Time{}
 	}
 	state.watches = r.replaceWatches(state.watches, hosts)
 	r.mu.Unlock()
+	if address.Suspended || r.Liveness.GetStatus(address.Owner).Suspect {
+		r.suspensionQueue.Add(vm)
+	}
 	if info.IsLeader {
 		r.ownershipQueue.Add(vm)
 		r.memberQueue.Add(vm)

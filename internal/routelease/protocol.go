@@ -17,6 +17,9 @@
 // epoch of e or more raises the Table's minimum epoch. The gateway stores nothing, so a restart
 // only removes leases.
 //
+// No replica vouches for a suspended record. If SetOwner(e) is the first change after a Suspend, the
+// same proof therefore lets TakeoverDelay start at the commit of the Suspend.
+//
 // A lease outlives the vouches that granted it. A change of owner or configuration thus has about
 // 2.5 s to gather a new majority before the route has a gap.
 package routelease

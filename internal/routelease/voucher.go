@@ -105,7 +105,7 @@ func (v *Voucher) refreshLocked() {
 		v.dirty.Delete(key)
 		vm := key.(ids.VMID)
 		record, info, ok := addressrecord.Type.GetLocal(v.groups, vm)
-		if !ok || !info.Settled {
+		if !ok || !info.Settled || record.Suspended {
 			v.log.withdrawVouch(vm)
 			continue
 		}

@@ -225,7 +225,7 @@ func (s *clusterSnapshot) checkVM(record vmrecord.Record) (expectation, error) {
 		}
 	}
 	leader, _ = s.getLeader(record.ID.GetGroup(ids.KindAddress))
-	if address, _, _ := addressrecord.Type.GetLocal(leader.node.Groups, record.ID); address.Owner != record.Owner.Host {
+	if address, _, _ := addressrecord.Type.GetLocal(leader.node.Groups, record.ID); address.Owner != record.Owner.Host || address.Suspended {
 		return 0, fmt.Errorf("its address is %+v, but its owner is %+v", address, record.Owner)
 	}
 	if record.Intent == vmrecord.IntentStopped && !record.HasOwner() {

@@ -245,13 +245,20 @@ func (i *instance) claimAddress(ctx context.Context) error {
 
 // bootGuest starts the guest on empty memory, once no earlier instance can write or send.
 func (i *instance) bootGuest() error {
+	// If this record is of a later epoch, the Boot command is rejected.
+	assigned := i.getRecord()
+	// fenceTime is no earlier than the start of the last route lease of an earlier epoch.
+	fenceTime := time.Now().Add(-assigned.FenceAge)
 	device := i.attachDisk()
 	if err := i.claimAddress(i.ctx); err != nil {
 		return fmt.Errorf("claim the address: %w", err)
 	}
+	if assigned.FenceAge == 0 {
+		fenceTime = time.Now()
+	}
 	var leaseExpiry time.Time
-	if i.getRecord().Unfenced {
-		leaseExpiry = time.Now().Add(i.TakeoverDelay)
+	if assigned.Unfenced {
+		leaseExpiry = fenceTime.Add(i.TakeoverDelay)
 	}
 	if err := i.createGuest(); err != nil {
 		return err

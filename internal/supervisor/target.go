@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/ids"
 	"evac/internal/linksched"
+	"evac/internal/liveness"
 	"evac/internal/migration"
 	"evac/internal/ownership/quorumcheck"
 	"evac/internal/ownership/vmrecord"
@@ -257,5 +258,5 @@ func (i *instance) isSourceFailed(ctx context.Context, source ids.HostID) bool {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	info, err := i.Groups.GetGroupInfo(ctx, i.key.VM.GetGroup(ids.KindVM))
-	return err == nil && quorumcheck.ConfirmFailure(ctx, i.Transport, info, source)
+	return err == nil && quorumcheck.ConfirmSilence(ctx, i.Transport, info, source, liveness.FailureTimeout)
 }

@@ -32,3 +32,24 @@ func TestSetOwnerIsMonotonicIdempotentAndExclusive(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedCommandNeitherStartsNorEndsSuspension(t *testing.T) {
+	record := Record{Owner: 1, Epoch: 1}
+	for index, step := range []struct {
+		command     Command
+		expectedErr error
+		expected    Record
+	}{
+		{Suspend(0), nil, Record{Owner: 1, Epoch: 1, Suspended: true, Revision: 1}},
+		{SetOwner(1, 1), nil, Record{Owner: 1, Epoch: 1, Suspended: true, Revision: 1}},
+		{Resume(1), nil, Record{Owner: 1, Epoch: 1, Revision: 2}},
+		{Suspend(0), ErrStaleRevision, Record{Owner: 1, Epoch: 1, Revision: 2}},
+		{Suspend(2), nil, Record{Owner: 1, Epoch: 1, Suspended: true, Revision: 3}},
+		{Resume(1), ErrStaleRevision, Record{Owner: 1, Epoch: 1, Suspended: true, Revision: 3}},
+		{SetOwner(0, 2), nil, Record{Epoch: 2, Revision: 4}},
+	} {
+		if err := applyCommand(&record, step.command); !errors.Is(err, step.expectedErr) || record != step.expected {
+			t.Fatalf("step %d gave %+v and error %v, expected %+v and %v", index, record, err, step.expected, step.expectedErr)
+		}
+	}
+}

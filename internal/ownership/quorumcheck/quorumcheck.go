@@ -5,7 +5,6 @@ package quorumcheck
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,42 +13,56 @@ import (
 	"evac/internal/liveness"
 	"evac/internal/multiraft"
 	"evac/internal/transport"
+	"evac/internal/workqueue"
 )
 
-const requestTimeout = 500 * time.Millisecond
+const (
+	confirmationTimeout = time.Second
+	// pollInterval is how often each voter is asked again. Their timeouts expire up to one heartbeat
+	// interval apart.
+	pollInterval = 100 * time.Millisecond
+)
 
-var hasFailedMethod = transport.Method[ids.HostID, bool]{Name: "quorumcheck.has-failed", Class: linksched.ClassControl}
+var silenceMethod = transport.Method[ids.HostID, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
 
-// Serve answers from monitor. A host that is not being watched has not failed.
+// Serve answers from monitor. A host that is not being watched has no silence.
 func Serve(t *transport.Transport, monitor *liveness.Monitor) {
-	hasFailedMethod.Handle(t, func(_ context.Context, _, host ids.HostID) (bool, error) {
-		return monitor.GetStatus(host).Failed, nil
+	silenceMethod.Handle(t, func(_ context.Context, _, host ids.HostID) (time.Duration, error) {
+		return monitor.GetStatus(host).Silence, nil
 	})
 }
 
-// ConfirmFailure reports whether a majority of the group's voters have each had no contact with
-// host for liveness.FailureTimeout.
-func ConfirmFailure(ctx context.Context, t *transport.Transport, group multiraft.GroupInfo, host ids.HostID) bool {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// ConfirmSilence reports whether, within confirmationTimeout, the latest answers of a majority of the
+// group's voters show no contact with host for minSilence. A voter that does not answer delays no other.
+func ConfirmSilence(ctx context.Context, t *transport.Transport, group multiraft.GroupInfo, host ids.HostID, minSilence time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	var (
-		mu             sync.Mutex
-		requests       sync.WaitGroup
-		confirmedCount int
+		mu          sync.Mutex
+		polls       sync.WaitGroup
+		confirming  = map[ids.HostID]bool{}
+		isConfirmed bool
 	)
-	majority := len(group.Voters)/2 + 1
-	for _, voter := range slices.DeleteFunc(slices.Clone(group.Voters), func(voter ids.HostID) bool { return voter == host }) {
-		requests.Go(func() {
-			if failed, err := hasFailedMethod.Call(ctx, t, voter, host); err != nil || !failed {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if confirmedCount++; confirmedCount == majority {
-				cancel()
+	for _, voter := range group.Voters {
+		if voter == host {
+			continue
+		}
+		polls.Go(func() {
+			for ctx.Err() == nil {
+				silence, err := silenceMethod.Call(ctx, t, voter, host)
+				mu.Lock()
+				if delete(confirming, voter); err == nil && silence >= minSilence {
+					confirming[voter] = true
+				}
+				if len(confirming) > len(group.Voters)/2 {
+					isConfirmed = true
+					cancel()
+				}
+				mu.Unlock()
+				_ = workqueue.Sleep(ctx, pollInterval)
 			}
 		})
 	}
-	requests.Wait()
-	return confirmedCount >= majority
+	polls.Wait()
+	return isConfirmed
 }

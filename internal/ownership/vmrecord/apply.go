@@ -79,7 +79,7 @@ func (r *Record) newConflict(format string, arguments ...any) error {
 // startEpoch ends the current epoch together with its migration.
 func (r *Record) startEpoch(epoch ids.Epoch, owner Owner) {
 	r.Epoch, r.LastEpoch, r.Owner = epoch, max(r.LastEpoch, epoch), owner
-	r.Migration, r.PageSource, r.WaitReason = nil, Owner{}, ""
+	r.Migration, r.PageSource, r.WaitReason, r.FenceAge = nil, Owner{}, "", 0
 }
 
 func (r *Record) assignOwner(command Command) error {
@@ -90,6 +90,7 @@ func (r *Record) assignOwner(command Command) error {
 		return r.newConflict("it needs no owner after epoch %d", command.Epoch)
 	}
 	r.startEpoch(r.LastEpoch+1, command.Owner)
+	r.FenceAge = command.FenceAge
 	return nil
 }
 

@@ -60,7 +60,7 @@ func TestDelayedDeclineCannotReleaseRunningGuest(t *testing.T) {
 
 func TestUnfencedLastsUntilAnOwnerBoots(t *testing.T) {
 	record := newBootedRecord(t)
-	applyAll(t, record, Evict(1, CauseHostFailure), Assign(2, hostB), Decline(3), Assign(4, hostB))
+	applyAll(t, record, Evict(1, CauseHostFailure), Assign(2, hostB, 0), Decline(3), Assign(4, hostB, 0))
 	if !record.Unfenced {
 		t.Fatal("a declined assignment cleared Unfenced")
 	}
@@ -76,7 +76,7 @@ func drawCommand(t *rapid.T, record *Record) Command {
 	migrationEpoch := record.LastEpoch + ids.Epoch(rapid.IntRange(0, 1).Draw(t, "step"))
 	owner := rapid.SampledFrom([]Owner{hostA, hostB}).Draw(t, "owner")
 	return rapid.SampledFrom([]Command{
-		Assign(epoch, owner), Boot(epoch, ids.BootID(record.Revision)+1000), Decline(epoch),
+		Assign(epoch, owner, 0), Boot(epoch, ids.BootID(record.Revision)+1000), Decline(epoch),
 		Release(epoch, CauseGuestExit, ""), Evict(epoch, CauseHostFailure),
 		BeginMigration(epoch, migrationEpoch, owner), AbortMigration(epoch, migrationEpoch, ""),
 		CommitMigration(migrationEpoch, owner, false), CommitMigration(migrationEpoch, owner, true), FinishPostcopy(epoch),

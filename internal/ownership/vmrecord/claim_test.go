@@ -19,7 +19,7 @@ func TestClaimDiskNeedsStoppedVMAndPrecedesNextOwner(t *testing.T) {
 		}
 	}
 	err := Apply(&record, SetIntent(record.Revision, IntentRunning))
-	if err := errors.Join(err, Apply(&record, Assign(5, owner))); err != nil || record.Epoch != 6 {
+	if err := errors.Join(err, Apply(&record, Assign(5, owner, 0))); err != nil || record.Epoch != 6 {
 		t.Fatalf("a start gave %v and epoch %d, expected epoch 6", err, record.Epoch)
 	}
 }

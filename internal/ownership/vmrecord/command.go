@@ -33,22 +33,23 @@ type Command struct {
 	// Time is the proposer's clock. It labels events and decides nothing that safety depends on.
 	Time time.Time
 	// Epoch is the epoch that the proposer expects to be current.
-	Epoch          ids.Epoch  `cbor:",omitempty"`
-	MigrationEpoch ids.Epoch  `cbor:",omitempty"`
-	Revision       uint64     `cbor:",omitempty"`
-	Owner          Owner      `cbor:",omitzero"`
-	BootID         ids.BootID `cbor:",omitempty"`
-	Postcopy       bool       `cbor:",omitempty"`
-	Cause          Cause      `cbor:",omitempty"`
-	EventType      EventType  `cbor:",omitempty"`
-	Message        string     `cbor:",omitempty"`
-	Intent         Intent     `cbor:",omitempty"`
-	Spec           *Spec      `cbor:",omitempty"`
+	Epoch          ids.Epoch     `cbor:",omitempty"`
+	MigrationEpoch ids.Epoch     `cbor:",omitempty"`
+	Revision       uint64        `cbor:",omitempty"`
+	Owner          Owner         `cbor:",omitzero"`
+	BootID         ids.BootID    `cbor:",omitempty"`
+	Postcopy       bool          `cbor:",omitempty"`
+	Cause          Cause         `cbor:",omitempty"`
+	EventType      EventType     `cbor:",omitempty"`
+	Message        string        `cbor:",omitempty"`
+	Intent         Intent        `cbor:",omitempty"`
+	Spec           *Spec         `cbor:",omitempty"`
+	FenceAge       time.Duration `cbor:",omitempty"`
 }
 
-// Assign gives a VM that has no owner at epoch to owner, under a new epoch.
-func Assign(epoch ids.Epoch, owner Owner) Command {
-	return Command{Operation: operationAssign, Time: time.Now(), Epoch: epoch, Owner: owner}
+// Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
+func Assign(epoch ids.Epoch, owner Owner, fenceAge time.Duration) Command {
+	return Command{Operation: operationAssign, Time: time.Now(), Epoch: epoch, Owner: owner, FenceAge: fenceAge}
 }
 
 // Boot permits one boot under epoch. If the record is Unfenced, the owner must have waited out

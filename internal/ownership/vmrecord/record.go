@@ -64,6 +64,9 @@ type Record struct {
 	BootTime time.Time  `cbor:",omitzero"`
 	// Unfenced is true if an instance of an earlier epoch may still be able to send.
 	Unfenced bool `cbor:",omitempty"`
+	// FenceAge is how long before the assignment of Owner, at least, the address group stopped
+	// renewing the route leases of all earlier epochs. It is zero if that is unknown.
+	FenceAge time.Duration `cbor:",omitempty"`
 
 	Migration *Migration `cbor:",omitempty"`
 	// PageSource is the previous owner while Owner still needs pages from it.
