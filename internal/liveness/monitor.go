@@ -15,6 +15,7 @@ import (
 
 	"evac/internal/ids"
 	"evac/internal/transport"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	// FailureTimeout is the silence after which a host is Failed. A 2 s freeze does not reach it.
 	FailureTimeout = 4 * time.Second
 
-	heartbeatInterval = 500 * time.Millisecond
+	heartbeatInterval = workqueue.TickInterval
 	// maxEchoAge is how long after its send time an echoed heartbeat proves contact. A healthy
 	// peer holds an echo for up to heartbeatInterval.
 	maxEchoAge = heartbeatInterval * 3 / 2
@@ -196,16 +197,10 @@ func (m *Monitor) ensurePeerLocked(host ids.HostID) *peer {
 		m.peers[host] = p
 	}
 	if m.timer == nil && !m.closed {
-		m.nextTick = getNextTick(m.clock.lastReading)
+		m.nextTick = workqueue.GetNextTick(m.clock.lastReading)
 		m.timer = time.AfterFunc(time.Until(m.nextTick), m.handleTimer)
 	}
 	return p
-}
-
-// getNextTick returns the next wall-clock multiple of heartbeatInterval, with the monotonic
-// reading of now.
-func getNextTick(now time.Time) time.Time {
-	return now.Add(heartbeatInterval - now.Sub(now.Truncate(heartbeatInterval)))
 }
 
 // handleTimer runs at every tick and whenever a peer's silence reaches a timeout.
@@ -216,7 +211,7 @@ func (m *Monitor) handleTimer() {
 	isTick := !m.clock.lastReading.Before(m.nextTick)
 	if isTick {
 		// The offset prevents a second tick if the wall clock is slightly behind the timer.
-		m.nextTick = getNextTick(m.clock.lastReading.Add(time.Millisecond))
+		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
 		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))
 	}
 	delay := m.nextTick.Sub(m.clock.lastReading)

@@ -94,8 +94,7 @@ func (c *Client) runTicks() {
 		}
 		c.mu.Unlock()
 		// Ticks on wall-clock multiples coincide with those of liveness, which saves wake-ups.
-		now := time.Now()
-		timer.Reset(HeartbeatInterval - now.Sub(now.Truncate(HeartbeatInterval)))
+		timer.Reset(time.Until(workqueue.GetNextTick(time.Now())))
 		select {
 		case <-c.ctx.Done():
 			return

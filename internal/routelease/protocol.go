@@ -32,6 +32,7 @@ import (
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/transport"
+	"evac/internal/workqueue"
 )
 
 const (
@@ -40,7 +41,7 @@ const (
 	// TakeoverDelay is LeaseDuration plus 5% for the difference between two hosts' clock rates.
 	TakeoverDelay = LeaseDuration + LeaseDuration/20
 	// HeartbeatInterval is the period of heartbeats from one gateway to one agent.
-	HeartbeatInterval = 500 * time.Millisecond
+	HeartbeatInterval = workqueue.TickInterval
 
 	nudgeMessage = "routelease.nudge"
 )
