@@ -25,7 +25,8 @@ const (
 // fenceReader applies the announcements and redirects that arrive on the fence socket, which no
 // backlog of packets can delay or fill. Its methods are safe for concurrent use.
 type fenceReader struct {
-	table *routelease.Table
+	table  *routelease.Table
+	probes *probeMonitor
 	// deadline is maxFenceLag after the start of the last complete read, or nil.
 	deadline atomic.Pointer[time.Time]
 
@@ -47,6 +48,9 @@ func (r *fenceReader) applyFences() time.Time {
 	start := time.Now()
 	r.receiver.ReceiveQueued(func(messages []tunnel.Message) {
 		for _, message := range messages {
+			if message.Kind == tunnel.KindProbe {
+				r.probes.resetAgent(message.From)
+			}
 			isFence := message.Kind == tunnel.KindAnnounce
 			if message.Kind == tunnel.KindRedirect {
 				message.From, isFence = message.GetRedirectOwner()

@@ -70,12 +70,12 @@ type shard struct {
 func getShardCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) }
 
 // newForwarder creates a shard for each queue of device.
-func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, vmNetwork netip.Prefix) *forwarder {
+func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, probes *probeMonitor, vmNetwork netip.Prefix) *forwarder {
 	f := &forwarder{
 		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork,
 		packetHeld: make(chan struct{}, 1),
 	}
-	f.fences.table, f.fences.receiver = f.table, fenceSocket.NewReceiver()
+	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver()
 	f.freeBatches.New = func() any { return new(messageBatch) }
 	for _, queue := range device {
 		f.shards = append(f.shards, &shard{
@@ -142,5 +142,6 @@ func (f *forwarder) getStats() Stats {
 		InvalidDatagrams:           f.socket.GetInvalidDatagramCount() + f.fenceSocket.GetInvalidDatagramCount(),
 		SendFailures:               f.socket.GetSendFailureCount() + f.writeFailureCount.Load(),
 		RouteCount:                 f.table.CountValidRoutes(),
+		FenceBlockedAgentCount:     f.fences.probes.countBlockedAgents(),
 	}
 }

@@ -73,6 +73,8 @@ type Stats struct {
 	RouteCount int
 	// AgentCount is the current number of agents that gossip reports alive.
 	AgentCount int
+	// FenceBlockedAgentCount is the current number of agents that reach the packet socket but not the fence socket.
+	FenceBlockedAgentCount int
 }
 
 // StatsMethod returns the Stats of a gateway.
@@ -122,7 +124,10 @@ func Run(ctx context.Context, config Config) error {
 	defer leases.Close()
 	defer members.Subscribe(leases.DiscoverAgent)()
 
-	f := newForwarder(device, socket, fenceSocket, leases, vmNetwork)
+	probes := &probeMonitor{members: members, logger: logger, missedCounts: map[ids.HostID]int{}}
+	defer members.Subscribe(probes.removeAgentIfDead)()
+
+	f := newForwarder(device, socket, fenceSocket, leases, probes, vmNetwork)
 	getStats := func() Stats {
 		stats := f.getStats()
 		for _, member := range members.ListMembers() {

@@ -89,6 +89,8 @@ func (s *shard) handleMessages(messages []tunnel.Message) {
 				s.staleAnnouncementCount.Add(1)
 				s.reportStaleLocked(message.From, route)
 			}
+		case tunnel.KindProbe:
+			s.fences.probes.recordPacketProbe(message.From)
 		case tunnel.KindRedirect:
 			if owner, ok := message.GetRedirectOwner(); ok {
 				s.table.ObserveOwner(message.VM, owner, message.Epoch)

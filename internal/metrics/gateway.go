@@ -28,6 +28,7 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	stats := g.GetStats()
 	sendGauge(samples, "evac_gateway_info", "Constant 1.", 1, "host", g.Name)
 	sendGauge(samples, "evac_gateway_agents", "Agents that gossip reports alive.", stats.AgentCount)
+	sendGauge(samples, "evac_gateway_fence_blocked_agents", "Agents that reach the packet port but not the fence port.", stats.FenceBlockedAgentCount)
 	sendGauge(samples, "evac_gateway_leased_routes", "Routes with an owner and a valid lease.", stats.RouteCount)
 	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
 	sendCounter(samples, "evac_gateway_forwarded_bytes_total", "IP bytes forwarded in either direction.", stats.ForwardedBytes)

@@ -89,8 +89,15 @@ func Start(config Config) (*Endpoint, error) {
 	e := &Endpoint{socket: socket, ports: make(map[ids.VMID][]*Port)}
 	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID) {
 		// A new gateway can reach this host before gossip has spread its address.
-		if _, ok := config.Members.GetMember(gateway); ok && e.gateways.recordHeartbeat(gateway) {
+		if _, ok := config.Members.GetMember(gateway); !ok {
+			return
+		}
+		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway)
+		if isAnnouncementDue {
 			e.announcePorts(gateway)
+		}
+		if isProbeDue {
+			socket.SendFence([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindProbe})
 		}
 	})
 	e.receiver.Go(func() {

@@ -20,11 +20,13 @@ const (
 	gatewayRetention = 10 * routelease.LeaseDuration
 	// announcementInterval is the minimum time between periodic announcements to one gateway.
 	announcementInterval = routelease.HeartbeatInterval * 3 / 2
+	// probeInterval is the minimum time between two tunnel.KindProbe records to one gateway.
+	probeInterval = 5 * time.Second
 )
 
 type gatewayContact struct {
-	id                              ids.HostID
-	lastHeartbeat, lastAnnouncement time.Time
+	id                                         ids.HostID
+	lastHeartbeat, lastAnnouncement, lastProbe time.Time
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
@@ -33,8 +35,8 @@ type gatewaySet struct {
 	contacts []gatewayContact
 }
 
-// recordHeartbeat reports whether the gateway is due for announcements.
-func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) bool {
+// recordHeartbeat reports whether the gateway is due for announcements, and for a probe.
+func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) (isAnnouncementDue, isProbeDue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -48,12 +50,14 @@ func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) bool {
 		}
 	}
 	current.lastHeartbeat = now
-	isDue := now.Sub(current.lastAnnouncement) >= announcementInterval
-	if isDue {
+	if isAnnouncementDue = now.Sub(current.lastAnnouncement) >= announcementInterval; isAnnouncementDue {
 		current.lastAnnouncement = now
 	}
+	if isProbeDue = now.Sub(current.lastProbe) >= probeInterval; isProbeDue {
+		current.lastProbe = now
+	}
 	s.contacts = append(others, current)
-	return isDue
+	return isAnnouncementDue, isProbeDue
 }
 
 // appendHeardWithin appends the gateways whose latest heartbeat is younger than maxAge.

@@ -48,6 +48,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} holds route leases for only {{ $value }} of the running VMs."
+      - alert: EvacFencePortBlocked
+        expr: evac_gateway_fence_blocked_agents > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} agents cannot reach the fence port (UDP 7403) of gateway {{ $labels.instance }}."
       - alert: EvacNegativeSlack
         expr: evac_evacuation_slack_seconds < 0 and on (instance) evac_host_condition{condition="revoked"} == 0
         for: 10m

@@ -9,7 +9,7 @@
 // from one Writer to one host are sent in order. Delivery is best effort.
 //
 // A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
-// KindRedirect of a change of owner, and no packets.
+// KindRedirect of a change of owner, each KindProbe, and no packets.
 package tunnel
 
 import (
@@ -50,6 +50,8 @@ const (
 	KindRedirectAck
 	// KindStale tells an agent that the gateway rejects the epochs below Epoch.
 	KindStale
+	// KindProbe goes to both sockets of a gateway, which thereby detects a blocked fence socket.
+	KindProbe
 )
 
 // Record is one message.
