@@ -145,12 +145,9 @@ func (a Agent) collectRaft(samples chan<- prometheus.Metric) {
 // collectLedGroups counts each VM and disk on the leader of its group, so that the sum over all
 // agents is the count of the cluster.
 func (a Agent) collectLedGroups(samples chan<- prometheus.Metric) {
-	isStaying, openCount := map[ids.HostID]bool{}, 0
+	isStaying := map[ids.HostID]bool{}
 	for _, member := range a.Host.Members.ListMembers() {
 		isStaying[member.ID] = member.Role == membership.RoleAgent && !member.Leaving
-		if isStaying[member.ID] && !member.Cordoned {
-			openCount++
-		}
 	}
 	vmCounts := map[string]int{"pending": 0, "starting": 0, "running": 0, "stopped": 0}
 	restartCounts := map[vmrecord.Cause]int{}
@@ -174,7 +171,7 @@ func (a Agent) collectLedGroups(samples chan<- prometheus.Metric) {
 			copyCount := len(slices.DeleteFunc(record.ListCompleteHosts(), func(host ids.HostID) bool { return !isStaying[host] }))
 			if record.Lost {
 				lostCount++
-			} else if ok && !record.Deleted && copyCount < min(placement.DiskReplicaCount, openCount) {
+			} else if ok && !record.Deleted && copyCount < placement.DiskReplicaCount {
 				if shortCount++; copyCount <= 1 {
 					singleCopyCount++
 				}

@@ -107,6 +107,10 @@ func TestAgentMetricsFollowTheCluster(t *testing.T) {
 		if response := querySource(holder.GetNode().Metrics, "/readyz"); response.Code != http.StatusServiceUnavailable {
 			t.Errorf("an agent under notice answers /readyz with status %d", response.Code)
 		}
+		for _, other := range c.ListHosts() {
+			c.RequireNoError(other.Revoke(time.Hour))
+		}
+		waitUntilSumsEqual(c, map[string]float64{"evac_disks_at_last_copy": 1})
 	})
 }
 
