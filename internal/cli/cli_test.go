@@ -38,6 +38,11 @@ func (*fakeService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.Li
 	}}, nil
 }
 
+// GetStatus reports a cluster whose only problem is its size.
+func (*fakeService) GetStatus(context.Context, *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error) {
+	return &evacv1.GetStatusResponse{HostCounts: map[string]int32{"ready": 2}, GatewayCount: 1}, nil
+}
+
 // GetVM fails with the code that the name spells.
 func (*fakeService) GetVM(_ context.Context, request *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
 	var code connect.Code
@@ -131,6 +136,8 @@ func TestErrorsHaveStatusAndNextStep(t *testing.T) {
 		{"vm shwo", exitUsage, "evac vm --help"},
 		{"vm create x --memory 4G", exitUsage, "GiB"},
 		{"vm list --state up", exitUsage, "disk_lost"},
+		{"events --type migrated,restart", exitUsage, `"restart" is not one of`},
+		{"status --check", exitAtRisk, "ready hosts: 2"},
 		{"host revoke x --notice 120", exitUsage, "30s"},
 		{"vm list --credentials /nonexistent", exitDenied, "evac credentials create"},
 		{"token create --data-dir /nonexistent", exitUsage, "belongs to no cluster"},

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/ownership/vmrecord"
 	"evac/internal/workqueue"
 )
 
@@ -41,9 +42,17 @@ func newEventsCommand() *cobra.Command {
 	addDurationFlag(command, &options.since, "since", 0, "only events that are at most this old")
 	flags.IntVarP(&options.limit, "limit", "n", 100, "number of most recent events to list; 0 lists all")
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new events")
+	registerCompletion(command, "type", cobra.FixedCompletions(listEventTypes(), cobra.ShellCompDirectiveNoFileComp))
 	registerCompletion(command, "vm", completeVMs)
 	registerCompletion(command, "host", completeHosts)
 	return command
+}
+
+func listEventTypes() (names []string) {
+	for _, eventType := range vmrecord.EventTypes {
+		names = append(names, string(eventType))
+	}
+	return names
 }
 
 func (o eventOptions) filterEvents(events []*evacv1.Event) []*evacv1.Event {
@@ -54,6 +63,12 @@ func (o eventOptions) filterEvents(events []*evacv1.Event) []*evacv1.Event {
 }
 
 func (s *session) printEvents(ctx context.Context, options eventOptions) error {
+	// A misspelled type would match nothing, which reads as "no such event has happened".
+	for index, text := range options.types {
+		if err := (choiceFlag{&options.types[index], listEventTypes()}).Set(text); err != nil {
+			return newExitError(exitUsage, "--type: %v", err)
+		}
+	}
 	response, err := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: options.vm})
 	if err != nil {
 		return err

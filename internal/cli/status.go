@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/placement"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -65,6 +66,10 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
 	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")
 	addProblem(int32(len(status.DegradedGroups))+status.DegradedCatalogShardCount, "groups short of voters: %d; they are repaired while they have a majority")
+	// The counts above are relative to what these hosts allow.
+	if readyCount := status.HostCounts["ready"]; readyCount < placement.DiskReplicaCount {
+		problems = append(problems, fmt.Sprintf("ready hosts: %d, but the copies of a disk need %d; add or uncordon hosts", readyCount, placement.DiskReplicaCount))
+	}
 	if status.GatewayCount == 0 {
 		problems = append(problems, "no gateway runs, so clients cannot reach VMs; start evac gateway")
 	}

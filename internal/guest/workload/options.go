@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -30,6 +31,8 @@ type Options struct {
 	Load                 Load
 }
 
+var errUnknownOption = errors.New("unknown option")
+
 // ParseOptions parses driver options. Content fractions that are absent share the remainder in
 // the default proportion zero 1 : compressible 3 : random 6.
 func ParseOptions(values map[string]string) (Options, error) {
@@ -45,7 +48,9 @@ func ParseOptions(values map[string]string) (Options, error) {
 		case key == "seed":
 			options.Seed, err = parseSeed(value)
 		default:
-			err = options.Load.SetOption(key, value)
+			if err = options.Load.SetOption(key, value); errors.Is(err, errUnknownOption) {
+				err = fmt.Errorf("%w; the process driver has seed, zero, compressible, random, dirty_rate, working_set, dirty_skew and working_set_drift", err)
+			}
 		}
 		if err != nil {
 			return Options{}, err
@@ -76,7 +81,7 @@ func (l *Load) SetOption(key, value string) (err error) {
 	case "working_set_drift":
 		l.DriftPerMinute, err = parseNumber(key, value, 1000)
 	default:
-		err = fmt.Errorf("unknown option %.64q", key)
+		err = fmt.Errorf("%w %.64q", errUnknownOption, key)
 	}
 	return err
 }

@@ -33,6 +33,12 @@ const (
 	EventHostReleased     EventType = "host_released"
 )
 
+// EventTypes lists every EventType.
+var EventTypes = []EventType{
+	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
+	EventCapacityNeeded, EventDiskLost, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
+}
+
 // Cause says why a VM lost its memory. It is empty for a requested stop.
 type Cause string
 
