@@ -53,10 +53,8 @@ func TestGatewayReportsBlockedFencePort(t *testing.T) {
 
 // The target announces nothing and the first redirects are lost, so only a repeated one can fence.
 func TestRepeatedRedirectFencesFrozenGatewayAfterLostAnnouncement(t *testing.T) {
-	const (
-		targetEpoch       ids.Epoch = 2
-		lostRedirectCount           = 2
-	)
+	const targetEpoch ids.Epoch = 2
+	const lostRedirectCount = 2
 	c := startCluster(t)
 	runWhileFrozen := c.startGatewayProcess()
 	client, source := c.startMarkerClient()
