@@ -32,8 +32,8 @@ import (
 	"evac/internal/transport"
 )
 
-// TakeoverDelay is how long a forced takeover waits between committing addressrecord.SetOwner and
-// starting the new instance.
+// TakeoverDelay is how long a forced takeover waits between committing addressrecord.SetOwner, or the
+// Suspend before it, and starting the new instance.
 const TakeoverDelay = routelease.TakeoverDelay
 
 // Config configures Start.

@@ -34,6 +34,11 @@ var configurations = []configuration{
 		},
 	},
 	{
+		name:       "suspension",
+		search:     search{model: "routelease.pml", defines: []string{"SUSPEND"}, memoryMiB: 1100},
+		weakenings: []string{"NO_SUSPENSION_CHECK"},
+	},
+	{
 		name:   "replicaset",
 		search: search{model: "replicaset.pml", defines: []string{"MAX_SET_VERSION=2"}, memoryMiB: 600},
 		weakenings: []string{

@@ -5,6 +5,8 @@
  * and the end of a joint change from voters {0, 1, 2} to voter {3}. The owner of epoch 1 sends
  * packets forever. A frozen or partitioned party is a process that is not scheduled.
  *
+ * With SUSPEND, that entry is a Suspend instead of the SetOwner, and the epoch stays 1.
+ *
  * Time has three phases. TakeoverDelay exceeds LeaseDuration, so a lease that starts before the
  * commit has ended in phase afterDelay. Every other lease is taken to last forever.
  */
@@ -18,7 +20,11 @@
 #define IS_MAJORITY(set, voters) (2 * COUNT((set) & (voters)) > COUNT(voters))
 
 /* The state after a log index. Configuration 0 is the old one, 1 is joint and 2 is the new one. */
+#ifdef SUSPEND
+#define EPOCH_AT(index) 1
+#else
 #define EPOCH_AT(index) ((index) >= setOwnerIndex -> 2 : 1)
+#endif
 #define CONFIG_AT(index) ((index) >= setOwnerIndex -> (index) - 1 : (index))
 #define IS_VOTER(host, config) (HAS(OLD_VOTERS, host) -> (config) < 2 : (config) > 0)
 #define IS_QUORUM(set, config) \
@@ -60,6 +66,12 @@ hidden byte i, agreeing, recent;
 #define IS_SETTLED(host) (IS_VOTER(host, CONFIG_AT(applied[host])) && applied[host] == appended[host])
 #endif
 
+#if defined(SUSPEND) && !defined(NO_SUSPENSION_CHECK)
+#define IS_VOUCHING(host) (IS_SETTLED(host) && applied[host] < setOwnerIndex)
+#else
+#define IS_VOUCHING(host) IS_SETTLED(host)
+#endif
+
 #if defined(NO_MAJORITY)
 #define IS_LEASE_QUORUM(set, config) (set != 0)
 #elif defined(NO_OUTGOING_MAJORITY)
@@ -86,10 +98,10 @@ proctype Replica(byte host) {
 	:: d_step { appended[host] > committed -> appended[host]-- }
 	/* A delay of the request would only shorten the lease, so only the reply is delayed. A lost
 	   reply, or one without effect, is a heartbeat that is not sent. */
-	:: d_step { heartbeatHost == NONE && (IS_SETTLED(host) || vouchIndex[host] != NONE) ->
+	:: d_step { heartbeatHost == NONE && (IS_VOUCHING(host) || vouchIndex[host] != NONE) ->
 		heartbeatHost = host;
 		heartbeatTime = NOW;
-		replyIndex = (IS_SETTLED(host) -> applied[host] : NONE) }
+		replyIndex = (IS_VOUCHING(host) -> applied[host] : NONE) }
 	od
 }
 
