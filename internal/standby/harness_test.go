@@ -44,11 +44,12 @@ func requireSuccess(t testing.TB, err error) {
 }
 
 // testDisk is a Disk whose capacity is 20 guests.
-type testDisk struct{ usedBytes, syncLatency atomic.Int64 }
+type testDisk struct{ usedBytes, syncLatency, usageCallCount atomic.Int64 }
 
 func (d *testDisk) GetSyncLatency() time.Duration { return time.Duration(d.syncLatency.Load()) }
 
 func (d *testDisk) GetUsage() blockstore.Usage {
+	d.usageCallCount.Add(1)
 	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load()}
 }
 

@@ -117,8 +117,10 @@ type Manager struct {
 	copies    map[*Copy]struct{}
 	held      map[copyID]*heldCopy
 	// removingBytes counts the dropped copies whose space is still reserved.
-	removingBytes   int64
-	lastRemovalTime time.Time
+	removingBytes int64
+	// removals holds the dropped copies whose removal has not started, oldest first.
+	removals         []pendingRemoval
+	isRemoverRunning bool
 	// migrationCount counts the loads and fetch streams, and quietTime follows the last one's end.
 	migrationCount int
 	quietTime      time.Time

@@ -328,6 +328,30 @@ func TestLeavingHolderRemovesFilesOnlyAfterItsGuestsHaveLeft(t *testing.T) {
 	})
 }
 
+func TestWaitingRemovalsShareOnePollOfDiskUsage(t *testing.T) {
+	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+		const copyCount, duration = 8, 4 * time.Second
+		holder := c.hosts[2]
+		for index := range copyCount {
+			_, err := holder.handleCreate(t.Context(), 1, copyRequest{ID: copyID(index), VM: ids.VMID(index), PageCount: 1})
+			requireSuccess(t, err)
+		}
+		release := holder.yieldToMigration()
+		holder.SetLeaving(true)
+		holder.disk.usageCallCount.Store(0)
+		time.Sleep(duration)
+		maxCallCount := int64(duration/truncationInterval) + 2
+		if count, names := holder.disk.usageCallCount.Load(), holder.listFiles(t); count > maxCallCount || len(names) != copyCount {
+			t.Errorf("%d calls of GetUsage and %d files, expected at most %d and %d", count, len(names), maxCallCount, copyCount)
+		}
+		release()
+		time.Sleep(quietDelay + (copyCount+1)*truncationInterval)
+		if names := holder.listFiles(t); len(names) != 0 {
+			t.Errorf("the holder has the files %v after the migration", names)
+		}
+	})
+}
+
 func TestSourceSendsPagesWhileHolderSyncsSlowly(t *testing.T) {
 	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootGuest(1)
