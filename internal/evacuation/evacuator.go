@@ -139,7 +139,7 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 	}
 	addReclaimedBytes(transfers, loads, linkRate)
 	plan := BuildPlan(transfers, linkRate, timeToDeadline)
-	plan.Duration += estimateFirstLoadTime(instances)
+	plan.Duration = max(plan.Duration, estimateLoadBound(instances, linkRate))
 	return plan
 }
 

@@ -1,6 +1,7 @@
 package evacuation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -68,15 +69,6 @@ func estimateTransferBytes(instance supervisor.InstanceStatus, linkRate int64) i
 	return migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(loadedBytes)
 }
 
-// estimateFirstLoadTime returns the time for which the link will wait for the first load.
-func estimateFirstLoadTime(instances []supervisor.InstanceStatus) time.Duration {
-	hasStarted := slices.ContainsFunc(instances, func(instance supervisor.InstanceStatus) bool { return instance.Outgoing != nil })
-	if hasStarted || !slices.ContainsFunc(instances, hasSubstantialCopy) {
-		return 0
-	}
-	return loadSetupTime
-}
-
 // getTarget returns the host that a waiting instance will move to.
 func (e *Evacuator) getTarget(instance supervisor.InstanceStatus) (vmrecord.Owner, bool) {
 	if isQueued(instance) {
@@ -109,23 +101,50 @@ func (e *Evacuator) estimateBacklog(plan Plan) time.Duration {
 	return EstimateDuration(byteCount, linkRate)
 }
 
-// startLoads begins a queued migration for the first of waiting that has a target and standby pages
-// whose load is due. It returns those that need none.
+// startLoads begins a queued migration for one of waiting that has a target and standby pages whose
+// load is due. It returns those that need none.
 func (e *Evacuator) startLoads(waiting []supervisor.InstanceStatus, plan Plan, deadline time.Time) []supervisor.InstanceStatus {
 	backlog := e.estimateBacklog(plan)
-	return slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
+	var due []dueLoad
+	waiting = slices.DeleteFunc(waiting, func(instance supervisor.InstanceStatus) bool {
 		target, ok := e.reservations.getTarget(instance.Key.VM)
 		if !ok || isQueued(instance) || !hasSubstantialCopy(instance) || e.countStarted() >= maxStartedCount {
 			return false
 		}
-		if time.Since(e.lastLoadTime) < max(planInterval, min(maxLoadInterval, backlog/backlogDivisor)) ||
-			!isLoadDue(instance.Standby, target.Host, backlog, e.isLinkUnclaimed) {
-			return true
+		if isLoadDue(instance.Standby, target.Host, backlog, e.isLinkUnclaimed) {
+			due = append(due, dueLoad{key: instance.Key, target: target, status: instance.Standby})
 		}
-		e.lastLoadTime = time.Now()
-		e.startMigration(supervisor.MigrationRequest{Key: instance.Key, Target: target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
 		return true
 	})
+	if len(due) > 0 && time.Since(e.lastLoadTime) >= max(planInterval, min(maxLoadInterval, backlog/backlogDivisor)) {
+		next := selectNextLoad(due, backlog)
+		e.lastLoadTime = time.Now()
+		e.startMigration(supervisor.MigrationRequest{Key: next.key, Target: next.target, Deadline: getTransferDeadline(deadline), Queued: true}, nil)
+	}
+	return waiting
+}
+
+type dueLoad struct {
+	key    migration.Key
+	target vmrecord.Owner
+	status standby.Status
+}
+
+// getRemoteBytes returns the standby pages that have to cross the target's link.
+func (l dueLoad) getRemoteBytes() int64 {
+	if l.status.Holder == l.target.Host {
+		return 0
+	}
+	return l.status.CurrentBytes
+}
+
+// selectNextLoad returns the largest load that crosses a link, since it can outlast all other
+// transfers together. It returns the first of due if there is none, or if this link has no backlog.
+func selectNextLoad(due []dueLoad, backlog time.Duration) dueLoad {
+	if backlog == 0 {
+		return due[0]
+	}
+	return slices.MaxFunc(due, func(a, b dueLoad) int { return cmp.Compare(a.getRemoteBytes(), b.getRemoteBytes()) })
 }
 
 func (e *Evacuator) countStarted() int {

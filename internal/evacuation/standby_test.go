@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/ownership/vmrecord"
 	"evac/internal/standby"
 )
 
@@ -22,5 +23,24 @@ func TestLoadIsDueWhenBacklogNoLongerCoversIt(t *testing.T) {
 	}
 	if !isLoadDue(standby.Status{Holder: holder, CurrentBytes: 1000}, holder, time.Hour, false) {
 		t.Error("a load without a read rate waits")
+	}
+}
+
+func TestLargestRemoteLoadStartsOnceLinkHasBacklog(t *testing.T) {
+	target := vmrecord.Owner{Host: 1}
+	due := []dueLoad{
+		{target: target, status: standby.Status{Holder: 1, CurrentBytes: 10}},
+		{target: target, status: standby.Status{Holder: 1, CurrentBytes: 90}},
+		{target: target, status: standby.Status{Holder: 2, CurrentBytes: 20}},
+		{target: target, status: standby.Status{Holder: 2, CurrentBytes: 30}},
+	}
+	for _, test := range []struct {
+		loadCount     int
+		backlog       time.Duration
+		expectedIndex int
+	}{{4, 0, 0}, {4, time.Second, 3}, {2, time.Second, 0}} {
+		if next := selectNextLoad(due[:test.loadCount], test.backlog); next != due[test.expectedIndex] {
+			t.Errorf("%+v: selected %+v", test, next.status)
+		}
 	}
 }

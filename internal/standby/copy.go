@@ -37,6 +37,8 @@ type Status struct {
 	CurrentBytes int64
 	// LoadBytesPerSecond is how fast the holder can supply pages, or zero if no limit is known.
 	LoadBytesPerSecond int64
+	// IsHolderFull is set if the holder could not be the target at the last renewal.
+	IsHolderFull bool
 }
 
 // Copy is the owner's side of one guest's standby copy. It is safe for concurrent use.
@@ -58,6 +60,7 @@ type Copy struct {
 	current, stale, unsent *memory.Bitmap
 	grant                  refreshGrant
 	loadBytesPerSecond     int64
+	isHolderFull           bool
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// wasDelegated is set if the latest migration told its target of the copy.
@@ -111,7 +114,10 @@ func (c *Copy) Close(hasMigrated bool) {
 // GetStatus returns the state as of the last maintenance interval.
 func (c *Copy) GetStatus() Status {
 	c.mu.Lock()
-	status := Status{Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize, LoadBytesPerSecond: c.loadBytesPerSecond}
+	status := Status{
+		Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize,
+		LoadBytesPerSecond: c.loadBytesPerSecond, IsHolderFull: c.isHolderFull,
+	}
 	c.mu.Unlock()
 	if status.Holder == 0 || !c.manager.isHolderAvailable(status.Holder) {
 		return Status{}
@@ -217,13 +223,15 @@ func (c *Copy) renewCopy(state *holderState) {
 // updateLoadRate limits the rate to the holder's link if the holder cannot be the target.
 func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
 	rate := reply.ReadBytesPerSecond
-	if member, _ := c.manager.config.Members.GetMember(holder); reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned {
+	member, _ := c.manager.config.Members.GetMember(holder)
+	isHolderFull := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned
+	if isHolderFull {
 		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / c.estimateWireBytesPerPage())
 		rate = min(cmp.Or(rate, linkRate), linkRate)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loadBytesPerSecond = rate
+	c.loadBytesPerSecond, c.isHolderFull = rate, isHolderFull
 }
 
 // replaceHolder creates a copy if there is none, or if it has been in the wrong zone for long.
@@ -247,7 +255,7 @@ func (c *Copy) setLocation(state *holderState, next location) {
 	state.stopUploader()
 	c.mu.Lock()
 	previous := c.location
-	c.location, c.wasDelegated = next, false
+	c.location, c.wasDelegated, c.isHolderFull = next, false, false
 	c.collectWritesLocked()
 	for _, uploaded := range [...]*memory.Bitmap{c.current, c.stale} {
 		c.unsent.AddAll(uploaded)

@@ -259,8 +259,16 @@ func (m *Manager) handleStream(name string, serve func(*blockStream, streamHeade
 func (m *Manager) getLinkRate() int64 { return m.config.Transport.GetScheduler().GetRate() }
 
 // getWorkerCount returns the number of blocks that one load processes concurrently.
-func (m *Manager) getWorkerCount() int {
-	return min(max(int(m.getLinkRate()/bytesPerWorker), minWorkerCount), maxWorkerCount)
+func (m *Manager) getWorkerCount() int { return computeWorkerCount(m.getLinkRate()) }
+
+func computeWorkerCount(linkRate int64) int {
+	return min(max(int(linkRate/bytesPerWorker), minWorkerCount), maxWorkerCount)
+}
+
+// EstimateMaxLoadRate returns the bytes per second of a load from a disk that is no limit, between
+// hosts whose links have linkRate.
+func EstimateMaxLoadRate(linkRate int64) int64 {
+	return int64(computeWorkerCount(linkRate)) * bytesPerWorker
 }
 
 // runInCPUSlot returns the result of compute, or the cause of ctx if that ends first.
