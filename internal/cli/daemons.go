@@ -41,6 +41,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster in the data directory of its first agent",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := validateSettings(settings); err != nil {
+				return exitError{err, exitUsage}
+			}
 			clusterID, err := agent.InitCluster(dataDirectory, settings)
 			if err != nil {
 				return err
@@ -55,6 +58,23 @@ func newInitCommand() *cobra.Command {
 	flags.TextVar(&settings.VMNetwork, "vm-network", netip.MustParsePrefix("10.200.0.0/16"), "IPv4 `prefix` from which VMs get their addresses")
 	flags.IntVar(&settings.GroupSize, "group-size", 3, "voters of each VM, disk and address group: 3 or 5")
 	return command
+}
+
+// maxVMPrefixLength leaves each catalog shard at least two addresses.
+const maxVMPrefixLength = 26
+
+// validateSettings guards the settings that cannot change later.
+func validateSettings(settings pki.Settings) error {
+	network := settings.VMNetwork
+	switch {
+	case settings.GroupSize != 3 && settings.GroupSize != 5:
+		return fmt.Errorf("--group-size is %d, expected 3 or 5", settings.GroupSize)
+	case !network.Addr().Is4() || !network.Addr().IsGlobalUnicast() || network.Bits() > maxVMPrefixLength:
+		return fmt.Errorf("--vm-network is %s, expected a routable IPv4 prefix of at most %d bits, such as 10.200.0.0/16", network, maxVMPrefixLength)
+	case network != network.Masked():
+		return fmt.Errorf("--vm-network %s has host bits; the prefix is %s", network, network.Masked())
+	}
+	return nil
 }
 
 // nodeFlags are the settings that agents and gateways share.
@@ -123,6 +143,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 				return exitError{err, exitUsage}
 			}
 			config.Logger = node.newLogger(command)
+			if config.Notices == nil && !config.Member.OnDemand {
+				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
+			}
 			if config.Metrics, err = node.monitoring.startServer(config.Logger); err != nil {
 				return err
 			}
