@@ -98,7 +98,7 @@ type Node struct {
 // cleanupStack closes components in the reverse order of their start.
 type cleanupStack []func() error
 
-func (s *cleanupStack) push(closeComponent func()) {
+func (s *cleanupStack) pushCloser(closeComponent func()) {
 	s.pushFallible(func() error {
 		closeComponent()
 		return nil
@@ -143,7 +143,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	local := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
 
 	monitor := liveness.New(t, local.Incarnation)
-	n.cleanup.push(monitor.Close)
+	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
 	n.Groups, err = multiraft.Open(multiraft.Config{
 		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, raftDirectory), Transport: t, Liveness: monitor, Logger: logger,
@@ -187,7 +187,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	n.cleanup.push(n.Standby.Close)
+	n.cleanup.pushCloser(n.Standby.Close)
 	instancesChanged := make(chan struct{}, 1)
 	n.Metrics.Migrations = metrics.NewMigrations()
 	n.Supervisor = supervisor.Start(supervisor.Config{
@@ -202,15 +202,15 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		WakeSignal: instancesChanged, Logger: logger,
 	})
 	// The evacuator waits for its migrations, which a parked one ends only with its instance.
-	n.cleanup.push(evacuator.Close)
-	n.cleanup.push(n.Supervisor.Close)
+	n.cleanup.pushCloser(evacuator.Close)
+	n.cleanup.pushCloser(n.Supervisor.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		FS: config.FS, DataDirectory: config.DataDirectory,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,
 	})
-	n.cleanup.push(n.Controller.Close)
+	n.cleanup.pushCloser(n.Controller.Close)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 
 	provisioner := &provision.Provisioner{Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, GroupSize: settings.GroupSize}
@@ -218,11 +218,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
 		Provisioner: provisioner, GroupSize: settings.GroupSize, Logger: logger,
 	})
-	n.cleanup.push(n.Reconciler.Close)
+	n.cleanup.pushCloser(n.Reconciler.Close)
 	n.Metrics.Host = n.Controller
 	if config.Webhook != nil {
 		n.Metrics.Webhook = webhook.Start(*config.Webhook, config.Authority.GetClusterID(), catalogClient, logger)
-		n.cleanup.push(n.Metrics.Webhook.Close)
+		n.cleanup.pushCloser(n.Metrics.Webhook.Close)
 	}
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,

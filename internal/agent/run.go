@@ -124,14 +124,14 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		return err
 	}
 	link := linksched.New(member.LinkBytesPerSecond)
-	cleanup.push(link.Close)
+	cleanup.pushCloser(link.Close)
 	gossip, err := membership.Start(membership.Config{
 		Local: member, Seeds: config.Seeds, Authority: authority, DataDirectory: config.DataDirectory, Scheduler: link, Logger: logger,
 	})
 	if err != nil {
 		return err
 	}
-	cleanup.push(gossip.Close)
+	cleanup.pushCloser(gossip.Close)
 	t, err := transport.New(transport.Config{Host: member.ID, Address: member.Address, Authority: authority, Scheduler: link, Resolve: gossip.Resolve, Logger: logger})
 	if err != nil {
 		return err
@@ -158,9 +158,9 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		return err
 	}
 	cleanup.pushFallible(node.Close)
-	cleanup.push(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
+	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
-		cleanup.push(startTask(ctx, func(ctx context.Context) {
+		cleanup.pushCloser(startTask(ctx, func(ctx context.Context) {
 			notice.Watch(ctx, *config.Notices, logger, func(current notice.Notice) { node.Controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
 		}))
 	}
@@ -173,10 +173,10 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 	cleanup.pushFallible(server.Close)
 	failures := make(chan error, 2)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()
-	cleanup.push(startTask(ctx, func(ctx context.Context) { failures <- watchName(ctx, gossip, authority, logger) }))
+	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { failures <- watchName(ctx, gossip, authority, logger) }))
 	if config.Metrics != nil {
 		node.Metrics.Overlay = endpoint
-		cleanup.push(config.Metrics.SetSource(node.Metrics))
+		cleanup.pushCloser(config.Metrics.SetSource(node.Metrics))
 	}
 	logger.Info("agent started", "id", member.ID, "cluster", authority.GetClusterID(), "api", listener.Addr().String())
 

@@ -222,7 +222,7 @@ func TestPackagedConfigurationIsValidWhenUncommented(t *testing.T) {
 
 func TestNoCloudIsPolledByDefault(t *testing.T) {
 	var notices noticeFlags
-	notices.register(&cobra.Command{})
+	notices.registerFlags(&cobra.Command{})
 	if config, err := notices.buildConfig(); config != nil || err != nil {
 		t.Errorf("the default flags give %+v and error %v, expected no polling", config, err)
 	}

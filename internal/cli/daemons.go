@@ -87,7 +87,7 @@ type nodeFlags struct {
 	monitoring                     monitoringFlags
 }
 
-func (f *nodeFlags) register(command *cobra.Command) {
+func (f *nodeFlags) registerFlags(command *cobra.Command) {
 	hostname, _ := os.Hostname()
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", defaultDataDirectory, "data directory")
@@ -98,11 +98,11 @@ func (f *nodeFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.tokenFile, "token-file", "", "file with a join token, needed until the host has joined")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	addChoiceFlag(command, &f.logFormat, "log-format", "", "format of the log on standard error", "text", "json")
-	f.monitoring.register(command)
+	f.monitoring.registerFlags(command)
 	addConfigFlag(command)
 }
 
-func (f *nodeFlags) validate() error {
+func (f *nodeFlags) validateFlags() error {
 	if !f.address.IsValid() || f.address.Addr().IsUnspecified() || f.address.Port() == 0 || f.address.Port() > 65535-agent.APIPortOffset {
 		return fmt.Errorf("--listen needs an address at which other hosts reach this one, such as 192.0.2.10:7400")
 	}
@@ -161,7 +161,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			return err
 		},
 	}
-	node.register(command)
+	node.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.Member.Zone, "zone", "default", "failure zone of this host")
 	flags.Var(newBytesFlag(&config.Member.MemoryBytes), "memory", "memory for guests, such as 180GiB")
@@ -169,8 +169,8 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	flags.BoolVar(&config.AllowOvercommit, "allow-overcommit", false, "accept a --memory or --disk above what the machine has; guests and disks fail if it runs out")
 	flags.Var(newRateFlag(&config.Member.LinkBytesPerSecond), "link", "rate of the network link, such as 25Gbit")
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
-	notices.register(command)
-	receiver.register(command)
+	notices.registerFlags(command)
+	receiver.registerFlags(command)
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice against which the host reports its slack")
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
@@ -189,7 +189,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 }
 
 func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string) error {
-	if err := node.validate(); err != nil {
+	if err := node.validateFlags(); err != nil {
 		return err
 	}
 	if err := vmrecord.ValidateName("--zone", config.Member.Zone); err != nil {
@@ -233,7 +233,7 @@ type noticeFlags struct {
 	rebalanceAction string
 }
 
-func (f *noticeFlags) register(command *cobra.Command) {
+func (f *noticeFlags) registerFlags(command *cobra.Command) {
 	addChoiceFlag(command, &f.config.Source, "notice-source", "", "cloud to poll for revocation notices", "none", notice.SourceAWS, notice.SourceGCP, notice.SourceAzure)
 	command.Flags().StringVar(&f.config.Endpoint, "notice-endpoint", "", "`URL` of the metadata service (default: "+notice.CloudEndpoint+")")
 	addDurationFlag(command, &f.config.PollInterval, "notice-interval", notice.DefaultPollInterval, "time between two polls")
@@ -276,7 +276,7 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Forward packets between clients and VMs",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := node.validate(); err != nil {
+			if err := node.validateFlags(); err != nil {
 				return exitError{err, exitUsage}
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
@@ -309,7 +309,7 @@ func newGatewayCommand() *cobra.Command {
 			})
 		},
 	}
-	node.register(command)
+	node.registerFlags(command)
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")

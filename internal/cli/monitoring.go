@@ -21,7 +21,7 @@ type monitoringFlags struct {
 	enablePprof bool
 }
 
-func (f *monitoringFlags) register(command *cobra.Command) {
+func (f *monitoringFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.address, "metrics-listen", defaultMetricsAddress, "`IP:PORT` for /metrics, /healthz and /readyz, which have no authentication, or off")
 	command.Flags().BoolVar(&f.enablePprof, "pprof", false, "serve /debug/pprof/ at --metrics-listen, to loopback clients only")
 }
@@ -54,7 +54,7 @@ func (f *monitoringFlags) startServer(logger *slog.Logger) (*metrics.Server, err
 
 type webhookFlags struct{ url, secretPath string }
 
-func (f *webhookFlags) register(command *cobra.Command) {
+func (f *webhookFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.url, "webhook-url", "", "`URL` that receives the cluster's events; set it on every agent")
 	command.Flags().StringVar(&f.secretPath, "webhook-secret-file", "", "`file` with the key that signs webhook requests, at least 16 bytes")
 }

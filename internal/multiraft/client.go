@@ -102,7 +102,7 @@ type router struct {
 }
 
 func (n *Node) routeRequest(ctx context.Context, request groupRequest) (response, error) {
-	if err := request.validate(); err != nil {
+	if err := request.validateFields(); err != nil {
 		return response{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)

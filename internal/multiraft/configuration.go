@@ -82,7 +82,7 @@ func validateHosts(hosts []ids.HostID) error {
 	return nil
 }
 
-func (c configuration) validate() error {
+func (c configuration) validateFields() error {
 	if len(c.Members) > 3*maxVoterCount || !slices.ContainsFunc(c.Members, member.isNewVoter) ||
 		!slices.ContainsFunc(c.Members, member.isOldVoter) {
 		return fmt.Errorf("configuration %v has no voter or too many members", c.Members)
@@ -179,7 +179,7 @@ func (c configuration) leaveJoint() configuration {
 // computeChanges returns the Raft changes that turn c into next. A valid step changes only
 // learners, enters a joint configuration, or leaves one.
 func (c configuration) computeChanges(next configuration) ([]*pb.ConfChangeV2, error) {
-	if err := next.validate(); err != nil {
+	if err := next.validateFields(); err != nil {
 		return nil, err
 	}
 	if next.Position != c.Position || next.NextReplicaID < c.NextReplicaID {

@@ -32,7 +32,7 @@ type createRequest struct {
 	Campaign bool
 }
 
-func (q createRequest) validate() error {
+func (q createRequest) validateFields() error {
 	totalBytes := 0
 	for _, element := range q.Items {
 		totalBytes += len(element.Key) + len(element.Value)
@@ -55,7 +55,7 @@ func (q createRequest) validate() error {
 // ErrGroupNotFound if the group was destroyed.
 func (n *Node) CreateGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID, initial map[string][]byte) error {
 	request := createRequest{Group: group, Hosts: slices.Clone(hosts), Boots: make([]bootID, len(hosts)), Items: convertToItems(initial)}
-	if err := request.validate(); err != nil {
+	if err := request.validateFields(); err != nil {
 		return fmt.Errorf("create group %s: %w", group, err)
 	}
 	if err := n.fetchBoots(ctx, request.Hosts, request.Boots); err != nil {
@@ -149,7 +149,7 @@ func callWithRetries[Request, Response any](ctx context.Context, n *Node, method
 }
 
 func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
-	if err := request.validate(); err != nil {
+	if err := request.validateFields(); err != nil {
 		return struct{}{}, err
 	}
 	hostIndex := slices.Index(request.Hosts, n.host)

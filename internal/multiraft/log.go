@@ -17,11 +17,11 @@ type snapshot struct {
 	Items    []item
 }
 
-func (s snapshot) validate() error {
+func (s snapshot) validateFields() error {
 	if s.Position.Index < max(initialIndex, s.Config.Position.Index) || s.Position.Term == 0 {
 		return fmt.Errorf("snapshot position %v is invalid for configuration %v", s.Position, s.Config.Position)
 	}
-	return s.Config.validate()
+	return s.Config.validateFields()
 }
 
 func (s snapshot) newReplicaRecord(id uint64) replicaRecord {

@@ -115,7 +115,7 @@ func (e *envelope) decodePayload() error {
 		if e.report = &decoded; err != nil || decoded.Config == nil {
 			return err
 		}
-		return decoded.Config.validate()
+		return decoded.Config.validateFields()
 	case kindMissing:
 		e.message = &pb.Message{}
 		return proto.Unmarshal(e.Payload, e.message)
@@ -134,7 +134,7 @@ func (e *envelope) decodeSnapshot(data []byte) error {
 		return fmt.Errorf("snapshot does not name its recipient %d", e.To)
 	}
 	e.snapshot = &decoded
-	return decoded.validate()
+	return decoded.validateFields()
 }
 
 func (e *envelope) decodeRaftMessage() error {

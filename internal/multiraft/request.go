@@ -47,7 +47,7 @@ type groupRequest struct {
 	PendingHosts []ids.HostID `cbor:",omitempty"`
 }
 
-func (q groupRequest) validate() error {
+func (q groupRequest) validateFields() error {
 	switch {
 	case q.Operation < operationPropose || q.Operation > operationDestroy:
 		return fmt.Errorf("operation %d is unknown: %w", q.Operation, ErrInvalidRequest)
@@ -94,7 +94,7 @@ func (q *request) isProposal() bool {
 }
 
 func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupRequest) (response, error) {
-	if err := received.validate(); err != nil {
+	if err := received.validateFields(); err != nil {
 		return response{Done: true, Error: wire.ConvertError(err)}, nil
 	}
 	now := time.Now()

@@ -255,7 +255,7 @@ func (c *storeContents) addReplicaRecord(group ids.GroupID, suffix, value []byte
 			return err
 		}
 		c.replicas[group] = &storedReplica{replicaRecord: record}
-		return record.Config.validate()
+		return record.Config.validateFields()
 	case stored != nil && suffix[0] == suffixState:
 		stored.items = append(stored.items, item{Key: string(suffix[1:]), Value: append([]byte{}, value...)})
 		return nil

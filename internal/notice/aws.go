@@ -22,7 +22,7 @@ type awsSource struct {
 	token           string
 }
 
-func (s *awsSource) poll(ctx context.Context) (observation, error) {
+func (s *awsSource) pollSource(ctx context.Context) (observation, error) {
 	body, exists, err := s.fetchItem(ctx, awsInterruptionPath)
 	if exists {
 		return parseAWSInterruption(body), nil
@@ -52,7 +52,7 @@ func parseAWSInterruption(body []byte) observation {
 func (s *awsSource) fetchItem(ctx context.Context, path string) (body []byte, exists bool, err error) {
 	for range 2 {
 		if s.token == "" {
-			token, err := s.client.fetch(ctx, metadataRequest{
+			token, err := s.client.fetchMetadata(ctx, metadataRequest{
 				method: http.MethodPut, path: awsTokenPath, headerName: "X-aws-ec2-metadata-token-ttl-seconds", headerValue: awsTokenTTLSeconds,
 			})
 			if err != nil {
@@ -60,7 +60,7 @@ func (s *awsSource) fetchItem(ctx context.Context, path string) (body []byte, ex
 			}
 			s.token = string(token)
 		}
-		body, err = s.client.fetch(ctx, metadataRequest{method: http.MethodGet, path: path, headerName: "X-aws-ec2-metadata-token", headerValue: s.token})
+		body, err = s.client.fetchMetadata(ctx, metadataRequest{method: http.MethodGet, path: path, headerName: "X-aws-ec2-metadata-token", headerValue: s.token})
 		if err == nil || errors.Is(err, statusError(http.StatusNotFound)) {
 			return body, err == nil, nil
 		}

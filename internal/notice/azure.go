@@ -30,10 +30,10 @@ type azureSource struct {
 	isEnabled bool
 }
 
-func (s *azureSource) poll(ctx context.Context) (observation, error) {
+func (s *azureSource) pollSource(ctx context.Context) (observation, error) {
 	request := metadataRequest{method: http.MethodGet, path: azureNamePath, headerName: "Metadata", headerValue: "true"}
 	if s.vmName == "" {
-		name, err := s.client.fetch(ctx, request)
+		name, err := s.client.fetchMetadata(ctx, request)
 		if err != nil {
 			return observation{}, err
 		}
@@ -44,7 +44,7 @@ func (s *azureSource) poll(ctx context.Context) (observation, error) {
 	if request.path = azureEventsPath; !s.isEnabled {
 		request.timeout = azureFirstRequestTimeout
 	}
-	body, err := s.client.fetch(ctx, request)
+	body, err := s.client.fetchMetadata(ctx, request)
 	if err != nil {
 		return observation{}, err
 	}

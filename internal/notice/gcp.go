@@ -16,8 +16,8 @@ type gcpSource struct {
 	notice time.Duration
 }
 
-func (s *gcpSource) poll(ctx context.Context) (observation, error) {
-	body, err := s.client.fetch(ctx, metadataRequest{method: http.MethodGet, path: gcpPreemptedPath, headerName: "Metadata-Flavor", headerValue: "Google"})
+func (s *gcpSource) pollSource(ctx context.Context) (observation, error) {
+	body, err := s.client.fetchMetadata(ctx, metadataRequest{method: http.MethodGet, path: gcpPreemptedPath, headerName: "Metadata-Flavor", headerValue: "Google"})
 	if err != nil {
 		return observation{}, err
 	}

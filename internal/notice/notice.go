@@ -120,7 +120,7 @@ func (o observation) convertToNotice(now time.Time, clockOffset time.Duration) N
 }
 
 type source interface {
-	poll(ctx context.Context) (observation, error)
+	pollSource(ctx context.Context) (observation, error)
 }
 
 // Watch calls apply with the result of the first successful poll and with every change, until ctx
@@ -142,7 +142,7 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 	var applied *observation
 	var lastFailureLog time.Time
 	for {
-		current, err := cloud.poll(ctx)
+		current, err := cloud.pollSource(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -179,8 +179,8 @@ type statusError int
 
 func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
 
-// fetch returns the body of a 200 response.
-func (c *metadataClient) fetch(ctx context.Context, request metadataRequest) ([]byte, error) {
+// fetchMetadata returns the body of a 200 response.
+func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(request.timeout, requestTimeout))
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.endpoint+request.path, nil)

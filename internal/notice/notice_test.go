@@ -155,7 +155,7 @@ func TestAzureRequestAfterAnErrorHasTheShortTimeout(t *testing.T) {
 	defer cancel()
 	source := &azureSource{client: &metadataClient{endpoint: server.URL, transport: &http.Transport{}}, vmName: "vm"}
 	for index := range 3 {
-		if _, err := source.poll(ctx); (err == nil) != (index == 0) || ctx.Err() != nil {
+		if _, err := source.pollSource(ctx); (err == nil) != (index == 0) || ctx.Err() != nil {
 			t.Fatalf("poll %d returned %v, and the test's context has error %v", index, err, ctx.Err())
 		}
 	}
