@@ -2,7 +2,7 @@ package liveness
 
 import "time"
 
-// The voters on a host under notice are replaced between these fractions of the notice, or of
+// The replicas of a host under notice are replaced between these fractions of the notice, or of
 // maxSpreadNotice if that is shorter. At the notice itself, they would take the processors and the
 // disks from the migrations.
 const (
@@ -11,8 +11,8 @@ const (
 	maxSpreadNotice        = 2 * time.Minute
 )
 
-// GetReplacementDelay returns the time until the host's voter in a group should be replaced,
-// provided that the group has no other problem. key identifies the group and is random.
+// GetReplacementDelay returns the time until the host's replica of a resource should be replaced,
+// provided that the resource has no other problem. key identifies the resource and is random.
 // The result is not positive if the replacement is due, or if the host has no deadline.
 func (s Status) GetReplacementDelay(key uint64) time.Duration {
 	if !s.Leaving || s.Deadline.IsZero() || s.Suspect {

@@ -72,7 +72,7 @@ func (f *blockFile) findAllocatedExtent(first int64) (int64, bool) {
 	return 0, false
 }
 
-// writeBlocks writes valid blocks with two system calls per contiguous run.
+// writeBlocks writes valid blocks with three system calls per contiguous run.
 func (f *blockFile) writeBlocks(blocks []Block) error {
 	var entries, data []byte
 	for start := 0; start < len(blocks); {
@@ -96,13 +96,17 @@ func (f *blockFile) writeBlocks(blocks []Block) error {
 			}
 			data = append(data, content...)
 		}
+		extent := first / ExtentBlockCount
+		if !f.isAllocated(extent) {
+			f.allocateRange(extent*extentSize, BlockSize)
+		}
+		f.allocateRange(getDataOffset(first), len(data))
 		if _, err := f.file.WriteAt(data, getDataOffset(first)); err != nil {
 			return fmt.Errorf("write block %d: %w", first, err)
 		}
 		if _, err := f.file.WriteAt(entries, getEntryOffset(first)); err != nil {
 			return fmt.Errorf("write entry of block %d: %w", first, err)
 		}
-		extent := first / ExtentBlockCount
 		for extent/64 >= int64(len(f.allocated)) {
 			f.allocated = append(f.allocated, 0)
 		}
@@ -111,6 +115,13 @@ func (f *blockFile) writeBlocks(blocks []Block) error {
 		start = end
 	}
 	return nil
+}
+
+// allocateRange keeps ext4 from choosing the size of the allocation. For a block of a large file it
+// sets aside up to 8 MiB, so that scattered writes to sparse files use up the free space. Syncs then
+// take minutes or fail with ENOSPC (journal/wave-overload.md).
+func (f *blockFile) allocateRange(offset int64, length int) {
+	_ = f.file.Preallocate(offset, int64(length)) // The write reports the errors that matter.
 }
 
 // readBlocks reads count blocks from first on and verifies their checksums. A block that the
