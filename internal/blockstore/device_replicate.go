@@ -220,7 +220,8 @@ func (r *round) mustDelayRemoval(record diskrecord.Record, failedHosts []ids.Hos
 
 // spareSecondCopy returns the failed hosts that may be removed now. A disk with one complete replica
 // does not survive a crash, so a removal that leaves it there needs more than lateness: a replica
-// that is gone or has diverged, a suspect host that also ignores a fresh request, or silentTickLimit.
+// that is gone or has diverged, or a suspect host that also ignores a fresh request. One that is only
+// slow is kept until two others have the batch, because the write could not end sooner without it.
 func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.HostID) []ids.HostID {
 	s := r.device.store
 	if len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) >= minStableReplicaCount {
@@ -229,14 +230,24 @@ func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.Host
 	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
 	defer cancel()
 	confirmed := slices.Clone(failedHosts)
-	var probes sync.WaitGroup
+	isReplaced := len(filterHosts(record.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return s.isStable(host) && r.getDelivery(replica).isAcknowledged
+	})) >= minStableReplicaCount
+	var (
+		probes    sync.WaitGroup
+		slowHosts []ids.HostID
+	)
 	for index, host := range failedHosts {
 		replica, _ := record.GetReplica(host)
 		state := r.getDelivery(replica)
+		isSilent, isSuspect := r.lagTickCount-state.firstLagTick >= silentTickLimit, s.isSuspect(host)
 		switch {
-		case !replica.Complete, state.isReplicaUnusable(), r.lagTickCount-state.firstLagTick >= silentTickLimit:
-		case !s.isSuspect(host):
-			confirmed[index] = 0
+		case !replica.Complete, state.isReplicaUnusable(), isSilent && (isSuspect || isReplaced):
+		case !isSuspect:
+			if confirmed[index] = 0; isSilent {
+				slowHosts = append(slowHosts, host)
+			}
 		default:
 			probes.Go(func() {
 				if _, err := backlogMethod.Call(ctx, s.config.Transport, host, backlogRequest{}); err == nil {
@@ -246,7 +257,12 @@ func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.Host
 		}
 	}
 	probes.Wait()
-	return subtractHosts(confirmed, 0)
+	confirmed = subtractHosts(confirmed, 0)
+	// Of two slow replicas one goes, which makes room for a replacement.
+	if len(slowHosts) > 0 && len(subtractHosts(record.ListCompleteHosts(), confirmed...)) > minStableReplicaCount {
+		confirmed = append(confirmed, slowHosts[0])
+	}
+	return confirmed
 }
 
 // updateRecord reads the record if it may be outdated, and commits the removal of failed

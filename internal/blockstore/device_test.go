@@ -329,6 +329,24 @@ func TestBriefStallOfTwoReplicasLeavesNoSingleCopy(t *testing.T) {
 	})
 }
 
+func TestSlowReplicaStaysUntilAnotherHostReplacesIt(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		for _, host := range []hostNumber{2, 3, 4} {
+			c.hosts[host].isStalled.Store(true)
+		}
+		requireError(t, device.WriteAt(c.newContext(time.Minute), makeBlock(2), blockSize), context.DeadlineExceeded)
+		if hosts := c.readRecord().ListCompleteHosts(); len(hosts) != 2 {
+			t.Errorf("hosts %v have complete replicas while no other host can store one, expected 2 hosts", hosts)
+		}
+		c.hosts[4].isStalled.Store(false)
+		c.writeBlock(device, 0, 3)
+		c.waitUntilReplicasAre(1, 4)
+		c.requireIdenticalReplicas(device)
+	})
+}
+
 func TestBatchLimitFollowsOnlySlowLinks(t *testing.T) {
 	for linkRate, expected := range map[int64]int{0: maxBatchBlockCount, 1e6: minBatchBlockCount, 12_288_000: 40, 1250e6: maxBatchBlockCount} {
 		if blockCount := computeMaxBatchBlockCount(linkRate); blockCount != expected {
