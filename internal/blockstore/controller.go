@@ -20,6 +20,8 @@ const (
 	maxControllerDelay = 3 * time.Second
 	// lossTimeout is the silence of all complete replicas after which a disk is reported lost.
 	lossTimeout = 30 * time.Second
+	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
+	maxDelayedCopyTime = time.Second
 )
 
 // controller maintains the replica set of one disk while the local host leads its group. Its
@@ -65,8 +67,8 @@ func (c *controller) run() {
 		if c.publishRecord(record) {
 			retryDelay, c.rebalance = minControllerDelay, backoff{}
 		}
-		var delay time.Duration
-		if !record.Deleted {
+		delay := c.getReplacementDelay(record)
+		if delay == 0 && !record.Deleted {
 			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
 				c.startRelocation(record, info.Voters)
 				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
@@ -108,6 +110,35 @@ func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
 	}
 	c.published = record
 	return true
+}
+
+// getReplacementDelay is zero unless the disk is small, and its only problem is one complete replica
+// on a host whose notice has just begun. The two other replicas then satisfy every write. A large disk
+// never waits, because link time that it leaves unused is missing if a second wave follows.
+func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.Duration) {
+	s, hosts := c.store, record.ListCompleteHosts()
+	if len(record.Replicas) != diskrecord.TargetReplicaCount || len(hosts) != len(record.Replicas) || record.Lost ||
+		len(filterHosts(hosts, s.isStable)) != minStableReplicaCount || slices.ContainsFunc(hosts, s.isSuspect) {
+		return 0
+	}
+	for _, host := range hosts {
+		delay = max(delay, s.config.Liveness.GetStatus(host).GetReplacementDelay(uint64(c.disk)))
+	}
+	if delay == 0 || !slices.Contains(hosts, s.host) || !s.isQuickToCopy(c.disk) {
+		return 0
+	}
+	return delay
+}
+
+// isQuickToCopy reports whether the local replica of disk is known to need at most maxDelayedCopyTime of the link.
+func (s *Store) isQuickToCopy(disk ids.VMID) bool {
+	replica, err := s.engine.GetReplica(disk)
+	if err != nil {
+		return false
+	}
+	storedBytes, err := replica.GetStoredBytes()
+	copyTime := s.estimateLinkTime(storedBytes)
+	return err == nil && copyTime > 0 && copyTime <= maxDelayedCopyTime
 }
 
 func (c *controller) isAtFullStrength(record diskrecord.Record) bool {

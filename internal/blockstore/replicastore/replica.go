@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"evac/internal/ids"
 	"evac/internal/wire"
 )
+
+// statBlockBytes is the unit of st_blocks.
+const statBlockBytes = 512
 
 var errStalled = fmt.Errorf("change is not durable after %v: %w", stallTimeout, ErrStorageFailed)
 
@@ -54,6 +58,18 @@ func (r *Replica) GetStatus() (Status, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.status, r.err
+}
+
+// GetStoredBytes returns the space that the file occupies, or its length if the file system does not tell.
+func (r *Replica) GetStoredBytes() (int64, error) {
+	info, err := r.engine.directory.fs.Stat(r.engine.directory.getPath(getReplicaName(r.fileID)))
+	if err != nil {
+		return 0, err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Blocks * statBlockBytes, nil
+	}
+	return info.Size(), nil
 }
 
 // Delete deletes the replica if validate, which sees the status after all earlier changes,
