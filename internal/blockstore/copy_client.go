@@ -2,10 +2,13 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/blockstore/replicastore"
 	"evac/internal/driver"
@@ -26,6 +29,8 @@ type copier struct {
 	replica    *replicastore.Replica
 	// generation is that of the local replica when the copy began.
 	generation uint64
+	// claimExtent is that of the copyPass.
+	claimExtent func(extent int64) bool
 	// reportRemaining receives an estimate of the bytes left, before each extent.
 	reportRemaining func(byteCount int64)
 }
@@ -80,39 +85,58 @@ func (c *copier) compareDigests(first int64) (extents []int64, end int64, err er
 	return slices.DeleteFunc(extents, func(extent int64) bool { return extent >= end }), end, nil
 }
 
-func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount int64) error {
-	var blocks []replicastore.Block
-	requestCount := 0
-	for position := range extents {
-		c.reportRemaining((int64(len(extents)-position) + laterCount) * extentBytes)
-		for ; requestCount < min(len(extents), position+copyPipelineDepth); requestCount++ {
-			stamps, err := c.replica.ReadStamps(extents[requestCount])
+// copyExtents receives blocks while the previous ones are journaled. Nothing is stored after it returns.
+func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount int64) (err error) {
+	var (
+		blocks       []replicastore.Block
+		installation errgroup.Group
+	)
+	// After an error, the remaining blocks only save the next attempt work.
+	defer func() { err = errors.Join(err, installation.Wait(), c.installBlocks(ctx, blocks)) }()
+	for pendingCount := 0; ; pendingCount-- {
+		for ; len(extents) > 0 && pendingCount < copyPipelineDepth; extents = extents[1:] {
+			if c.claimExtent != nil && !c.claimExtent(extents[0]) {
+				continue
+			}
+			stamps, err := c.replica.ReadStamps(extents[0])
 			if err != nil {
 				return err
 			}
-			if err := writeFrame(c.connection, copyRequest{Extent: extents[requestCount], Stamps: stamps}); err != nil {
+			if err := writeFrame(c.connection, copyRequest{Extent: extents[0], Stamps: stamps}); err != nil {
 				return err
 			}
+			pendingCount++
 		}
+		if pendingCount == 0 {
+			return nil
+		}
+		c.reportRemaining((int64(len(extents)+pendingCount) + laterCount) * extentBytes)
 		response, err := receiveResponse(c.connection)
 		if err != nil {
-			if len(blocks) > 0 {
-				_ = c.replica.InstallBlocks(ctx, c.generation, blocks) // It only saves the next attempt work.
-			}
 			return err
 		}
 		for _, block := range response.Blocks {
 			c.worker.store.copiedBytes.Add(int64(len(block.Data)))
 			c.worker.copiedBytes.Add(int64(len(block.Data)))
 		}
-		blocks = append(blocks, response.Blocks...)
-		if len(blocks) >= installBlockCount || position == len(extents)-1 {
-			if err := c.replica.InstallBlocks(ctx, c.generation, blocks); err != nil {
+		if blocks = append(blocks, response.Blocks...); len(blocks) >= installBlockCount {
+			if err := installation.Wait(); err != nil {
 				return err
 			}
-			c.worker.store.reportCorruptBlocks(c.replica.GetDisk(), blocks)
+			received := blocks
+			installation.Go(func() error { return c.installBlocks(ctx, received) })
 			blocks = nil
 		}
 	}
-	return nil
+}
+
+func (c *copier) installBlocks(ctx context.Context, blocks []replicastore.Block) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	err := c.replica.InstallBlocks(ctx, c.generation, blocks)
+	if err == nil {
+		c.worker.store.reportCorruptBlocks(c.replica.GetDisk(), blocks)
+	}
+	return err
 }

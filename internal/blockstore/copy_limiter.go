@@ -6,12 +6,18 @@ import (
 	"sync"
 )
 
-// maxConcurrentCopies bounds the copies that a host receives, and those that it serves. Two keep
-// the link busy while one of them waits; more would delay the completion of the first.
-const maxConcurrentCopies = 2
+const (
+	// Two incoming copies keep the link busy while one of them waits; more would delay the completion
+	// of the first.
+	maxIncomingCopies = 2
+	// An outgoing copy may use little of the uplink, because its other sources fill its target's link.
+	maxOutgoingCopies = 8
+)
 
 // copyLimiter admits a bounded number of copies, lowest rank first.
 type copyLimiter struct {
+	limit int
+
 	mu sync.Mutex
 	// slots is in ascending order of rank, and then of start time.
 	slots []*copySlot
@@ -31,7 +37,7 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool
 	if isExclusive && len(l.slots) > 0 && l.slots[0].rank <= rank {
 		return nil, nil, false
 	}
-	if len(l.slots) == maxConcurrentCopies {
+	if len(l.slots) == l.limit {
 		last := l.slots[len(l.slots)-1]
 		if last.rank <= rank {
 			return nil, nil, false
@@ -49,10 +55,4 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool
 		defer l.mu.Unlock()
 		l.slots = slices.DeleteFunc(l.slots, func(other *copySlot) bool { return other == slot })
 	}, true
-}
-
-func (l *copyLimiter) getCount() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.slots)
 }

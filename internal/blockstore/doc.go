@@ -34,12 +34,13 @@
 // include it, copies the extents whose digests differ, and commits its own promotion.
 //
 // A copy's rank is the number of copies that precede it: complete replicas on hosts that are not
-// leaving, and earlier rebuilding ones. A host receives two copies and serves two at a time, and
+// leaving, and earlier rebuilding ones. A host receives two copies and serves eight at a time, and
 // a lower rank preempts a higher one.
 //
-// Copies that share a link go in turn, by rank and then by age. Rank 0 outranks guest memory, and so
-// does rank 1 when it would otherwise miss the deadline. A leaving host is a source only if the
-// others are busy. A rebuild that waits for its turn moves to a host whose link is free.
+// A long copy reads from all its sources at once, and then compares the result with one of them.
+// Copies that share a link are ordered by selectCopyPriority. Rank 0 outranks guest memory, and so
+// does rank 1 when it would otherwise miss the deadline. A rebuild that waits for its turn moves to
+// a host with a shorter queue.
 //
 // A block that fails its checksum is read from another replica and repaired in the background.
 // A slow scrub finds such blocks among those that no guest reads.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -32,13 +33,17 @@ var errHostBusy = errors.New("host has a rebuild of the same or a lower rank")
 type backlogRequest struct {
 	Disk ids.VMID
 	Rank int
+	// QueueLimit is the number of rebuilds that may precede a new one.
+	QueueLimit int
 }
 
 type backlogResponse struct {
-	// IsIdle is true if a new rebuild of the rank would go first.
+	// IsIdle is true if at most QueueLimit rebuilds would precede a new one of the rank.
 	IsIdle bool
 	// IsWaiting is true if the rebuild of the disk is behind another and has copied little.
 	IsWaiting bool
+	// QueueIndex is the number of rebuilds that precede that of the disk.
+	QueueIndex int
 }
 
 var backlogMethod = transport.Method[backlogRequest, backlogResponse]{Name: "disk.v1.backlog", Class: linksched.ClassControl}
@@ -74,21 +79,25 @@ func (s *Store) listPendingRebuilds() []pendingRebuild {
 }
 
 func (s *Store) handleBacklog(_ context.Context, _ ids.HostID, request backlogRequest) (backlogResponse, error) {
+	if request.QueueLimit < 0 {
+		return backlogResponse{}, fmt.Errorf("queue limit %d is negative: %w", request.QueueLimit, ErrInvalidArgument)
+	}
 	rebuilds := s.listPendingRebuilds()
 	s.mu.Lock()
 	isClaimed := time.Now().Before(s.claimExpiry)
 	s.mu.Unlock()
-	response := backlogResponse{IsIdle: !isClaimed && (len(rebuilds) == 0 || rebuilds[0].rank > request.Rank)}
+	response := backlogResponse{IsIdle: !isClaimed && (len(rebuilds) <= request.QueueLimit || rebuilds[request.QueueLimit].rank > request.Rank)}
 	if index := slices.IndexFunc(rebuilds, func(rebuild pendingRebuild) bool { return rebuild.disk == request.Disk }); index > 0 {
 		rebuild := rebuilds[index]
+		response.QueueIndex = index
 		response.IsWaiting = time.Since(rebuild.since) > relocationDelay && rebuild.copiedBytes < rebuild.sizeBytes/4
 	}
 	return response, nil
 }
 
 // claimIdleLink succeeds for only one of several controllers that saw the host idle.
-func (s *Store) claimIdleLink(ctx context.Context, rank int) error {
-	backlog, _ := s.handleBacklog(ctx, s.host, backlogRequest{Rank: rank})
+func (s *Store) claimIdleLink(ctx context.Context, request backlogRequest) error {
+	backlog, _ := s.handleBacklog(ctx, s.host, request)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !backlog.IsIdle || time.Now().Before(s.claimExpiry) {
@@ -124,11 +133,22 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 	if request.Rank >= diskrecord.TargetReplicaCount {
 		return false
 	}
-	if backlog, err := callHost(ctx, s, backlogMethod, host, request); err != nil || !backlog.IsWaiting {
+	backlog, err := callHost(ctx, s, backlogMethod, host, request)
+	if err != nil || !backlog.IsWaiting {
 		return false
 	}
-	for _, candidate := range s.listIdleHosts(ctx, s.sampleRelocationHosts(record, host, request.Rank), request) {
-		prepare := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts, IdleRank: &request.Rank}
+	sample := s.sampleRelocationHosts(record, host, request.Rank)
+	candidates := s.listIdleHosts(ctx, sample, request)
+	// An endangered disk does not wait for a free link if a shorter queue exists.
+	if len(candidates) == 0 && request.Rank < minStableReplicaCount && backlog.QueueIndex > 1 {
+		request.QueueLimit = 1
+		candidates = s.listIdleHosts(ctx, sample, request)
+	}
+	for _, candidate := range candidates {
+		prepare := prepareRequest{
+			Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts,
+			IdleRank: &request.Rank, QueueLimit: request.QueueLimit,
+		}
 		if _, err := callHost(ctx, s, prepareMethod, candidate, prepare); err != nil {
 			continue
 		}

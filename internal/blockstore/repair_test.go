@@ -138,7 +138,7 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 }
 
 func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
-	var limiter copyLimiter
+	limiter := copyLimiter{limit: 2}
 	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2, false)
 	newer, _, _ := limiter.tryAcquire(t.Context(), 2, false)
 	if _, _, ok := limiter.tryAcquire(t.Context(), 2, false); ok {

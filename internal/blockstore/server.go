@@ -50,8 +50,9 @@ type prepareRequest struct {
 	SizeBytes  int64
 	Version    diskrecord.Version
 	GroupHosts []ids.HostID
-	// IdleRank, if set, makes the host refuse unless a rebuild of that rank would go first.
-	IdleRank *int
+	// IdleRank, if set, makes the host refuse if more than QueueLimit rebuilds would precede one of that rank.
+	IdleRank   *int
+	QueueLimit int
 }
 
 type deleteRequest struct {
@@ -144,7 +145,7 @@ func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepare
 		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
 	}
 	if request.IdleRank != nil {
-		if err := s.claimIdleLink(ctx, *request.IdleRank); err != nil {
+		if err := s.claimIdleLink(ctx, backlogRequest{Rank: *request.IdleRank, QueueLimit: request.QueueLimit}); err != nil {
 			return struct{}{}, err
 		}
 	}

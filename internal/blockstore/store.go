@@ -117,6 +117,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, host: config.Transport.GetHost(), engine: engine,
+		incomingCopies: copyLimiter{limit: maxIncomingCopies}, outgoingCopies: copyLimiter{limit: maxOutgoingCopies},
 		devices:     make(map[*Device]struct{}),
 		workers:     make(map[ids.VMID]*replicaWorker),
 		controllers: make(map[ids.VMID]*controller),

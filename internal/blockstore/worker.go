@@ -43,7 +43,11 @@ type replicaWorker struct {
 	// copiedBytes counts what rebuilds have received since the replica was last prepared.
 	copiedBytes atomic.Int64
 
+	// remainingBytes is the last estimate of what a rebuild has left to copy.
+	remainingBytes atomic.Int64
+
 	// Only run uses these fields.
+	wasStarved         bool
 	failedAttemptCount int
 	failedReadCount    int
 
@@ -226,7 +230,9 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	release()
 	monitor.Wait()
 
-	if err == nil {
+	w.wasStarved = errors.Is(err, errStarved)
+	// The promotion changes the plan, which may cancel the wait for its own result.
+	if slices.Contains(w.getRecord().ListCompleteHosts(), s.host) {
 		s.config.Logger.Info("rebuilt disk replica", "disk", w.disk, "rank", plan.rank, "duration", time.Since(start))
 	} else if !errors.Is(err, errSourceBusy) {
 		s.config.Logger.Debug("disk rebuild attempt ended", "disk", w.disk, "error", err)
