@@ -93,8 +93,12 @@ func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount in
 	)
 	// After an error, the remaining blocks only save the next attempt work.
 	defer func() { err = errors.Join(err, installation.Wait(), c.installBlocks(ctx, blocks)) }()
-	for pendingCount := 0; ; pendingCount-- {
-		for ; len(extents) > 0 && pendingCount < copyPipelineDepth; extents = extents[1:] {
+	depth := copyPipelineDepth
+	if c.claimExtent != nil {
+		depth = 1 // A source that turns out to be busy then delays only one extent.
+	}
+	for pendingCount := 0; ; pendingCount, depth = pendingCount-1, min(depth+1, copyPipelineDepth) {
+		for ; len(extents) > 0 && pendingCount < depth; extents = extents[1:] {
 			if c.claimExtent != nil && !c.claimExtent(extents[0]) {
 				continue
 			}

@@ -64,8 +64,8 @@ type round struct {
 	deliveries map[replicaKey]*delivery
 	results    chan deliveryResult
 	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
-	tick, lagTickCount int
-	needsRefresh       bool
+	tick, lagTickCount               int
+	needsRefresh, hasAcknowledgement bool
 	// removalTick is zero until mustDelayRemoval sets it.
 	removalTick int
 }
@@ -152,6 +152,10 @@ func (r *round) recordResult(result deliveryResult) error {
 	state := result.delivery
 	state.isInFlight, state.isAcknowledged, state.err = false, result.err == nil, result.err
 	state.retryTick = r.tick + 2
+	if state.isAcknowledged && !r.hasAcknowledgement {
+		r.hasAcknowledgement = true
+		r.device.store.slowness.recordRound(r.tick)
+	}
 	switch {
 	case errors.Is(result.err, ErrStaleEpoch):
 		return result.err
@@ -188,6 +192,11 @@ func (r *round) isBlocked(record diskrecord.Record) bool {
 	return !isAnyPending
 }
 
+func (r *round) isLate(state *delivery, tickLimit int) bool {
+	lagTickCount := r.lagTickCount - state.firstLagTick
+	return lagTickCount >= tickLimit && lagTickCount >= r.device.store.slowness.extendTickLimit(tickLimit)
+}
+
 // listFailedHosts returns the replicas that the round should no longer wait for.
 func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 	var hosts []ids.HostID
@@ -196,9 +205,7 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 		if state.isAcknowledged {
 			continue
 		}
-		lagTickCount := r.lagTickCount - state.firstLagTick
-		if state.isReplicaUnusable() ||
-			state.err != nil && lagTickCount >= failingTickLimit || lagTickCount >= silentTickLimit ||
+		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) || r.isLate(state, silentTickLimit) ||
 			r.device.store.isSuspect(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
@@ -241,7 +248,7 @@ func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.Host
 	for index, host := range failedHosts {
 		replica, _ := record.GetReplica(host)
 		state := r.getDelivery(replica)
-		isSilent, isSuspect := r.lagTickCount-state.firstLagTick >= silentTickLimit, s.isSuspect(host)
+		isSilent, isSuspect := r.isLate(state, silentTickLimit), s.isSuspect(host)
 		switch {
 		case !replica.Complete, state.isReplicaUnusable(), isSilent && (isSuspect || isReplaced):
 		case !isSuspect:
@@ -295,7 +302,8 @@ func (r *round) updateRecord() error {
 	}
 	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))
 	if err == nil {
-		d.store.config.Logger.Info("removed unresponsive disk replicas", "disk", d.disk, "hosts", failedHosts)
+		d.store.config.Logger.Info("removed unresponsive disk replicas", "disk", d.disk, "hosts", failedHosts,
+			"suspect", filterHosts(failedHosts, d.store.isSuspect), "waited", time.Duration(r.tick)*roundTickInterval)
 	}
 	d.adoptRecord(updated)
 	return nil

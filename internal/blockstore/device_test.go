@@ -347,6 +347,32 @@ func TestSlowReplicaStaysUntilAnotherHostReplacesIt(t *testing.T) {
 	})
 }
 
+func TestLateReplicaStaysWhileAllDisksAreSlow(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		version := c.readRecord().SetVersion
+		for index := range 6 {
+			for number := range hostNumber(3) {
+				host, stall := c.hosts[number+1], time.Second
+				if int(number) == index%3 {
+					stall = 5 * time.Second
+				}
+				host.isStalled.Store(true)
+				time.AfterFunc(stall, func() { host.isStalled.Store(false) })
+			}
+			c.writeBlock(device, 0, uint64(index))
+		}
+		if record := c.readRecord(); record.SetVersion != version {
+			t.Errorf("record has changed to %+v", record)
+		}
+		time.Sleep(slownessLifetime)
+		c.hosts[2].isStalled.Store(true)
+		if stall := c.writeBlock(device, 0, 1); stall >= 3*time.Second {
+			t.Errorf("write took %v of simulated time with one stalled disk, expected less than 3s", stall)
+		}
+	})
+}
+
 func TestBatchLimitFollowsOnlySlowLinks(t *testing.T) {
 	for linkRate, expected := range map[int64]int{0: maxBatchBlockCount, 1e6: minBatchBlockCount, 12_288_000: 40, 1250e6: maxBatchBlockCount} {
 		if blockCount := computeMaxBatchBlockCount(linkRate); blockCount != expected {

@@ -116,13 +116,12 @@ func (a *rebuildAttempt) listSources(ctx context.Context, record diskrecord.Reco
 	return sources
 }
 
-// copyBriefly copies from one source for at most stripeDelay. It prefers an idle one, which spreads
-// simultaneous copies over the uplinks.
+// copyBriefly copies from an idle source for stripeDelay, or for one pipeline of extents if that is longer.
 func (a *rebuildAttempt) copyBriefly(ctx context.Context, sources []copySource) (source copySource, localGeneration uint64, err error) {
-	stop, cancel := context.WithTimeout(ctx, stripeDelay)
+	stop, cancel := context.WithTimeout(ctx, max(stripeDelay, a.worker.store.estimateLinkTime(copyPipelineDepth*extentBytes)))
 	defer cancel()
-	for position, source := range slices.Concat(sources, sources[:1]) {
-		localGeneration, err = a.runPass(ctx, copyPass{source: source, isExclusive: position < len(sources), stop: stop})
+	for _, source := range sources {
+		localGeneration, err = a.runPass(ctx, copyPass{source: source, isExclusive: true, stop: stop})
 		if !errors.Is(err, errSourceBusy) {
 			return source, localGeneration, err
 		}

@@ -93,6 +93,7 @@ type Store struct {
 	subscriptions []func()
 
 	incomingCopies, outgoingCopies copyLimiter
+	slowness                       slownessMeter
 
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 

@@ -18,6 +18,8 @@ import (
 const (
 	entrySize  = BlockSize / ExtentBlockCount
 	extentSize = (1 + ExtentBlockCount) * BlockSize
+	// A run of at least minLongRunLength blocks is usually continued, so the file system allocates it best.
+	minLongRunLength = 32
 )
 
 var zeroBlock [BlockSize]byte
@@ -72,7 +74,7 @@ func (f *blockFile) findAllocatedExtent(first int64) (int64, bool) {
 	return 0, false
 }
 
-// writeBlocks writes valid blocks with three system calls per contiguous run.
+// writeBlocks writes valid blocks with two writes per contiguous run.
 func (f *blockFile) writeBlocks(blocks []Block) error {
 	var entries, data []byte
 	for start := 0; start < len(blocks); {
@@ -97,10 +99,12 @@ func (f *blockFile) writeBlocks(blocks []Block) error {
 			data = append(data, content...)
 		}
 		extent := first / ExtentBlockCount
-		if !f.isAllocated(extent) {
-			f.allocateRange(extent*extentSize, BlockSize)
+		if end-start < minLongRunLength {
+			if !f.isAllocated(extent) {
+				f.allocateRange(extent*extentSize, BlockSize)
+			}
+			f.allocateRange(getDataOffset(first), len(data))
 		}
-		f.allocateRange(getDataOffset(first), len(data))
 		if _, err := f.file.WriteAt(data, getDataOffset(first)); err != nil {
 			return fmt.Errorf("write block %d: %w", first, err)
 		}

@@ -1,0 +1,50 @@
+package blockstore
+
+import (
+	"sync"
+	"time"
+)
+
+// A late replica is replaced because another host is expected to be faster. When all disks are slow
+// that is false: each replacement adds a rebuild and a deletion to their load, and causes the next
+// one. The wait for a late replica therefore grows with the recent wait for the fastest one.
+const (
+	// slownessFactor is the ratio of the two waits.
+	slownessFactor = 20
+	// slownessLifetime is how long a slow round counts, and the longest wait.
+	slownessLifetime = time.Minute
+)
+
+// slownessMeter covers the rounds of all devices of a host. It is safe for concurrent use.
+type slownessMeter struct {
+	mu sync.Mutex
+	// The peaks are those of the current and of the previous half of slownessLifetime.
+	peakTickCount, previousPeakTickCount int
+	periodEnd                            time.Time
+}
+
+// recordRound takes the ticks until the first acknowledgement of a round.
+func (m *slownessMeter) recordRound(tickCount int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.expirePeaksLocked()
+	m.peakTickCount = max(m.peakTickCount, tickCount)
+}
+
+// extendTickLimit returns limit, or more if even the fastest replicas have been slow.
+func (m *slownessMeter) extendTickLimit(limit int) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.expirePeaksLocked()
+	return max(limit, min(slownessFactor*max(m.peakTickCount, m.previousPeakTickCount), int(slownessLifetime/roundTickInterval)))
+}
+
+func (m *slownessMeter) expirePeaksLocked() {
+	const period = slownessLifetime / 2
+	if excess := time.Since(m.periodEnd); excess >= 0 {
+		if m.previousPeakTickCount = m.peakTickCount; excess > period {
+			m.previousPeakTickCount = 0
+		}
+		m.peakTickCount, m.periodEnd = 0, time.Now().Add(period)
+	}
+}
