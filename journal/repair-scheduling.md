@@ -47,3 +47,43 @@ trusted again.
 A removal that leaves one complete replica now needs more than lateness: a suspect host must also ignore
 a fresh request for 0.5 s, and one that answers heartbeats gets 10 s. Trusting a removed replica again,
 by merging it with the writes of a rebuilding one, would close the rest of the window and is not built.
+
+## The end of the last second copy
+
+`repeated-waves` lost a disk again ([runs](fault-matrix.md)), and only its console log was kept. Two new runs with
+logs showed how little time there is. After the second notice, about a dozen disks have one lasting copy. They
+have six uplinks as sources, each copy took 42 s, and the leaving hosts were released after 72 to 98 s of their
+120 s. A third turn on one uplink ends at 126 s.
+
+The comparison below is on the simulated network: 14 hosts, 12 disks that lose zone a and, 10 s later, get a notice in
+zone b. A copy takes 35 s of a link. The figure is the time until every disk has two lasting copies, for five
+random placements. The links bound it at 87 s for the first and about 70 s for the others.
+
+| Variant | Seconds | Mean |
+|---|---|---|
+| Before: one source, in turn by age | 107, 114, 111, 100, 82 | 103 |
+| Before, and a rebuild moves to a shorter queue | 106, 99, 111, 103, 93 | 102 |
+| All sources at once, in turn by age | 130, 100, 111, 103, 112 | 111 |
+| All sources, equal shares | 115, 97, 110, 111, 99 | 106 |
+| All sources, most remaining bytes first | 108, 111, 112, 113, 104 | 110 |
+| All sources, by age, shorter queue | 123, 101, 114, 95, 100 | 107 |
+| **All sources, most remaining bytes first, shorter queue** | 100, 84, 94, 87, 79 | **89** |
+
+No change gains anything by itself. I had expected striping alone to, because no uplink idles then. But by age, the
+oldest copies take half of their bytes from the busiest uplinks, although their other source could supply all. With
+the most remaining bytes first, such a copy gets ahead and yields. All copies then end together, so no link becomes
+free before that, and the third rebuild of a host started only after 75 s. It now moves to a host with one.
+
+The order has a price: if the time does not suffice, all copies are late instead of the last few. It therefore
+applies only to second copies before a deadline, and a copy whose time gets tight returns to the order by age.
+
+Striping is only a prefetch. One more comparison of digests with a single source follows, and the promotion depends
+on that alone, so the proof of the protocol is unchanged. It reads 4 KiB per 512 KiB extent once more on both
+hosts; that cost was not measured on a disk of 100 GB.
+
+Received blocks are now journaled while the next ones arrive. The simulated disk is instant, so the table does not
+show that gain.
+
+Not built: keeping the replica of a leaving host as a third source until its deadline, and using idle links of other
+zones for third copies after one wave. The first adds a seventh of the uplink time in this scenario; the second
+doubles the repair traffic of every wave.
