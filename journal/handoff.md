@@ -37,9 +37,9 @@ The first end-to-end run, six agents on loopback, paused a 64 MiB guest for 3.3 
 ## Forced takeover always waits for the lease
 
 Waiting for every gateway's acknowledgement would save about 3 s per failover, but needs the set of
-gateways in consensus and a way to remove dead ones. With a 4 s failure timeout and a 3 s lease the
-restart fits its 10 s target without that, so gateways are not registered at all. An orderly stop,
-such as a missed deadline, waits for neither.
+gateways in consensus and a way to remove dead ones. Gateways are not registered at all; most of the
+lease [overlaps the failure timeout](failover-time.md) instead. An orderly stop, such as a missed
+deadline, waits for neither.
 
 ## Moving onward during post-copy
 

@@ -19,11 +19,12 @@ also rejects any truncation message.
 |---|---|---:|---:|
 | handoff | 4 epochs | 271,594 | 11 |
 | routelease | 4 hosts, 1 gateway, 1 takeover, 1 joint change | 9,624,301 | 9 |
+| suspension | The same, with a suspension in place of the takeover | 7,929,533 | 1 |
 | replicaset | 3 hosts, 2 writers, 1 write, 2 set changes | 2,272,307 | 12 |
 | resync | 3 hosts, 1 writer, 1 write, 5 set changes | 2,843,635 | 1 |
 | rollback | 3 hosts, 3 writers, 1 write, 1 rollback | 3,687,104 | 2 |
 
-No complete model has an error, and each of the 35 removals gives a counter-example. Three larger
+No complete model has an error, and each of the 36 removals gives a counter-example. Three larger
 searches, of about 2 GiB and 40 s each, were run once and had no error: the handoff with 5 epochs
 (18.2 million states), 2 writers with 3 set changes (15.6 million), and 3 writers with 1 set change
 (14.2 million).

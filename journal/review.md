@@ -80,12 +80,36 @@ measurement that holding packets is cheap enough to drain the backlog. The autho
 | The handoff sweep repeats an unintended post-copy up to three times | Stricter: it accepted either kind before. |
 | The checker charges a retry with a long gap; the driver tests time out per command | Stricter; equally strict. |
 
+## Third review
+
+It used the product from the README and the deployment page, with wrong input, and reread the options and their warnings.
+
+| Before | Now |
+|---|---|
+| `evac init` accepted any `--group-size`, 1 included, and an IPv6, loopback or /30 `--vm-network`. Neither can change later. | Refused. |
+| With every host under notice or cordoned, `evac_disks_at_last_copy` was 0 and its alert silent. | Disks are measured against three copies. |
+| `evac status --check` found no problem in a fleet of one or two hosts. | It names fewer than three ready hosts. |
+| `evac events --type restart` listed nothing, as if no VM had restarted. | An unknown type is an error. |
+| A spot host without `--notice-source` started silently. | It logs a warning. |
+| Nothing reported a firewall on a gateway's fence port. | Agents probe both UDP ports every 5 s. The gateway logs and counts those that reach only one. |
+
+`deadcode` found nothing that neither a binary nor a test reaches. The identical runs that `duplicates` lists outside import
+blocks and generated code are a few accessors and struct definitions, and one pair in `standby`. Three packages defined
+the 500 ms tick; `workqueue` now does. Of 31 variants of a manifest, none was misread: two that changed the spelling of an
+anti-affinity group showed as a change, which is right, and every rejection named its line and cause.
+
+`placement.ShuffleHosts` still computes the neighborhood for each choice. At 400 hosts that is 55 µs of a call of 257 µs on a
+loaded machine, ahead of a round of requests. A cache per VM would need invalidation at each change of the fleet.
+
+New tests cover the reserve for a VM that was evicted before its boot and a new leader's postponed summary; each fails without
+its change. Another loses the first announcements to a frozen gateway.
+
 ## Left as it is
 
 - SIGTERM counts as a notice, so the delayed replacement adds up to 18 s to each restart of an agent.
 - During that delay a disk's controller does not inspect a replica whose host restarted without becoming suspect.
 - A restarted host opens a connection to every agent at once, and keeps it for 2 minutes.
-- Nothing reports a firewall that blocks a gateway's fence port. Delayed packets are then not bounded.
+- `evac vm delete` asks for confirmation only on a terminal.
 - A target that fails during post-copy leaves the cause `host_failure` and no `migrated` event.
 - A damaged manifest stops the agent until the operator removes the replicas. Discarding them
   automatically could destroy last copies. A file system that replicas have filled also stops it.
@@ -94,8 +118,7 @@ measurement that holding packets is cheap enough to drain the backlog. The autho
   copies of a stopped host start together. Rollback detection then erases one or both.
 - Two concurrent recoveries of one group that reach no common survivor create two groups. A recovery
   that is interrupted between the rebuild and its event can omit the event when it is repeated.
-- `evac status` measures redundancy against the hosts that are left: with two of three hosts, no disk
-  counts as degraded once gossip has dropped the third.
+- The API's `degraded_disks` is relative to the ready hosts: with two of three, it is empty.
 - A catalog shard's snapshot is one message of at most 16 MiB. About 100 VMs per shard with labels and
   options of the maximum size would keep it from getting new voters.
 - Raft tombstones and the watermarks of departed hosts are never deleted.
