@@ -10,8 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tcpRTOMaxMilliseconds is the socket option TCP_RTO_MAX_MS of Linux 6.15.
-const tcpRTOMaxMilliseconds = 44
+// minRetransmissionTimeout replaces the default of 200 ms, for which a lost packet stalls a disk write
+// or a cutover. It exceeds the 40 ms by which Linux delays an acknowledgment.
+const minRetransmissionTimeout = 50 * time.Millisecond
 
 // maxRawTransferBytes is the largest buffer for a raw system call, which cannot be preempted.
 //
@@ -27,11 +28,12 @@ func controlSocket(conn syscall.Conn, function func(descriptor int)) {
 	}
 }
 
-// tuneSocket applies optimizations that the kernel may lack or forbid.
+// tuneSocket applies optimizations that need Linux 6.15.
 func tuneSocket(conn *net.TCPConn) {
 	controlSocket(conn, func(descriptor int) {
 		// Limits the retransmission backoff, so that a connection resumes soon after a partition.
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, 1000)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
 	})
 }
 
