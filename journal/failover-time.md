@@ -53,7 +53,7 @@ Slowest first reply, alternating, each run on 8 cores of a shared 32-core machin
 | 5 | 8.5 s | 6.0 s |
 
 Three earlier runs of the old code do not count: one passed without the step log, and two were stopped because a
-`wave` drill had starved them.
+drill of higher priority had starved them.
 
 The unchanged `faults`, on the same cores:
 
@@ -63,9 +63,9 @@ The unchanged `faults`, on the same cores:
 | d5b3867 | 1101 | 4.3 to 5.1 s | 4.2 to 5.3 s | Passed |
 
 The failed run shared the machine with a timed drill of higher priority throughout. Disk repair was 100 s behind, and
-the replicas of one host stopped answering 14 s before the partition, although it kept sending heartbeats. The two slow
-VMs that were traced had a disk replica there, and their attachments waited the 10 s after which a writer drops such a
-replica. Why that host's replicas stalled was not traced. **A stalled replica on a live host thus still breaks the limit.**
+writers had begun to drop the replicas of one live host 3 s before the partition. The slow VMs that were traced had a
+disk replica there, and booted as soon as it was dropped, which takes 10 s if its host sends heartbeats. Why that
+host's replicas stalled was not traced. **A stalled replica on a live host thus still breaks the limit.**
 
 `TestRouteLeaseExpiresDuringFailureTimeout` fails if the age is overstated by 0.7 s, and if replicas vouch for a
 suspended record. The [model](model-checking.md) has the same variant. 400 simulation seeds from 31000 passed.
