@@ -58,6 +58,10 @@ At 63dd707 its maximum was 293, 256, 309, 71 and 138 ms (seeds 701 to 705). Ever
 1.5 to 1.8 s, and every other took at most 138 ms, so the limit is still **missed**, by the second part. A lower `targetBatchDuration` should remove it, at
 the cost of throughput on disks with slow syncs, where batches would stay small. That has not been tried.
 
+Connections between hosts now retransmit after 50 ms instead of 200 ms, which bounds the third part. It is rare: one run
+at 219 ms prompted the change, and then none of 11 shortened runs without it exceeded 142 ms, nor any of 11 with it
+150 ms. The gain is therefore argued, not measured. The kernel counted no spurious timeout either way.
+
 ## Disk writes after a zone is cut off
 
 A crash of one replica's host stalls writes for 0.8 to 2.0 s. When `faults` cuts off a whole zone, the eight VMs

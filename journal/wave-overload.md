@@ -124,3 +124,33 @@ started by a stall of the whole machine. Pinning the drill to 16 cores did not r
 |---|---|---|---|---|
 | On | 1.0, 1.0, 1.0 | 14.5, 13.7, 18.0 | 40, 90, 147 | 11%, 8%, 23% |
 | Off | 0.39, 0.36, 0.33 | The deadline | 48, 81, 18 | |
+
+## The third collapse
+
+A run on the shared machine, with 15 to 45% of CPU steal, collapsed with its logs kept: 630 degraded disks, 912
+removals of replicas on live hosts, and most disks left with one. Seven hosts logged ENOSPC from a *sync*, with 50 GB free.
+
+**ext4 had promised the free space to other files.** For a delayed write into a large file, it sets aside up to 8 MiB
+around the block. That does not show in `df`, only in `/proc/fs/ext4/*/mb_groups`. A replica is sparse and gets scattered
+blocks, and the 1,890 replicas of `wave` have 760 GB of length on a disk of 252 GB. One host's checkpoint had run
+for two minutes, so both journal segments were full and every write stalled.
+
+| 9,000 random blocks into 100 files of 400 MB | Space set aside | Sync of 3,000 blocks |
+|---|---|---|
+| `pwrite` | 34 GB | 0.34 to 0.50 s |
+| `fallocate` of the block, then `pwrite` | 0.1 GB | 0.24 to 0.27 s |
+
+Runs of fewer than 32 blocks are now allocated exactly. A host that does not overcommit its disk was never at risk
+of ENOSPC. Whether this caused the two earlier runs without a report cannot be known.
+
+**Removals fed themselves.** With that fix, the next run collapsed while it seeded its disks beside another drill:
+7,834 removals in five minutes, at 20,000 writes and 5,800 discards a second. An owner removed a replica that was one
+second later than the fastest. When all disks are slow that is chance, and every removal adds a rebuild and a deletion.
+
+- The wait for a late replica on a live host is now 20 times the longest recent wait for the *fastest* replica, from
+  the old limit up to a minute. One stalled disk among healthy ones is still removed within 3 s.
+- A slow replica that is one of the last two stays until two others have the batch. Removing it never let a write end
+  sooner, since two replicas are needed, and it had left whole fleets with single copies.
+
+**Small disks wait again.** The controller now reads the size of its own replica. Repair waits for the migrations
+only if the copy takes at most 1 s of the link, so the disks of `repeated-waves` start at the notice.
