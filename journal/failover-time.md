@@ -61,6 +61,7 @@ The unchanged `faults`, on the same cores:
 |---|---|---|---|---|
 | Before a rebase onto 873e9ae | 1101 | 4.5 to 6.8 s | 5.3 to **22.1 s** | **Failed** the restart limit, and the pause limit with 281 ms; no violation |
 | d5b3867 | 1101 | 4.3 to 5.1 s | 4.2 to 5.3 s | Passed |
+| 2ec75f8 | 1102 | 4.4 to 5.3 s | 4.4 to 5.9 s | Passed |
 
 The failed run shared the machine with a timed drill of higher priority throughout. Disk repair was 100 s behind, and
 writers had begun to drop the replicas of one live host 3 s before the partition. The slow VMs that were traced had a
@@ -68,4 +69,5 @@ disk replica there, and booted as soon as it was dropped, which takes 10 s if it
 host's replicas stalled was not traced. **A stalled replica on a live host thus still breaks the limit.**
 
 `TestRouteLeaseExpiresDuringFailureTimeout` fails if the age is overstated by 0.7 s, and if replicas vouch for a
-suspended record. The [model](model-checking.md) has the same variant. 400 simulation seeds from 31000 passed.
+suspended record. The [model](model-checking.md) has the same variant. 400 simulation seeds from 31000 passed, and at
+40ae661 another 400 from 52000.

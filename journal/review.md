@@ -102,7 +102,8 @@ anti-affinity group showed as a change, which is right, and every rejection name
 loaded machine, ahead of a round of requests. A cache per VM would need invalidation at each change of the fleet.
 
 New tests cover the reserve for a VM that was evicted before its boot and a new leader's postponed summary; each fails without
-its change. Another loses the first announcements to a frozen gateway.
+its change. The first version of the latter failed in about 1% of its runs, because the postponement is best effort; it now
+tries up to four clusters. Another test loses the first announcements to a frozen gateway.
 
 ## Left as it is
 
