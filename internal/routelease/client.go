@@ -3,6 +3,7 @@ package routelease
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/ids"
@@ -16,6 +17,9 @@ const (
 	// agentRetention is how long an agent that gossip reports dead gets heartbeats after its last
 	// reply. Routes therefore do not depend on gossip being right.
 	agentRetention = 30 * time.Second
+	// agentsPerSlot is the mean number of heartbeats that are sent at one instant. A burst to all of
+	// 400 agents delayed the gateway's packets by 50 to 100 ms (journal/full-wave.md).
+	agentsPerSlot = 16
 )
 
 // Client keeps a gateway's Table current by sending heartbeats to every agent.
@@ -27,6 +31,8 @@ type Client struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
+	// agentCount is the length of triggers at the latest tick.
+	agentCount atomic.Int64
 
 	mu sync.Mutex
 	// triggers holds, for each agent with a heartbeat loop, the channel that starts a heartbeat.
@@ -81,19 +87,21 @@ func (c *Client) runTicks() {
 	timer := time.NewTimer(HeartbeatInterval)
 	defer timer.Stop()
 	for {
-		c.table.recordTick()
+		wasFrozen := c.table.recordTick()
 		members := c.members.ListMembers()
 		c.mu.Lock()
-		for _, trigger := range c.triggers {
-			workqueue.Notify(trigger)
+		if wasFrozen {
+			for _, trigger := range c.triggers {
+				workqueue.Notify(trigger)
+			}
 		}
 		for _, member := range members {
 			if member.Role == membership.RoleAgent && c.triggers[member.ID] == nil {
 				c.triggerHeartbeatLocked(member.ID)
 			}
 		}
+		c.agentCount.Store(int64(len(c.triggers)))
 		c.mu.Unlock()
-		// Ticks on wall-clock multiples coincide with those of liveness, which saves wake-ups.
 		timer.Reset(time.Until(workqueue.GetNextTick(time.Now())))
 		select {
 		case <-c.ctx.Done():
@@ -116,14 +124,27 @@ func (c *Client) triggerHeartbeatLocked(agent ids.HostID) {
 	workqueue.Notify(trigger)
 }
 
+// getNextHeartbeatTime returns a time within HeartbeatInterval after now. The ID of agent selects a
+// slot of the interval, so the heartbeats of all gateways cost the agent one wake-up. Slot 0, the
+// only one of a small fleet, coincides with the agent's own tick.
+func getNextHeartbeatTime(now time.Time, agent ids.HostID, agentCount int64) time.Time {
+	slotCount := max(1, (agentCount+agentsPerSlot-1)/agentsPerSlot)
+	offset := HeartbeatInterval / time.Duration(slotCount) * time.Duration(uint64(agent)%uint64(slotCount))
+	return workqueue.GetNextTick(now.Add(-offset)).Add(offset)
+}
+
 func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 	lastReply := time.Now()
+	timer := time.NewTimer(HeartbeatInterval)
+	defer timer.Stop()
 	for {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-trigger:
+		case <-timer.C:
 		}
+		timer.Reset(time.Until(getNextHeartbeatTime(time.Now(), agent, c.agentCount.Load())))
 		if c.sendHeartbeat(agent) == nil {
 			lastReply = time.Now()
 		} else if member, _ := c.members.GetMember(agent); !member.Alive && time.Since(lastReply) > agentRetention {

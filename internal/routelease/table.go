@@ -143,12 +143,13 @@ func (t *Table) ensureRouteLocked(vm ids.VMID) *routeState {
 	return route
 }
 
-// recordTick must be called every HeartbeatInterval, before the heartbeats are sent.
-func (t *Table) recordTick() {
+// recordTick must be called every HeartbeatInterval. It reports whether it has voided the leases,
+// which only heartbeats that are sent after the call renew.
+func (t *Table) recordTick() (wasFrozen bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	if now.Sub(t.lastTick) >= freezeThreshold {
+	if wasFrozen = now.Sub(t.lastTick) >= freezeThreshold; wasFrozen {
 		t.minLeaseStart = now
 	}
 	t.lastTick = now
@@ -160,6 +161,7 @@ func (t *Table) recordTick() {
 			}
 		}
 	}
+	return wasFrozen
 }
 
 func (t *Table) buildRequest(host ids.HostID) heartbeatRequest {
