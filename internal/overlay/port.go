@@ -19,9 +19,10 @@ import (
 const (
 	// announcementRepeatDelay is when Deliver repeats its announcement, in case the first was lost.
 	announcementRepeatDelay = 20 * time.Millisecond
-	// Redirects are repeated with exponential backoff between these intervals.
+	// Redirects are repeated with exponential backoff between these intervals. A gateway that does not
+	// answer may be overloaded, and receives the repetitions of every migration of a wave.
 	minRedirectInterval = 5 * time.Millisecond
-	maxRedirectInterval = 80 * time.Millisecond
+	maxRedirectInterval = routelease.HeartbeatInterval
 	// forwardTimeout ends Forward if a gateway sends heartbeats but never acknowledges.
 	forwardTimeout = 2 * routelease.LeaseDuration
 	// deliveryBatchSize limits one call of the deliver function during a flush.
