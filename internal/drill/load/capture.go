@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -44,24 +45,40 @@ type packetCapture struct {
 	err          error
 }
 
-func openCapture() (*packetCapture, error) {
+// openCapture ignores the packets that arrive on ignoredInterface, unless that is empty.
+func openCapture(ignoredInterface string) (*packetCapture, error) {
+	ignoredIndex := 0
+	if ignoredInterface != "" {
+		device, err := net.InterfaceByName(ignoredInterface)
+		if err != nil {
+			return nil, fmt.Errorf("find the interface %s for the capture: %w", ignoredInterface, err)
+		}
+		ignoredIndex = device.Index
+	}
 	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a packet socket, which needs CAP_NET_RAW: %w", err)
 	}
 	c := &packetCapture{socket: socket, stop: make(chan struct{}), done: make(chan struct{}), flows: map[flowKey]*history.PacketFlow{}}
-	if err := c.configureSocket(); err != nil {
+	if err := c.configureSocket(ignoredIndex); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure the packet socket: %w", err), unix.Close(socket))
 	}
 	return c, nil
 }
 
-func (c *packetCapture) configureSocket() (err error) {
+func (c *packetCapture) configureSocket(ignoredInterfaceIndex int) (err error) {
 	const frameBytes = 256
-	truncate := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: captureSnapBytes}
+	// interfaceIndexOffset is SKF_AD_OFF + SKF_AD_IFINDEX.
+	const interfaceIndexOffset = 0xfffff000 + 8
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: interfaceIndexOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(ignoredInterfaceIndex), Jt: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: captureSnapBytes},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+	}
 	networkOrderProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP))
 	if err := errors.Join(
-		unix.SetsockoptSockFprog(c.socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &truncate}),
+		unix.SetsockoptSockFprog(c.socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
 		unix.SetsockoptInt(c.socket, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V3),
 		unix.SetsockoptTpacketReq3(c.socket, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq3{
 			Block_size: captureBlockBytes, Block_nr: captureBlockCount, Retire_blk_tov: uint32(captureBlockTimeout.Milliseconds()),

@@ -71,7 +71,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		g.probes, err = g.startWorkerLocked()
 	}
 	if err == nil {
-		err = waitForReplies(ctx, capture.sendCommand(command{Operation: operationCapture}))
+		err = waitForReplies(ctx, capture.sendCommand(command{Operation: operationCapture, IgnoredInterface: config.TunnelInterface}))
 	}
 	if err != nil {
 		g.Close()

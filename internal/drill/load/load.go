@@ -41,6 +41,9 @@ type Config struct {
 	StartWorker func(*exec.Cmd) error
 	// WorkerLog receives the workers' standard error. It may be nil.
 	WorkerLog io.Writer
+	// TunnelInterface, unless it is empty, leads to other machines. The capture ignores it: the machine
+	// of a packet's gateway has captured that packet, at a time that excludes the delay of the tunnel.
+	TunnelInterface string
 }
 
 // Load is the client load on one VM. Rates are per second.

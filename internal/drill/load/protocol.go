@@ -24,6 +24,8 @@ type command struct {
 	ID        uint64
 	Operation string
 	Session   sessionSpec
+	// IgnoredInterface belongs to operationCapture.
+	IgnoredInterface string
 }
 
 type commandReply struct {

@@ -116,7 +116,7 @@ func (w *worker) executeCommand(ctx context.Context, next command) {
 		wait = w.updateSession(ctx, next.Session)
 	case operationCapture:
 		var err error
-		if w.capture, err = openCapture(); err == nil {
+		if w.capture, err = openCapture(next.IgnoredInterface); err == nil {
 			capture := w.capture
 			w.goroutines.Go(func() { capture.readPackets(ctx) })
 		}

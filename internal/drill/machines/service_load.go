@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/drill/history"
 	"evac/internal/drill/load"
+	"evac/internal/drill/testbed"
 )
 
 const (
@@ -65,6 +66,7 @@ func (s *Service) StartLoad(Empty, *Empty) (err error) {
 		return errors.New("the load has already been started")
 	}
 	config := s.config.Load
+	config.TunnelInterface = testbed.TunnelLinkName
 	if config.History, err = history.NewWriter(s.getDataPath(history.FileName)); err != nil {
 		return err
 	}

@@ -16,8 +16,9 @@ import (
 const (
 	// MaxMachineCount is the number of client blocks in clientNetwork.
 	MaxMachineCount = 4096
+	// TunnelLinkName is the device that leads to the other machines.
+	TunnelLinkName = "span0"
 
-	tunnelLinkName = "span0"
 	fabricTunnelID = 1
 	clientTunnelID = 2
 	// tunnelReleaseTimeout is how long the kernel may keep the devices of a drill that has ended.
@@ -125,7 +126,7 @@ func computeNodeMTU(peer netip.Addr) (int, error) {
 // createDevice creates a device in destination whose socket is in the calling thread's namespace.
 func (t *spanTunnels) createDevice(tunnelID int, destination *namespace) error {
 	attributes := netlink.NewLinkAttrs()
-	attributes.Name, attributes.MTU, attributes.HardwareAddr = tunnelLinkName, t.mtu, getMachineHardwareAddress(t.span.Index)
+	attributes.Name, attributes.MTU, attributes.HardwareAddr = TunnelLinkName, t.mtu, getMachineHardwareAddress(t.span.Index)
 	attributes.Namespace = netlink.NsFd(destination.getDescriptor())
 	device := &netlink.Vxlan{LinkAttrs: attributes, VxlanId: tunnelID, Port: int(t.span.Port)}
 	err := netlink.LinkAdd(device)
@@ -141,7 +142,7 @@ func (t *spanTunnels) createDevice(tunnelID int, destination *namespace) error {
 
 // connectDevice starts the device in the calling thread's namespace and makes every machine its neighbour.
 func (t *spanTunnels) connectDevice() (netlink.Link, error) {
-	link, err := netlink.LinkByName(tunnelLinkName)
+	link, err := netlink.LinkByName(TunnelLinkName)
 	if err != nil {
 		return nil, err
 	}
