@@ -52,7 +52,7 @@ type waveResult struct {
 
 // TestWaveCostIsIndependentOfFleetSize revokes a tenth of the hosts, all in one zone, for each size
 // in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000". 1,000 hosts need GOMEMLIMIT=27GiB
-// and 10 minutes.
+// and 10 minutes, and their busiest host exceeds maxScaleRatio (journal/simulated-scale.md).
 func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 	hostCounts := cmp.Or(os.Getenv("EVAC_SIMULATION_HOST_COUNTS"), "6")
 	var results []waveResult
@@ -72,11 +72,16 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 			if float64(first.maxEvacuationTime) > maxScaleRatio*float64(second.maxEvacuationTime) {
 				t.Errorf("evacuation takes %v with %d hosts and %v with %d", first.maxEvacuationTime, first.hostCount, second.maxEvacuationTime, second.hostCount)
 			}
-			if float64(first.waveBytes) > maxScaleRatio*float64(second.waveBytes) {
-				t.Errorf("a host sends %d control bytes with %d hosts and %d with %d", first.waveBytes, first.hostCount, second.waveBytes, second.hostCount)
-			}
-			if float64(first.idleBytes) > maxScaleRatio*float64(second.idleBytes) {
-				t.Errorf("an idle host sends %d control bytes with %d hosts and %d with %d", first.idleBytes, first.hostCount, second.idleBytes, second.hostCount)
+			for name, byteCounts := range map[string][2]int64{
+				"an idle host":                         {first.idleBytes, second.idleBytes},
+				"the mean host":                        {first.waveBytes, second.waveBytes},
+				"the busiest revoked host":             {first.revokedMaxBytes, second.revokedMaxBytes},
+				"the busiest host outside the catalog": {first.maxOrdinaryWaveBytes, second.maxOrdinaryWaveBytes},
+				"the busiest host":                     {first.maxWaveBytes, second.maxWaveBytes},
+			} {
+				if float64(byteCounts[0]) > maxScaleRatio*float64(byteCounts[1]) {
+					t.Errorf("%s sends %d control bytes with %d hosts and %d with %d", name, byteCounts[0], first.hostCount, byteCounts[1], second.hostCount)
+				}
 			}
 		}
 	}
