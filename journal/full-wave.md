@@ -1,9 +1,9 @@
-# The full wave on 400 machines
+# The full wave on 400 hosts
 
-**`ferrowood` does not pass yet.** In its last complete run every VM stayed live and the worst host was
-done in 22 s, but the pause and commit latency targets were missed, and 36 migrations had no pause sample.
-The [later fixes](#after-run-11) were measured on 36 hosts only, because the one further attempt on 400
-ended in its setup. Every figure here is at scale 1/256 (97.7 Mbit/s links), seed 1.
+**`ferrowood` does not pass yet.** In its last run, [run 21](#runs-19-to-22), every VM stayed live, but the worst host
+took 33.1 s, the pause and commit latency targets were missed, 68 migrations had no pause sample and "one sender" failed
+for 17 VMs. The fixes that followed have not run on the full fleet. The sections before that one describe runs 1 to 18.
+Every figure here is at scale 1/256 (97.7 Mbit/s links), seed 1.
 
 ## Setup
 
@@ -15,7 +15,7 @@ a factor of 2, and some machines lose half of their time to neighbours.
 The plan was one core per host. In run 1 such a host had no idle time before any notice: 25% agent,
 7% guests, 35% tunnel, 25% stolen. The full runs therefore have two cores per host.
 
-## Targets
+## Targets in runs 5 to 11
 
 | Target | Measured | Run | Met |
 |---|---|---|---|
@@ -141,9 +141,78 @@ then lost 40 to 55% of its time to neighbours, and sent 5,500 packets a second w
 may have caused it: its first fix for late packets collapsed under overload ([route-leases.md](route-leases.md)).
 The rest of the budget did not cover another start and run.
 
+## Runs 19 to 22
+
+By estimate, one host per machine of two cores would have cost 195 core-hours, 40% of them for the start of 413 machines, and 185
+were available. Above 256 machines the tunnel also delays the first packet to a peer. A host needs 0.6 to 0.9 cores with
+its tunnel, so five hosts now share a machine of eight (`--host-machines 80`). They have no delay between them and share one disk.
+
+All machines have one size, so any can take any role. Each first runs a loop of work and short sleeps for 8 s. The 12
+fastest get the gateways, and the slowest 9 of 101 are dropped: they reached 35 to 67% of the best one's rate. This does not last. Machines
+that lost no time in that test lost up to a third of it a minute later. The drill's setup now also waits while VMs keep becoming ready.
+
+| Run | Commit | Scenario | Hosts / machines | Live | Worst host | Pause p50 / p99 | Commit p99 | Core-hours | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 19 | a2ae68d | rehearsal, two gateways | 65 / 13 | 126/126 | 15.2 s | 31 / 103 ms | 44 ms | 7.8 | failed: pause |
+| 20 | a2ae68d with logs of syncs and dials | rehearsal, warm-up of 40 s | 65 / 13 | 119/119 | 25.6 s | 31 / 69 ms | 46 ms | 6.1 | **passed** |
+| 21 | 873e9ae | `ferrowood`, debug log | 400 / 80 | 726/726 | 33.1 s | 77 / 6,341 ms | 87 ms | 115 | failed: time, pause, 17 stale packets, 68 cutovers unprobed |
+| 22 | 873e9ae | shortened `ferrowood --no-standby` | those of run 21 | 724/724 | 47.5 s | 67 / 183 ms | 50.0 ms | 33 | failed: pause, 71 cutovers unprobed |
+
+The first start of run 19 ended at once, on an empty peer list. Run 20 was to explain the two cutovers of over 100 ms in run 19.
+It found no single cause: the commit took 10 ms at p50 and 49 ms at most, and the longest gaps were on the machines that lost
+most time to neighbours.
+
+### Each gateway stalled twice a second
+
+On the ten healthy gateways of run 22 the gap at the cutover was 26 ms at p50, as in run 20. But the longest gap elsewhere in a
+migration was 64 ms against 27. Those gaps began at the wall-clock multiples of 500 ms, for all VMs of a gateway at once, where the
+probe's median round trip rose from 5 to 33 ms. Its size depended on the gateway and not on the host: the five sources behind one gateway
+had 40 to 42 ms, the four behind another 18 to 19. At that instant a gateway sent a heartbeat to each of 400 agents, renewed 6,000
+leases under the lock that packets need, and received the announcements that heartbeats trigger. No rehearsal had enough hosts to show it.
+
+Heartbeats are now spread over the interval, about 16 at a time (22a326c). An agent's ID selects its slot, so all gateways still cost it
+one wake-up. The remaining budget allowed only a smaller test: 400 hosts on 12 machines, 500 VMs, one gateway, 40 notices, no standby.
+All six alternating runs passed.
+
+| | Before | After |
+|---|---|---|
+| Median round trip in the 25 ms after a tick, ms; 4 to 6 at other times | 11, 12, 10 | 9, 8, 6 |
+| Pause p50, ms | 34, 35, 30 | 36, 34, 31 |
+| Longest pause, ms | 71, 62, 45 | 57, 54, 52 |
+
+With a twelfth of the routes the stall was small to begin with, and the pause did not change measurably. **The gain with 6,000 VMs is
+therefore expected, not measured.**
+
+### Saturated client machines
+
+Probes add 100 requests a second per migrating VM, which can double the load of a client machine. In run 22 one machine with 92 such VMs
+saturated: one process of its virtual network stayed at 80 to 90% of a core, and gaps reached 44 s. In run 21 another lost a third of
+its time at the moment of the notices; it and the same machine as in run 22 had a median pause of about 6 s. All of the 40 unprobed cutovers
+that each report lists belong to these machines. On the other ten, 83 of 632 pauses exceeded 100 ms in run 21, and 12 of 606 in run 22.
+
+The product made it worse. A source waits up to 6 s for every gateway to acknowledge a redirect, and repeated it to two sockets every 80 ms.
+In run 21, 207 migrations waited to the end, which by calculation sent a saturated machine some 5,000 more datagrams a second. The backoff now
+grows to 500 ms (8c2a4b2), which leaves 18 of 79 transmissions. This is not measured either. The wait also counts as evacuation time: the first
+40 hosts needed at least 8.4 s, against 2.5 s in run 20.
+
+### The 17 stale packets
+
+They were seen 2.4 to 15 s after the new epoch's first reply, all on the client machine that lost a third of its time. Hosts had moved
+their replies from its late gateway to the other eleven, whose machines forwarded them to it through the tunnel. The capture recorded such a packet twice,
+behind its gateway and again behind the tunnel. On all eleven other machines, the last packet of each old epoch preceded the new epoch's
+first reply. The history cannot tell whether the late ones came from the tunnel or from the local gateway. That gateway's leases last 3 s, which
+makes the tunnel likely. The capture now ignores the tunnel (bc61ae6), so a repetition would be the gateway's. Run 21 keeps its verdict.
+
+### The worst host
+
+It was one of the 8 targets, revoked 2 s after the first 40. Six of its VMs moved without a standby copy: 236 MB, or 19 s of its link, after 13 s for the other
+VMs and its disks. Two had arrived just before, from the copy that this host held. A holder drops its copies at its own notice, which is the
+likely reason for the other four. The other seven targets took 15.8 to 26.6 s.
+
 ## What is left
 
-- A complete run at a current commit. The neighborhoods of [simulated-scale.md](simulated-scale.md) affect only
-  fleets of over 48 hosts, so no wave or crash on real hosts has tested them.
-- One slow client machine of twelve spoils 8% of the samples. Rent spare ones, and drop the slowest under load
-  before the hosts are started.
+- A run of the full fleet with the three changes above, and `ferrowood-three-zones` and `ferrowood-crash` with neighborhoods.
+- One slow client machine of twelve spoils 8% of the samples, and selection before the run does not prevent it. Clients
+  need machines of their own, or more than the 12 of the gateways.
+- A holder under notice could keep serving its standby copies until it is released.
+- A migration whose redirect a gateway never acknowledges is live, but its source logs an error instead of its result.

@@ -30,7 +30,9 @@ inside one run of 100 hosts, with a temporary build that enabled it on 15 to 50 
 
 A peer costs about 0.007 points. In simulation an agent has about 140 peers at 400 hosts and 160 at
 1,000, which **extrapolates to 1.9% and 2.05%**. Neither was measured. Placement has since bounded the
-peers at about 67 ([simulated-scale.md](simulated-scale.md)); the CPU time was not measured again. Large guests add their scans,
+peers at about 67 ([simulated-scale.md](simulated-scale.md)). With that, and with the gateways' heartbeats in slots
+(commit 2ec75f8 with 22a326c), three clusters of 100 hosts, each on its own 8-core machine, had medians of 1.61, 1.72 and 1.82%, a highest
+agent of 1.99% and no Raft message. The machines differ from those of the table. Large guests add their scans,
 see below. The budget is met at the measured sizes, with no margin beyond them.
 
 A gateway is not idle in this sense: it uses 0.04% per agent, or 8.6% with 200 agents.

@@ -19,6 +19,32 @@ of TLS handshakes. It shows how the protocols scale, not how fast a real fleet i
 
 ## Result
 
+One run per size at commit 873e9ae, standby copies off, in the units of the next section.
+
+| | 100 | 400 | 1,000 | Ratio |
+|---|---|---|---|---|
+| Evacuation, worst host | 1.99 s | 1.97 s | 2.00 s | 1.02 |
+| Idle, mean of all hosts | 99 kB | 99 kB | 98 kB | 1.02 |
+| Wave, mean of all hosts | 206 kB | 202 kB | 202 kB | 1.02 |
+| Wave, busiest revoked host | 211 kB | 217 kB | 231 kB | 1.10 |
+| Wave, busiest other host without a catalog replica | 276 kB | 340 kB | 351 kB | 1.28 |
+| Wave, busiest host | 399 kB | 516 kB | 702 kB | **1.76** |
+
+The test now checks every row, so **it fails with 100 and 1,000 hosts.**
+
+The only change to the catalog is batching. The replica of a shard with the lowest ID collects summaries for up to 250 ms, removes
+the records and events that the shard already has, and proposes one compressed entry. A summary that follows a quiet period is not delayed.
+If that replica does not answer in 1 s, the sender proposes its summary itself. The three parts were not measured apart. The busiest host
+went from 469 kB (the parent commit) to 399 kB at 100 hosts, and from the next section's 765 and 1,498 kB to 516 and 702 kB. The estimate
+for 1,000 hosts had been 440 kB. The rest was not traced; candidates are a host that leads or collects for several shards, and the replies.
+
+| Other option | Assessment |
+|---|---|
+| Shards that grow with the fleet | The only one that is flat at every size. It changes the disk format and address allocation. Not built. |
+| A rate limit on summaries | Moves the bytes out of the measured window, and makes listings staler in a large fleet. Not built. |
+
+## Before batching
+
 One run per size at commit a3b7600, on an 8-core virtual machine, standby copies off. Bytes are control
 bytes sent per 5 s: idle, or on average from the notices to the last release, which takes 18.5 s.
 
@@ -33,9 +59,8 @@ bytes sent per 5 s: idle, or on average from the notices to the last release, wh
 | Wave, busiest host | 445 kB | 765 kB | 1,498 kB | **3.4** |
 | Wall time | 51 s | 3 min | 8.5 min | |
 
-The busiest host still misses 1.5x. It leads catalog shards, and the 16 shards share a load that grows
-with the wave. Its 300 kB/s are 0.01% of a 25 Gbit/s link. To stay within 1.5x the shards would have to
-grow with the fleet. Their number is part of the disk format and of address allocation, so that was not done.
+The busiest host leads catalog shards, and the 16 shards share a load that grows with the wave. Its 300 kB/s are
+0.01% of a 25 Gbit/s link.
 
 ### Each change alone
 
