@@ -191,7 +191,7 @@ its time at the moment of the notices; it and the same machine as in run 22 had 
 that each report lists belong to these machines. On the other ten, 83 of 632 pauses exceeded 100 ms in run 21, and 12 of 606 in run 22.
 
 The product made it worse. A source waits up to 6 s for every gateway to acknowledge a redirect, and repeated it to two sockets every 80 ms.
-In run 21, 207 migrations waited to the end, which by calculation sent a saturated machine some 5,000 more datagrams a second. The backoff now
+In run 21, 207 migrations waited to the end, which by calculation sent a saturated machine up to 5,000 more datagrams a second. The backoff now
 grows to 500 ms (8c2a4b2), which leaves 18 of 79 transmissions. This is not measured either. The wait also counts as evacuation time: the first
 40 hosts needed at least 8.4 s, against 2.5 s in run 20.
 
