@@ -5,15 +5,8 @@ import (
 	"testing"
 )
 
-// addActiveMapping makes maxPageTableCount apply, as a second incoming migration does.
-func addActiveMapping(t *testing.T) {
-	activeMappingCount.Add(1)
-	t.Cleanup(func() { activeMappingCount.Add(-1) })
-}
-
 func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 	const tableCount = 2 * maxPageTableCount
-	addActiveMapping(t)
 	backend, err := newKernelBackend("test", tableCount*pageTableSpanBytes)
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +32,6 @@ func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 }
 
 func TestPageTableSetReportsReleaseThatIsBehind(t *testing.T) {
-	addActiveMapping(t)
 	backend, err := newKernelBackend("test", 3*maxPageTableCount*pageTableSpanBytes)
 	if err != nil {
 		t.Fatal(err)

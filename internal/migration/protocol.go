@@ -59,6 +59,8 @@ type hello struct {
 	Generation  uint64
 	StreamIndex uint8
 	PageCount   uint32
+	// IsDense is memory.Region.IsDense on the source.
+	IsDense bool
 }
 
 type welcome struct {
