@@ -44,6 +44,7 @@ type Stream struct {
 	conn                  *secureConn
 	peer                  ids.HostID
 	sendFlow, receiveFlow *linksched.Flow
+	budget                *receiveBudget
 	ctx                   context.Context // ends when the connection does
 	cancel                context.CancelFunc
 
@@ -57,6 +58,8 @@ type Stream struct {
 	sendCredit                  int
 	grantedCredit               int // granted to the peer and not yet used
 	receivedBytes               int
+	activePeriodIndex           uint64 // see receiveBudget.recordActivity
+	isLimitedByShare            bool   // a Read may make credit due
 	class                       linksched.Class
 	rank                        int32
 	isPriorityUnsent            bool
@@ -79,7 +82,7 @@ func (t *Transport) newStream(conn *secureConn, peer ids.HostID, class linksched
 		scheduler = linksched.New(0)
 	}
 	s := &Stream{
-		conn: conn, peer: peer, class: class,
+		conn: conn, peer: peer, class: class, budget: &t.receiveBudget,
 		sendFlow:    scheduler.NewFlow(linksched.Egress, peer, class),
 		receiveFlow: scheduler.NewFlow(linksched.Ingress, peer, class),
 		readLock:    make(semaphore, 1), writeLock: make(semaphore, 1), socketLock: make(semaphore, 1),

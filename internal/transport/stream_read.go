@@ -36,7 +36,7 @@ func (s *Stream) readUnread(buffer []byte) (int, error) {
 	case s.unread.length == 0:
 		return 0, s.readErr
 	}
-	wasLimited := s.unread.length > maxUnreadBytes
+	wasLimited := s.unread.length > maxUnreadBytes || s.isLimitedByShare
 	length := s.unread.consumeBytes(buffer)
 	if wasLimited && s.getDueCreditLocked() > 0 {
 		s.controlChanged.Notify()
@@ -74,6 +74,9 @@ func (s *Stream) receiveData(length int) error {
 	defer s.mu.Unlock()
 	if length > s.grantedCredit || s.readErr != nil {
 		return fmt.Errorf("data frame of %d bytes exceeds the credit of %d bytes or follows the end of the stream", length, s.grantedCredit)
+	}
+	if length > tlsRecordBytes {
+		s.budget.recordActivity(&s.activePeriodIndex)
 	}
 	for length > 0 {
 		space := s.unread.getSpace(length)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -173,5 +174,38 @@ func TestDeadPeerLeavesLinkToOtherStreams(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		c.Crash(2)
 		requireShares(t, map[*transfer]float64{standby: 1})
+	})
+}
+
+func TestStalledReadersShareOneReceiveBudget(t *testing.T) {
+	const streamCount, maxTotalBytes = 32, 32 << 20
+	runCluster(t, 2, 3e9, func(t *testing.T, c cluster) {
+		var dialers, acceptors [streamCount]*transport.Stream
+		for index := range dialers {
+			dialers[index], acceptors[index] = openStreamPair(t, c.hosts[1], c.hosts[2], linksched.ClassMigration)
+		}
+		data := make([]byte, 6<<20)
+		var writtenBytes [streamCount]int
+		var writers sync.WaitGroup
+		for index, dialer := range dialers {
+			requireError(t, dialer.SetWriteDeadline(time.Now().Add(time.Second)), nil)
+			writers.Go(func() { writtenBytes[index], _ = dialer.Write(data) })
+		}
+		writers.Wait()
+		totalBytes := 0
+		for index, dialer := range dialers {
+			totalBytes += writtenBytes[index]
+			requireError(t, dialer.SetWriteDeadline(time.Time{}), nil)
+			go func() {
+				defer dialer.Close()
+				_, _ = dialer.Write(data[:64<<10])
+			}()
+			if readBytes, err := io.Copy(io.Discard, acceptors[index]); err != nil || int(readBytes) != writtenBytes[index]+64<<10 {
+				t.Errorf("stream %d: read %d bytes with error %v after a stall at %d bytes", index, readBytes, err, writtenBytes[index])
+			}
+		}
+		if totalBytes > maxTotalBytes {
+			t.Errorf("the receiver accepted %d bytes without a reader, expected at most %d", totalBytes, maxTotalBytes)
+		}
 	})
 }

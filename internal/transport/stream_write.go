@@ -194,7 +194,10 @@ func (s *Stream) getDueCreditLocked() int {
 		window = min(window, initialCreditBytes+s.receivedBytes)
 		step = min(limits.QuantumBytes-frameOverheadBytes, window/2)
 	}
-	if s.grantedCredit+step+max(s.unread.length-maxUnreadBytes, 0) > window {
+	share := s.budget.getShare(limits.WindowBytes)
+	step = min(step, share/2)
+	s.isLimitedByShare = s.grantedCredit+step+s.unread.length > share
+	if s.isLimitedByShare || s.grantedCredit+step+max(s.unread.length-maxUnreadBytes, 0) > window {
 		return 0
 	}
 	return step

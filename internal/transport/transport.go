@@ -73,6 +73,7 @@ type Transport struct {
 	streamHandlers  registry[func(ids.HostID, *Stream)]
 	datagramHandler registry[func(ids.HostID, []byte)]
 	localMessages   *frameQueue
+	receiveBudget   receiveBudget
 
 	mu               sync.RWMutex
 	closed           bool
