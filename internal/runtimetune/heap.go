@@ -9,12 +9,12 @@ import (
 
 const (
 	// minHeapGrowthBytes is the garbage that may accumulate however cheap a collection is.
-	minHeapGrowthBytes = 16 << 20
+	minHeapGrowthBytes = 8 << 20
 	// unlimitedHeapBytes is the heap size below which the default growth is not reduced.
 	unlimitedHeapBytes = 144 << 20
 	defaultGCPercent   = 100
 	// gcPercentStep keeps the setting stable, because each change stops the world.
-	gcPercentStep = 5
+	gcPercentStep = 2
 )
 
 // LimitHeapGrowth sizes the garbage between collections by the memory that a collection scans,
