@@ -51,3 +51,24 @@ The written bits live in the guest's page tables, so a scan after its exit must 
 nothing changed. A test expected every scan after SIGKILL and wait to fail, and was wrong: the
 address space outlived the process by 19 ms or more, and those scans were complete. The invariant
 is "complete or an error", and each scan ends by checking that the address space still exists.
+
+## Huge pages for incoming guests
+
+The lock of the memfd's page cache limited a target to 3 GB/s. Several memfds per guest would change the driver
+interface, and `shmem_enabled` is a system setting. `MADV_COLLAPSE` ignores that setting, needs no privilege and
+fills holes, provided that each 2 MiB has one page. A C program that fills 4 GiB, one run each, at load 27:
+
+| Method | Threads | GB/s | CPU s | Freeing, s |
+|---|---|---|---|---|
+| Populate and copy | 8, 16, 8 | 1.8, 3.0, 3.6 | 19, 23, 9.6 | 1.3 to 1.4 |
+| Collapse 16 MiB, then copy | 1 (the first run), 4, 8, 16 | 1.1, 22, 35, 36 | 3.7, 0.6, 0.8, 1.4 | 0.02 |
+| Collapse 2 MiB, then copy | 4, 8, 16 | 6.7, 28, 18 | 1.6, 0.7, 0.8 | 0.02 |
+
+A target now collapses the region of a guest that is three quarters non-zero and at least 256 MiB, on up to four
+threads, while the transfer runs. The handoff waits for calls in progress, so no mapped page is ever replaced.
+
+I expected the factor of 10 to show in drills. It did not: there, 16 GiB took 2.3 to 4.7 s to allocate, or 4 to
+7 GB/s. The fast runs above had reused memory that was freed a moment before. The hypervisor probably takes
+back free memory after 2 s (free page reporting), and then has to fault it in again.
+[performance-tuning.md](performance-tuning.md) has the drills. Not tested: a host whose memory is fragmented, where
+the calls compact it and the first failure ends the allocation.

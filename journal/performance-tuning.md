@@ -172,3 +172,68 @@ A host that relayed pages after an earlier cutover would be needed until the las
 adds only the final round: at most the working set, once more. Only fetching pages directly from the first
 source would free the host sooner, and that was not built. In `TestOnwardMoveMeetsDeadlineWhenPostcopyEndsLate`
 the post-copy is held until 1.2 s before the deadline, and the VM stays live. A hot guest was not tested that way.
+
+## The target's memory, bounded
+
+A heap profile at the peak had 58 MiB of unread stream data, 25 MiB of buffers of 64 flows, and about 10 to 25 MiB of
+garbage. Page tables were 13 to 43 MiB. `scripts/measure-agent-memory` on the shared machine:
+
+| State | Target's peak, MiB |
+|---|---|
+| Before | 276, 273 |
+| Bulk streams share 24 MiB of credit: unread data fell to 34 MiB, but this peak had 43 MiB of page tables | 287 |
+| Also no exemption of a sole guest from the table limit, 8 flows, and 8 MiB of garbage (not measured separately) | 208, 210 |
+| The same with 12 flows (7a1b138) | 220, 224, 219 |
+
+## full-size: flows, huge pages and the stalls
+
+All on a quiet machine, with shortened scenarios; the unchanged one was not run again. No run had a violation.
+
+**Three moves 12 s apart**, alternating. The later moves overlap the verification of the guest's memory, and probably
+with the freeing of its last copy, so they are slower than in `full-size`. Five of the six runs failed a limit.
+
+| | First move | Second | Third | Longest pause, ms |
+|---|---|---|---|---|
+| e025e20: 16 flows | 1.14, 1.17, 1.16 | 1.19, 1.23, 1.46 | 1.13, 1.38, 1.25 | 33, 56, 39 |
+| 8 flows, huge pages, shared credit | 1.20, 1.18, 1.17 | 1.34, 1.60, 1.40 | 1.22, 1.23, 1.30 | 41, 37, 31 |
+
+**One move**, with a log of the gaps in the source agent's timer, its input and the guest's output:
+
+| Flows | Huge pages | Shared credit | Ratio | Pause, ms | Hypervisor wait, s |
+|---|---|---|---|---|---|
+| 8 | Yes | No | 1.25, 1.22 | 19, 18 | 3, 6 |
+| 16 | Yes | Yes | 1.20, 1.23 | 40, 30 | 5, 14 |
+| 16 | Yes | No | 1.30 | 53 | 36 |
+| 16 | No | No | 1.97 | 300 | 103 |
+
+**Four VMs of 16 GiB, moved 8 s apart**, six runs, with the setting rotated per move. The moves overlapped, and
+every run failed its ratio. Seconds, the first moves of a run in bold; page tables are limited in every row:
+
+| Flows | Huge pages | Seconds | Median |
+|---|---|---|---|
+| 12 | Yes | **6.28**, **6.46**, 6.51, 7.68, one that missed its deadline of 12 s | 6.5 |
+| 8 | Yes | **6.32**, 7.67, 8.05, 8.65, one that changed its target | 8.1 |
+| 16 | No | **6.71**, 7.79, 7.86, 8.60, 10.71 | 7.9 |
+| 12 | No | **6.78**, 7.05, 9.59, 10.54 | 8.3 |
+| 8 | No | **7.12**, 8.20, 8.71, 8.81, 9.54 | 8.7 |
+
+12 flows with huge pages were kept. Huge pages repay the limit on page tables, which the memory budget needs, but
+**there is no gain in the ratio over e025e20**: first moves give 1.18 and 1.21, against 1.14 to 1.17.
+
+The stalls during pre-copy:
+
+- Most are gaps in the guest's output or the agent's input while the agent's timer is on time and no collection
+  runs, and VMs on other hosts keep answering. They grow with the flows and with the hypervisor's wait. That
+  suggests single threads that wait for a processor; no scheduler trace was taken.
+- One stall of 30 to 40 ms about 50 ms after the notice stops the whole agent, in some runs only. I guessed at the
+  growth of the descriptor table, but the runs that compared an enlarged table had the stall on neither side.
+  The export of the write history, which touches 8 MiB of new memory, is the other guess.
+
+One more run, on the shared machine at load 100, got 0.3 to 0.6 GB/s, changed its target twice and missed its
+15 s deadline. It failed the restart check, because old connections stayed unanswered.
+
+## link-collapse again
+
+Four more runs with 8 flows per 25 Gbit/s at load 100 to 170 passed, with ratios of 1.195, 1.192, 1.237 and 1.199
+for the first revocation and 1.15 to 1.18 for the second. Each changed its target once. The run with 1.35 remains
+unexplained, and nothing was changed for it.

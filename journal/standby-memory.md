@@ -163,3 +163,41 @@ The causes were [found later](wave-overload.md). This series could not isolate t
 Killed runs may have left processes that affected later runs. These failures also show that other work
 on the machine does not explain the earlier failure of `wave`. `short-notice` and `full-size` were not
 run in this series.
+
+## The projection, and VMs whose holder is full
+
+A `wave` reduced to 12 hosts and 180 VMs, with 75 s of warm-up and two revoked hosts, at load 100 to 170.
+Projected and actual seconds, per host:
+
+| Commit | Every VM on its holder | One or two VMs elsewhere | `smoke` |
+|---|---|---|---|
+| e025e20 | 3.53, 3.68 | 4.37, **6.37** | 0.79, **0.33**; 0.74, **0.28** |
+| 7a1b138 with 8 flows per 25 Gbit/s | 2.70, 2.69; 3.08, 3.43 | 3.09, **4.51**; 3.39, **4.39** | 0.43, **0.31**; 0.35, **0.21** |
+
+All three reduced waves kept every promise and failed the pause limit, with 255, 153 and 197 ms.
+
+- A load that crosses the holder's link was due at once, but waited behind the smaller VMs: it started after 1.3
+  and 1.6 s. It now starts after 0.2 to 0.3 s, which gains that difference.
+- The remaining 4.2 to 4.4 s are the time of one whole VM on one link, and the source's own link cannot help,
+  because the target's is the limit. **The projection is still 23 to 32% too low on such a host.** It has that
+  bound only for a holder that was full at the last renewal. Adding it always would be as wrong for the other
+  hosts. Only memory that is set aside on holders would remove the cause; that was not built.
+- The constant 0.5 s became the duration of the first load, less the stable pages that the link sends meanwhile,
+  plus one planning interval per further VM. The last term is fitted to the runs above. `smoke` is now 0.12 to
+  0.14 s too high, which is still more than 20%.
+
+## Full size with huge pages
+
+One move of 16 GiB after 45 s of warm-up, 16 flows, one run each on a quiet machine:
+
+| Target's pages | Ratio | Projected and actual s | Pause, ms | From the disk |
+|---|---|---|---|---|
+| 4 KiB | 0.96 | 4.83, 5.12 | 31 | 4.7 GiB |
+| Huge | 0.94 | 4.95, 5.03 | 21 | 5.3 GiB |
+
+The memfd was not the bottleneck after all: the disk gave 1.1 to 1.2 GB/s and the link 2.3. With this disk
+at its best and a full link, the ratio would be 0.63 to 0.75.
+
+Loading from the file after the cutover would free the source after the working set. It was not built: a page
+that then fails its hash, or a read error, has no other copy, and a bad copy would cost the VM instead of time.
+Verifying the file before the source leaves takes the same reads as loading it.
