@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -180,6 +181,18 @@ func (c *connection) getState() (bootID history.BootID, pendingCount int, oldest
 		oldestSend = c.pending[0].request.Sent
 	}
 	return c.record.BootID, len(c.pending), oldestSend
+}
+
+// getWindowProbeInterval returns zero unless data waits for the guest's window. Linux multiplies its
+// current timeout by the backoff, so one slow reply can make the interval longer than the whole wait so far.
+func (c *connection) getWindowProbeInterval() (interval time.Duration) {
+	_ = c.raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Unacked == 0 && info.Notsent_bytes > 0 {
+			interval = time.Duration(info.Rto) * time.Microsecond << info.Backoff
+		}
+	})
+	return interval
 }
 
 // readReplies matches replies to calls until the connection ends, and then records it.

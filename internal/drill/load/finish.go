@@ -68,13 +68,14 @@ func (s *session) runFinalChecks(ctx context.Context, retransmitted history.Time
 }
 
 // predictLastRetransmission returns the time by which every pending call will have been sent again.
-// With exponential backoff, the next retransmission is no further away than the call is old.
+// With exponential backoff, the next retransmission is no further away than the call is old. A call
+// behind a closed window waits for the next probe instead.
 func (s *session) predictLastRetransmission() history.Time {
 	now := history.Now()
 	var backoff time.Duration
 	for _, c := range s.listConnections() {
 		if _, pendingCount, oldestSend := c.getState(); pendingCount > 0 {
-			backoff = max(backoff, now.Sub(oldestSend))
+			backoff = max(backoff, now.Sub(oldestSend), c.getWindowProbeInterval())
 		}
 	}
 	return now.Add(min(backoff, maxRetransmissionTimeout))
