@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/catalog"
+	"evac/internal/ids"
 	"evac/internal/ownership/vmrecord"
 )
 
@@ -29,35 +30,27 @@ func TestVMEvictedBeforeItsBootMayUseReserve(t *testing.T) {
 	})
 }
 
-// In about 1% of the runs the summary is published at once, presumably because the leadership
-// arrives before the heartbeat with the notice. One postponement in four clusters therefore suffices.
 func TestNewLeaderPostponesSummaryWhileVoterIsUnderNotice(t *testing.T) {
-	t.Parallel()
-	const clusterCount = 4
-	for index := range uint64(clusterCount) {
-		isPostponed := false
-		RunCluster(t, Options{Seed: getFirstSeed(t) + index}, func(_ *testing.T, c *Cluster) { isPostponed = isNewLeaderPublishedLate(c) })
-		if isPostponed {
-			return
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		hosts := createVMApartFromVoters(c)
+		getPublishedLeader := func() ids.HostID {
+			entry, err := (&catalog.Client{Groups: hosts.owner.GetNode().Groups}).GetEntry(t.Context(), subjectVM)
+			c.RequireNoError(err)
+			return entry.Leader
 		}
-	}
-	t.Errorf("each of %d clusters published its new leader within 2 s of the notice", clusterCount)
-}
-
-// isNewLeaderPublishedLate revokes a VM's leader, and requires that the catalog learns of its successor.
-func isNewLeaderPublishedLate(c *Cluster) bool {
-	hosts := createVMApartFromVoters(c)
-	revoked := hosts.leader.GetID()
-	checkPublished := func() error {
-		entry, err := (&catalog.Client{Groups: hosts.owner.GetNode().Groups}).GetEntry(c.t.Context(), subjectVM)
-		if c.RequireNoError(err); entry.Leader == revoked {
-			return fmt.Errorf("the catalog still has leader %s", revoked)
+		// A constant latency delivers the heartbeat with the notice before the leadership.
+		c.network.SetLatency(time.Millisecond, time.Millisecond)
+		revoked := hosts.leader.GetID()
+		c.RequireNoError(hosts.leader.Revoke(2 * time.Minute))
+		time.Sleep(2 * time.Second)
+		if leader := getVMHosts(c, subjectVM).leader; leader == hosts.leader || getPublishedLeader() != revoked {
+			t.Errorf("the leader is %s and the catalog has %s, expected a new leader and still %s", leader.GetID(), getPublishedLeader(), revoked)
 		}
-		return nil
-	}
-	c.RequireNoError(hosts.leader.Revoke(2 * time.Minute))
-	time.Sleep(2 * time.Second)
-	isLate := getVMHosts(c, subjectVM).leader != hosts.leader && checkPublished() != nil
-	c.WaitUntil(6*time.Second, checkPublished)
-	return isLate
+		c.WaitUntil(6*time.Second, func() error {
+			if getPublishedLeader() == revoked {
+				return fmt.Errorf("the catalog still has leader %s", revoked)
+			}
+			return nil
+		})
+	})
 }
