@@ -109,3 +109,34 @@ evidently not complete in time. Only the console log was kept, so the cause is n
 repair by 7 to 18 s after a notice; the delay is now removed, and the drill has not been repeated since. The order
 of rebuilds and their relocation are the other suspects: six copies on two links take 30 s where 20 s are possible.
 Seed 805 had converged, and was stopped during its final checks.
+
+## Seeds 1201 to 1205 at 80b5179
+
+The same method, with `vmstat` beside each run, by a reader who wrote none of the code. No run was repeated, and none had
+a violation. 10,000 simulation seeds from 1200000 passed, in 11 core-hours.
+
+| Scenario | Passed | Restart, s | Pause p99, ms | Longest write of a stationary VM | Mean CPU steal, % |
+|---|---|---|---|---|---|
+| `faults` | 5 | 5.6, 6.5, 6.3, 6.0, 5.9 | 64, 113, 125, 157, 98 | 17.1, 22.7, 20.7, 21.9, 16.2 s | 0.6 to 4.8 |
+| `last-copy` | 5 | 4.4, 4.4, 4.4, 4.6, 4.6 | 38, 112, 130, 36, 108 | 1.9, 1.7, 1.3, 1.9, 1.8 s | 0.7 to 1.9 |
+| `repeated-waves` | 5 | 4.7, 4.9, 4.7, 4.4, 4.4 | 178, 90, 91, 128, 54 | 1.9, 1.5, 1.4, 1.4, 1.6 s | 0.9 to 9.9 |
+| `capacity` | 5 | | 129, 84, 145, 91, 79 | 133, 121, 188, 131, 156 ms | 0.5 to 2.9 |
+
+`repeated-waves` was fully redundant 309 to 385 s after its crash. Five passes do not prove the cause of the lost disk:
+a loss in one run of five would still be absent from a third of such series. With the VMs that were themselves migrating,
+the longest write of `capacity` was 207, 121, 188, 171 and 266 ms.
+
+One run each with seed 1201:
+
+| Scenario | Ratio | Pause p99, ms | Mean steal, % | Result |
+|---|---|---|---|---|
+| `smoke` | 0.10 | 58 | 0.3 | passed |
+| `missed-deadline` | 0.49 | 132 | 2.3 | passed; 13 of 27 live |
+| `link-collapse` | 1.21 | 58 | 1.8 | passed |
+| `dirty-jump` | 1.14 | 22 | 0.1 | passed |
+| `hot-writers` | 1.24 | **389** | 5.3 | **failed** the limit of 200 ms. The four slowest of 21 moves, 213 to 389 ms, all used post-copy. While they ran, steal was at most 2%, but 30 to 100 threads were runnable |
+| `uneven-vms` | **1.28** | **115** | 17.8 | **failed** the limits of 1.25 and 100 ms |
+| `mixed-hosts` | **1.35** | 97 | 1.6 | **failed** the limit of 1.25 |
+
+Steal does not explain `mixed-hosts`. The host with 40 Gbit/s sent its largest VM last, alone, to a target with 25 Gbit/s,
+so its link was 57% busy for the last 5.6 s. At its earlier 93% the ratio would have been about 1.22. Nothing was changed.

@@ -32,11 +32,17 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 11 | e307094 | Namespaces, at low priority under a load average of 60 to 130 | Full schedule; 194 migrations, 65 restarts | **Failed.** Pause p99 2.2 s of 116 (F). Two restarts were judged unexplained (G). |
 | 12 | fd4106a | 11 machines | A rehearsal: 2 revocations, gateway freezes and restarts, a partition, 2 power losses; 98 migrations, 26 restarts | Passed. Pause p99 129 ms of 34. |
 | 13 | 01b2ab7 | 11 machines | Full schedule; 160 migrations, 67 restarts | Passed. Pause p99 179 ms of 98. Three VMs and 8 catalog shards waited for the withheld host (C). |
+| 14 | 80b5179 | 11 machines | Full schedule, and faults around the failure timeout; 184 migrations, 75 restarts | **Failed.** Pause p99 204 ms of 116 (H). Nine VMs and 10 catalog shards waited for the withheld host (C). All else held. |
 
 Runs 11 to 13 used the same clients and checker. Another reader, who wrote a few small fixes of the product before
 them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
 during a notice. So 238 and 179 ms are one run each of similar schedules, and no measurement of a gain. In run 13 an agent
 took 2 to 67 s to exit after SIGTERM.
+
+Run 14 is the first with the [suspension of addresses](failover-time.md). A third reader, who wrote none of the product,
+reused the scripts of run 13 and added faults that end while an address may be suspended. Four freezes of 2 s, one of 3 s
+and a partition of 2.5 s restarted nothing. A freeze of 4.2 s restarted 2 VMs of its host, and a partition of 5 s
+restarted 4. No instance answered after its successor. The slowest restart after a host failure fell from 8.6 to 5.4 s.
 
 **A. The client's fault.** After a reconnect each writer read all its 256 blocks before it wrote. That took 20 s on the
 overloaded machine, and no write was attempted. A writer now reads each block just before it overwrites it, and sweeps
@@ -68,15 +74,25 @@ had seen a reply from there, so the checker took the source for the VM's host. T
 evicted owner in both cases, where a restart is permitted. The checker is unchanged: it errs toward a violation, and
 should not take the owner from the product's own events.
 
+**H. Post-copy again.** Three gaps exceeded 200 ms: 277 and 203 ms when a zone was revoked, and 204 ms when a draining
+host sent six VMs at once. All three migrations switched to post-copy, and their sources measured 211, 97 and 105 ms.
+Each time the longest gap was the one across the cutover, not one of the five after it, so the checker's window does not
+explain them, as D supposed. The remaining 66 to 106 ms were spent outside the source's pause; page faults before the
+first reply and waiting for the two vCPUs are the suspects, and neither was measured. With 179 ms in run 13, the p99 on
+these machines is at the limit. The run was not repeated.
+
 ## Deployment page
 
 Followed with the Debian package and without systemd. `evac doctor --role gateway` failed where the page ran it,
 before forwarding was enabled. Without systemd the page named no user and no limits, and the package's sysctls were
 not applied. With the port and the source address above, these are fixed.
 
-## Review of two test changes
+## Review of test changes
 
 | Change | Finding | Outcome |
 |---|---|---|
 | 924e428, token-bucket bound | The allowance called the code under test, so an oversized burst raised its own limit. | A literal since 4a979df. Approved. A sustained excess is caught from 5.2% at 3 MB/s and 1.9% at 12 MB/s (5% before); at 300 kB/s only from up to 46%, but there the old bound failed correct code. |
 | 664ce1d, reordered polls | Any fall of a counter by up to half, at any interval, was hidden. | Limited to samples 100 ms apart in 4a979df. Approved. |
+| bc61ae6, the capture ignores the tunnel | The predicate is about packets that pass a gateway. Every machine with a gateway captures, and a dropped packet or an epoch without packets still fails the drill. | Approved. |
+| 40ae661, one postponed summary in four clusters | **Less strict.** With the postponement disabled it failed 20 of 20 runs, but one that works half of the time would pass 94%. | bef328d restores the original assertions, on a network of constant latency. Its author saw no failure in 2,115 runs, against 1 in 600 without. Approved. |
+| 500eb74, the final wait includes the next window probe | The wait keeps its cap of 120 s plus 15 s, and the checker is unchanged. It has no regression test, and the cause that it addresses is inferred. | Approved. |
