@@ -174,8 +174,6 @@ func (r *Region) mapPages(pages []uint32) error {
 // SetMissing declares that every page outside missing is current, and takes ownership of the
 // bitmap. It must be called once, while no InstallPages call is in progress.
 func (r *Region) SetMissing(missing *Bitmap) {
-	r.preallocationMu.Lock()
-	defer r.preallocationMu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.incoming.missing = missing

@@ -36,8 +36,6 @@ type kernelBackend struct {
 	// which is 1.5 times as fast as a page fault.
 	userfaultfd *os.File
 	pageTables  *pageTableSet
-	// hugePages is valid for as long as mapping is.
-	hugePages *hugeMapping
 }
 
 func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
@@ -57,11 +55,6 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 	}
 	if err == nil {
 		k.userfaultfd, err = openLocalUserfaultfd(k.mapping)
-	}
-	if err == nil {
-		if k.hugePages, err = newHugeMapping(descriptor, int(sizeBytes)); err != nil {
-			_ = k.userfaultfd.Close()
-		}
 	}
 	if err != nil {
 		if k.mapping != nil {
@@ -96,9 +89,6 @@ func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
 	if k.mapping == nil {
 		return ErrClosed
 	}
-	if k.hugePages.tryWrite(int(first)*PageSize, data) {
-		return nil
-	}
 	destination := k.mapping[int64(first)*PageSize:][:len(data)]
 	copiedBytes := 0
 	if isHole {
@@ -123,7 +113,7 @@ func (k *kernelBackend) releasePageTables(due *Bitmap) {
 	}
 }
 
-// finishWrites removes the agent's mappings.
+// finishWrites removes the agent's mapping.
 func (k *kernelBackend) finishWrites() {
 	k.mappingMu.Lock()
 	mapping := k.mapping
@@ -133,7 +123,6 @@ func (k *kernelBackend) finishWrites() {
 		return
 	}
 	k.pageTables.closeSet()
-	k.hugePages.unmapPages()
 	_ = unix.Munmap(mapping)
 	_ = k.userfaultfd.Close()
 }

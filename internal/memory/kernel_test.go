@@ -1,9 +1,7 @@
 package memory_test
 
 import (
-	"errors"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -67,15 +65,11 @@ func TestReadPagesDoesNotAllocateHoles(t *testing.T) {
 	region := memorytest.StartGuest(t, 1<<20).Region
 	requireSuccess(t, region.ReadPages(t.Context(), listMultiples(256, 1), make([]byte, 1<<20), 0))
 	requireSuccess(t, region.InstallPages(listMultiples(64, 1), nil))
-	if allocatedBytes := getAllocatedBytes(t, region); allocatedBytes != 0 {
-		t.Fatalf("memfd has %d bytes, expected 0", allocatedBytes)
-	}
-}
-
-func getAllocatedBytes(t *testing.T, region *memory.Region) int64 {
 	info, err := region.GetFile().Stat()
 	requireSuccess(t, err)
-	return info.Sys().(*syscall.Stat_t).Blocks * 512
+	if blockCount := info.Sys().(*syscall.Stat_t).Blocks; blockCount != 0 {
+		t.Fatalf("memfd has %d blocks, expected 0", blockCount)
+	}
 }
 
 func TestScanOfExitedGuestIsCompleteOrFails(t *testing.T) {
@@ -96,59 +90,8 @@ func TestScanOfExitedGuestIsCompleteOrFails(t *testing.T) {
 }
 
 func TestFaultsReplaceStalePagesAndKeepTrackingExact(t *testing.T) {
-	const sizeBytes = 256 * memory.PageSize
-	testFaultsAndTracking(t, memorytest.StartGuest(t, sizeBytes), memorytest.StartGuest(t, sizeBytes))
-}
-
-func TestFaultsAndTrackingStayExactInHugePages(t *testing.T) {
-	const sizeBytes = 16 << 20
-	source, target := memorytest.StartGuest(t, sizeBytes), memorytest.StartGuest(t, sizeBytes)
-	target.Region.Preallocate(t.Context())
-	if allocatedBytes := getAllocatedBytes(t, target.Region); allocatedBytes != sizeBytes {
-		t.Skipf("the kernel allocated %d of %d bytes in huge pages", allocatedBytes, sizeBytes)
-	}
-	testFaultsAndTracking(t, source, target)
-}
-
-func TestPreallocationDuringInstallationKeepsContents(t *testing.T) {
-	const pageCount, writerCount = 20_000, 4
+	const pageCount = 256
 	source, target := memorytest.StartGuest(t, pageCount*memory.PageSize), memorytest.StartGuest(t, pageCount*memory.PageSize)
-	writeCount := source.Fill(pageCount/3, 3)
-	var workers sync.WaitGroup
-	workers.Go(func() { target.Region.Preallocate(t.Context()) })
-	for writer := range writerCount {
-		workers.Go(func() {
-			for index := writer; index < pageCount/3; index += writerCount {
-				pages, data := []uint32{uint32(3 * index), uint32(3*index + 1)}, make([]byte, 2*memory.PageSize)
-				if err := errors.Join(source.Region.ReadPages(t.Context(), pages, data, 0), target.Region.InstallPages(pages, data)); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	target.Region.SetMissing(memory.NewBitmap(pageCount))
-	target.Region.Activate()
-	tracker := target.Region.NewTracker()
-	collectPages(t, target.Region, tracker)
-	target.Verify(writeCount)
-	requirePages(t, collectPages(t, target.Region, tracker))
-	writeCount += target.Fill(3, 1001)
-	requirePages(t, collectPages(t, target.Region, tracker), 0, 1001, 2002)
-	target.Verify(writeCount)
-}
-
-func TestPreallocateHasNoEffectAfterSetMissing(t *testing.T) {
-	region := memorytest.StartGuest(t, 16<<20).Region
-	region.SetMissing(memory.NewBitmap(region.GetPageCount()))
-	region.Preallocate(t.Context())
-	if allocatedBytes := getAllocatedBytes(t, region); allocatedBytes != 0 {
-		t.Fatalf("memfd has %d bytes, expected 0", allocatedBytes)
-	}
-}
-
-func testFaultsAndTracking(t *testing.T, source, target *memorytest.Guest) {
-	pageCount := target.Region.GetPageCount()
 	copyPages := func(pages []uint32) error {
 		data := make([]byte, len(pages)*memory.PageSize)
 		if err := source.Region.ReadPages(t.Context(), pages, data, 0); err != nil {

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,9 +12,15 @@ const (
 	pageTableSpanBytes = 512 * PageSize
 	// maxPageTableCount is the number of page tables at which a mapping's entries are dropped.
 	maxPageTableCount = 256
+	// maxSolePageTableCount applies while no other mapping is written, and covers 16 GiB. Dropping
+	// entries slows a transfer at 25 Gbit/s by 6% or more (journal/performance-tuning.md).
+	maxSolePageTableCount = 16<<30/pageTableSpanBytes + maxPageTableCount
 	// unmapChunkTables bounds the time for which one call holds the agent's address space lock.
 	unmapChunkTables = 8
 )
+
+// activeMappingCount counts the mappings of this process between their first write and closeSet.
+var activeMappingCount atomic.Int32
 
 // pageTableSet bounds the page tables of a shared mapping, which would grow to 2 MiB per GiB.
 // Dropping entries keeps the pages, so it is safe during writes. The kernel frees the emptied
@@ -23,8 +30,9 @@ type pageTableSet struct {
 	// skewBytes is the offset of mapping in the span of its first table.
 	skewBytes int
 
-	mu   sync.Mutex
-	used *Bitmap
+	mu       sync.Mutex
+	used     *Bitmap
+	isActive bool
 	// releaseCount counts the results of recordWrite that releaseTables has not finished.
 	releaseCount int
 }
@@ -39,10 +47,14 @@ func newPageTableSet(mapping []byte) *pageTableSet {
 func (p *pageTableSet) recordWrite(offset, length int) (due *Bitmap, isBehind bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.isActive {
+		p.isActive = true
+		activeMappingCount.Add(1)
+	}
 	for table := (p.skewBytes + offset) / pageTableSpanBytes; table*pageTableSpanBytes < p.skewBytes+offset+length; table++ {
 		p.used.Add(uint32(table))
 	}
-	if p.used.GetCount() < maxPageTableCount {
+	if count := p.used.GetCount(); count < maxPageTableCount || count < maxSolePageTableCount && activeMappingCount.Load() == 1 {
 		return nil, false
 	}
 	due, p.used = p.used, NewBitmap(p.used.pageCount)
@@ -58,7 +70,12 @@ func (p *pageTableSet) releaseTables(due *Bitmap) {
 }
 
 // closeSet drops the remaining entries. No other method may be running or be called afterwards.
-func (p *pageTableSet) closeSet() { p.dropEntries(p.used) }
+func (p *pageTableSet) closeSet() {
+	p.dropEntries(p.used)
+	if p.isActive {
+		activeMappingCount.Add(-1)
+	}
+}
 
 // dropEntries ignores errors, because the calls cannot fail on a range that mmap returned.
 func (p *pageTableSet) dropEntries(tables *Bitmap) {

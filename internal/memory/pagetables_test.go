@@ -5,8 +5,15 @@ import (
 	"testing"
 )
 
+// addActiveMapping makes maxPageTableCount apply, as a second incoming migration does.
+func addActiveMapping(t *testing.T) {
+	activeMappingCount.Add(1)
+	t.Cleanup(func() { activeMappingCount.Add(-1) })
+}
+
 func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 	const tableCount = 2 * maxPageTableCount
+	addActiveMapping(t)
 	backend, err := newKernelBackend("test", tableCount*pageTableSpanBytes)
 	if err != nil {
 		t.Fatal(err)
@@ -32,6 +39,7 @@ func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 }
 
 func TestPageTableSetReportsReleaseThatIsBehind(t *testing.T) {
+	addActiveMapping(t)
 	backend, err := newKernelBackend("test", 3*maxPageTableCount*pageTableSpanBytes)
 	if err != nil {
 		t.Fatal(err)

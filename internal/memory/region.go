@@ -74,10 +74,6 @@ type Region struct {
 	// workers counts background goroutines. Add is called under mu while isClosed is false.
 	workers sync.WaitGroup
 
-	// preallocationMu is held for reading while Preallocate replaces pages, which SetMissing waits
-	// for, so that the guest never has one of them mapped. It is acquired before mu.
-	preallocationMu sync.RWMutex
-
 	// scanMu serializes scans and guards written. It is acquired before mu.
 	scanMu  sync.Mutex
 	written *Bitmap

@@ -9,9 +9,8 @@ import (
 const (
 	// unpacedLinkRate is assumed, in bytes per second, if the link rate is not configured.
 	unpacedLinkRate = 1250e6
-	// bytesPerFlow is the rate that one flow sustains into memory that was never touched. More flows
-	// cost memory and stall the guest for longer (journal/performance-tuning.md).
-	bytesPerFlow = 270e6
+	// bytesPerFlow is the rate that one flow sustains into memory that was never touched.
+	bytesPerFlow = 200e6
 	// frameDuration bounds how long one frame occupies a slow link.
 	frameDuration = 3 * time.Millisecond
 	minFramePages = 4

@@ -59,8 +59,6 @@ type hello struct {
 	Generation  uint64
 	StreamIndex uint8
 	PageCount   uint32
-	// IsDense is memory.Region.IsDense on the source.
-	IsDense bool
 }
 
 type welcome struct {

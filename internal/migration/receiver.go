@@ -145,19 +145,6 @@ func (r *Receiver) getOutcome() receiverOutcome {
 	return receiverOutcome{senderID: r.senderID, isComplete: isClosed(r.complete)}
 }
 
-// preallocateRegion stops when the pause is near, because the handoff would wait for it.
-func (r *Receiver) preallocateRegion() {
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	r.workers.Go(func() {
-		_ = r.waitForEvent(ctx, r.ending) // Any outcome ends the allocation.
-		cancel()
-	})
-	start := time.Now()
-	r.region.Preallocate(ctx)
-	r.engine.logger.Debug("preallocation ended", "vm", r.key.VM, "epoch", r.key.Epoch, "duration", time.Since(start))
-}
-
 // applyHandoff declares the missing pages. Holding installMu excludes frames that were read
 // before the pause.
 func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {

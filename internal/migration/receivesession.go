@@ -113,8 +113,6 @@ func (r *Receiver) joinSession(request hello) (*receiveSession, welcome) {
 		if r.session != nil {
 			r.session.cancel()
 			r.progress.ReconnectCount++
-		} else if request.IsDense {
-			r.workers.Go(r.preallocateRegion)
 		}
 		r.senderID = request.SenderID
 		r.session = &receiveSession{generation: request.Generation, wake: make(chan struct{}, 1)}
