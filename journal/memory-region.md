@@ -72,3 +72,8 @@ I expected the factor of 10 to show in drills. It did not: there, 16 GiB took 2.
 back free memory after 2 s (free page reporting), and then has to fault it in again.
 [performance-tuning.md](performance-tuning.md) has the drills. Not tested: a host whose memory is fragmented, where
 the calls compact it and the first failure ends the allocation.
+
+**Withdrawn** (the code is in f5a8501). The shortened variants had hidden a loss: the unchanged `full-size` took 8.2 to 12.7 s per move
+with huge pages and 12 flows, against 6.4 to 7.8 s for the baseline in the same alternating runs (ratios 2.37 and 1.91, against 1.29 and 1.46).
+No collapse failed and nothing was compacted, so the hypervisor's faults remain the suspect. Without huge pages, with 16 flows and with the
+former page tables, the next run took 6.3, 6.9 and 7.3 s. The three were taken back together, so their shares are not known.

@@ -154,3 +154,36 @@ second later than the fastest. When all disks are slow that is chance, and every
 
 **Small disks wait again.** The controller now reads the size of its own replica. Repair waits for the migrations
 only if the copy takes at most 1 s of the link, so the disks of `repeated-waves` start at the notice.
+
+| Run on the shared machine | Removals of live replicas | Result |
+|---|---|---|
+| Before all changes, steal 15 to 45% | 912 | Collapsed after the notices |
+| Exact allocation of all runs, and the rule for the last two replicas; beside another drill | 7,834 | Collapsed while seeding |
+| All changes, beside other work | 0 | Ratio 0.112; **failed** with a pause of 151 ms |
+| All changes, shortened; a disk load that ended before the seeding | 0 | Passed: 0.09, 49 ms |
+| All changes, shortened; 160 writers of 1 MiB saturate the disk for 45 s of the seeding | 38 | Whole again within 15 s. Passed: 0.08, 69 ms |
+
+The loads differ between the rows, so the gain of each change by itself is not known.
+
+## The alternating runs at 80b5179
+
+| Seed | Standby | Steal | Seconds | Ratio | Pause p50 / p99, ms | Quiet latency p99, ms | Projection error by host, % |
+|---|---|---|---|---|---|---|---|
+| 1201 | on | 2% | 4.9 | 0.108 | 24 / 65 | 3.3 | +6, +2, -18, +1 |
+| 1201 | off | 1% | 42.5 | 0.918 | 20 / 54 | 2.1 | +1, 0, +1, 0 |
+| 1202 | on | 2% | 4.3 | 0.087 | 17 / 60 | 2.2 | +9, +10, +12, -1 |
+| 1202 | off | 1% | 41.0 | 0.903 | 14 / 20 | 2.0 | +2, +2, +4, +1 |
+| 1203 | on | 1% | 4.0 | 0.087 | 24 / 62 | 3.0 | +3, +6, +8, +6 |
+| 1203 | off | 4% | 46.4 | 0.940 | 28 / 84 | 6.0 | -4, -1, -1, -2 |
+
+No replica of a live host was removed. Against the baseline, on a second machine of the same size, seeds 1211 to 1213:
+
+| Scenario | Commit | Ratio | Pause p99, ms | Disk write p99, ms | Hypervisor wait, s | Passed |
+|---|---|---|---|---|---|---|
+| `wave` | 1e610ff | 0.934, 0.927, 0.925 | 122, 150, 255 | 73, 66, 48 | 165, 53, 10 | 0 |
+| `wave` | 80b5179 | 0.098, 0.078, 0.084 | 51, 49, 57 | **301, 218, 244** | 45, 28, 311 | 3 |
+| `wave-cold` | 1e610ff | 1.274, 1.391, 1.189 | 222, 99,112, 119 | 129, 218,524, 65 | 274, 901, 17 | 0 |
+| `wave-cold` | 80b5179 | 1.178, 1.176, 1.161 | 77, 59, 57 | 27, 29, 18 | 44, 229, 7 | 3 |
+
+The baseline's second `wave-cold` collapsed, with 90% of the VMs live and 151 violations. The slower disk writes of `wave` there were
+not traced. The figure includes the warm-up, in which the first fill writes 20 GB to the one disk; on the first machine it was 28 to 57 ms.
