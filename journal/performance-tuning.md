@@ -237,3 +237,17 @@ One more run, on the shared machine at load 100, got 0.3 to 0.6 GB/s, changed it
 Four more runs with 8 flows per 25 Gbit/s at load 100 to 170 passed, with ratios of 1.195, 1.192, 1.237 and 1.199
 for the first revocation and 1.15 to 1.18 for the second. Each changed its target once. The run with 1.35 remains
 unexplained, and nothing was changed for it.
+
+## Runs at 90bd9c7
+
+| Scenario | Machine | Seeds | Ratio | Pause p99, ms | Result |
+|---|---|---|---|---|---|
+| `full-size` | 32 cores, alone | 1201 | 1.37 | 38 | **failed**: ratio |
+| `full-size`, first move, standby on; off | 32 cores, alone | 1201 | 1.15; 1.19 | 41; 23 | **missed** 0.35. A second run was stopped in its setup to free the machine |
+| `hot-writers` | 32 cores, three at once | 1201 to 1203 | 1.24, 1.23, 1.25 | 781, 327, 600 | **failed**: pause, and twice latency; the long pauses examined were in post-copy |
+| `short-notice` | 8 cores each | 1201 to 1203 | 0.26, 0.17, 0.26 | 2,601, 402, 1,513 | **failed**: 25 of 29, 28 of 28 and 27 of 28 VMs live |
+
+Three runs of `hot-writers` at once had passed at 0e098cf, so I suspected a regression, for example from the shorter
+retransmission timeout. A shortened scenario then ran with three builds at the same time: e025e20, a build from just before
+that timeout, and 90bd9c7. They paused 121, 108 and 123 ms, at ratios of 1.18, 1.18 and 1.19, and all passed. That shows no
+regression, but does not explain the longer pauses either; the hypervisor's share during the failed runs was not recorded.
