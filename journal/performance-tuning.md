@@ -251,3 +251,19 @@ Three runs of `hot-writers` at once had passed at 0e098cf, so I suspected a regr
 retransmission timeout. A shortened scenario then ran with three builds at the same time: e025e20, a build from just before
 that timeout, and 90bd9c7. They paused 121, 108 and 123 ms, at ratios of 1.18, 1.18 and 1.19, and all passed. That shows no
 regression, but does not explain the longer pauses either; the hypervisor's share during the failed runs was not recorded.
+
+`full-size` on a machine of its own, alternating with the baseline:
+
+| Seed | Commit | Seconds per move | Ratio | Pause p99, ms | Disk write p99, ms | Hypervisor wait, s | Result |
+|---|---|---|---|---|---|---|---|
+| 1211 | 1e610ff | 6.1, 6.1, 7.2 | 1.34 | 39 | 57 | 67 | failed: ratio |
+| 1211 | 90bd9c7 | 8.7, 7.9, 7.2 | 1.63 | 47 | 348 | 110 | **failed**: ratio, latency |
+| 1212 | 1e610ff | 6.1, 6.0, 6.2 | 1.16 | 23 | 40 | 12 | passed |
+| 1212 | 90bd9c7 | 6.2, 6.1, 6.7 | 1.26 | 57 | 47 | 12 | **failed**: pause |
+| 1213 | 1e610ff | 6.5, 6.3, 6.2 | 1.21 | 37 | 50 | 57 | passed |
+| 1213 | 90bd9c7 | 6.1, 6.6, 8.6 | 1.61 | 44 | 408 | 39 | **failed**: ratio |
+
+**This is a regression** from 1.24 at 6b7d00f, and it is not traced. The suspects are the shared receive budget (a95f1ec), the smaller
+heap growth (7a1b138), and rebuilds, which now journal while they receive and start during the migration. The slow disk writes point at the last.
+
+`hot-writers` with seed 1204, unchanged and alone on the 32 cores, passed with a ratio of 1.14 and a pause p99 of 23 ms.
