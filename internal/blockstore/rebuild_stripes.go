@@ -11,8 +11,8 @@ import (
 	"evac/internal/workqueue"
 )
 
-// A long copy reads from all of its sources at once. With one source each, two copies that chose the
-// same one go in turn while other uplinks idle, and a second wave leaves no time for that.
+// A long copy reads from all of its sources at once. That gains nothing by itself, but lets
+// selectCopyPriority move load from busy uplinks to idle ones (journal/repair-scheduling.md).
 
 // stripeDelay is how long a copy uses a single source. Small disks are done by then.
 const stripeDelay = time.Second

@@ -80,7 +80,6 @@ func Check(h *history.History) *Result {
 	return r
 }
 
-// checkRun checks that the run was recorded from start to finish.
 func (c *checker) findPhaseStart(name string) (start history.Time, isReached bool) {
 	for _, phase := range c.history.Phases {
 		if phase.Name == name {
@@ -90,6 +89,7 @@ func (c *checker) findPhaseStart(name string) (start history.Time, isReached boo
 	return 0, false
 }
 
+// checkRun checks that the run was recorded from start to finish.
 func (c *checker) checkRun() {
 	h, r := c.history, c.result
 	c.origin = h.Header.Time
