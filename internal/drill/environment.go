@@ -71,7 +71,7 @@ func (r *runner) startLocalEnvironment(ctx context.Context) (environment, error)
 	closeEnvironment := func() error { return errors.Join(local.Close(), clientLog.Close()) }
 	launcher, err := testbed.NewLocalLauncher(local, config.Cluster)
 	if err == nil {
-		err = testbed.TouchMemory(ctx, config.MemoryBytes)
+		err = local.TouchMemory(ctx, config.MemoryBytes)
 	}
 	if err != nil {
 		return environment{}, errors.Join(err, closeEnvironment())

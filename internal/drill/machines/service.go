@@ -84,7 +84,7 @@ func newService(ctx context.Context, config Config) (_ *Service, err error) {
 		return nil, err
 	}
 	if err = s.addNodes(); err == nil && peers.Index >= s.layout.getFirstHostMachine() {
-		err = testbed.TouchMemory(ctx, config.MemoryBytes/int64(s.layout.hostMachineCount))
+		err = s.local.TouchMemory(ctx, config.MemoryBytes/int64(s.layout.hostMachineCount))
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.local.Close())

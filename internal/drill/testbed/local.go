@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // Config configures a Local testbed.
@@ -41,6 +42,8 @@ type Local struct {
 	clientAddress netip.Addr
 	// fabricMTU is the MTU of the nodes' links to the fabric; 0 selects the kernel's default.
 	fabricMTU int
+	// touchedMemory is the mapping of TouchMemory, or nil.
+	touchedMemory []byte
 
 	// mu guards the fields below and the mutable fields of nodes and process trees.
 	mu                 sync.Mutex
@@ -374,5 +377,8 @@ func (l *Local) Close() error {
 		l.delay.close()
 	}
 	l.fabric.close()
+	if l.touchedMemory != nil {
+		err, l.touchedMemory = errors.Join(err, unix.Munmap(l.touchedMemory)), nil
+	}
 	return errors.Join(err, os.RemoveAll(l.config.DataDirectory))
 }

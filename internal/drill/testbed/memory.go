@@ -2,23 +2,32 @@ package testbed
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-// TouchMemory writes to sizeBytes of memory, but to no more than three quarters of what is free,
-// and releases it. On a virtual machine the first use of a page is up to 8 times slower than later
-// ones, which would distort a timed run.
-func TouchMemory(ctx context.Context, sizeBytes int64) error {
-	const chunkBytes = 64 << 20
+const (
+	touchChunkBytes = 64 << 20
+	// retainedPageInterval leaves an allocated page in almost every physical block of 2 MiB.
+	retainedPageInterval = 128
+)
+
+// TouchMemory writes to sizeBytes of memory, but to no more than three quarters of what is free.
+// On a virtual machine the first use of a page is up to 8 times slower than later ones, which would
+// distort a timed run. A kernel with free page reporting makes a free block of 2 MiB untouched
+// again within seconds, so one page in retainedPageInterval stays allocated until Close. It may be
+// called once.
+func (l *Local) TouchMemory(ctx context.Context, sizeBytes int64) error {
 	var system unix.Sysinfo_t
 	if err := unix.Sysinfo(&system); err != nil {
 		return err
 	}
-	sizeBytes = min(sizeBytes, int64(system.Freeram)*int64(system.Unit)/4*3) / chunkBytes * chunkBytes
+	sizeBytes = min(sizeBytes, int64(system.Freeram)*int64(system.Unit)/4*3) / touchChunkBytes * touchChunkBytes
 	if sizeBytes <= 0 {
 		return nil
 	}
@@ -26,14 +35,34 @@ func TouchMemory(ctx context.Context, sizeBytes int64) error {
 	if err != nil {
 		return fmt.Errorf("map %d bytes: %w", sizeBytes, err)
 	}
+	// A huge page is not freed in part. The call fails only if the kernel has no huge pages.
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE)
+	err = processChunks(ctx, memory, func(chunk []byte) error { return unix.Madvise(chunk, unix.MADV_POPULATE_WRITE) })
+	if err == nil {
+		err = processChunks(ctx, memory, freeUnretainedPages)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("touch %d bytes: %w", sizeBytes, err), unix.Munmap(memory))
+	}
+	l.touchedMemory = memory
+	return nil
+}
+
+func processChunks(ctx context.Context, memory []byte, process func(chunk []byte) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for offset := int64(0); offset < sizeBytes && ctx.Err() == nil; offset += chunkBytes {
-		group.Go(func() error { return unix.Madvise(memory[offset:offset+chunkBytes], unix.MADV_POPULATE_WRITE) })
+	for offset := 0; offset < len(memory) && ctx.Err() == nil; offset += touchChunkBytes {
+		group.Go(func() error { return process(memory[offset : offset+touchChunkBytes]) })
 	}
-	if err := group.Wait(); err != nil {
-		_ = unix.Munmap(memory)
-		return fmt.Errorf("populate %d bytes: %w", sizeBytes, err)
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func freeUnretainedPages(chunk []byte) error {
+	pageBytes := os.Getpagesize()
+	for offset := 0; offset < len(chunk); offset += retainedPageInterval * pageBytes {
+		if err := unix.Madvise(chunk[offset+pageBytes:offset+retainedPageInterval*pageBytes], unix.MADV_DONTNEED); err != nil {
+			return err
+		}
 	}
-	return unix.Munmap(memory)
+	return nil
 }
