@@ -2,13 +2,14 @@ package liveness
 
 import "time"
 
-// The replicas of a host under notice are replaced between these fractions of the notice, or of
-// maxSpreadNotice if that is shorter. At the notice itself, they would take the processors and the
-// disks from the migrations.
+// The replicas of a host under notice are replaced between these delays, or between these fractions
+// of the notice if that is earlier. At the notice itself, they would take the processors and the
+// disks from the migrations, which take no less time under a short notice.
 const (
-	minReplacementFraction = 0.06
-	maxReplacementFraction = 0.15
-	maxSpreadNotice        = 2 * time.Minute
+	minReplacementDelay    = 7200 * time.Millisecond
+	maxReplacementDelay    = 18 * time.Second
+	minReplacementFraction = 0.25
+	maxReplacementFraction = 0.4
 )
 
 // GetReplacementDelay returns the time until the host's replica of a resource should be replaced,
@@ -19,9 +20,10 @@ func (s Status) GetReplacementDelay(key uint64) time.Duration {
 		return 0
 	}
 	const stepCount = 1000
-	fraction := minReplacementFraction + (maxReplacementFraction-minReplacementFraction)*float64(key%stepCount)/stepCount
-	notice := min(s.Deadline.Sub(s.noticeTime), maxSpreadNotice)
-	return time.Duration(fraction*float64(notice)) - time.Since(s.noticeTime)
+	position := float64(key%stepCount) / stepCount
+	delay := float64(minReplacementDelay) + position*float64(maxReplacementDelay-minReplacementDelay)
+	fraction := minReplacementFraction + position*(maxReplacementFraction-minReplacementFraction)
+	return time.Duration(min(delay, fraction*float64(s.Deadline.Sub(s.noticeTime)))) - time.Since(s.noticeTime)
 }
 
 // setDeadline keeps the time of the first notice when a later one moves the deadline.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestReplacementDelayIsSmallPartOfNotice(t *testing.T) {
+func TestReplacementDelayLeavesMostOfNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expectDelay := func(status Status, key uint64, expected time.Duration) {
 			t.Helper()
@@ -22,7 +22,8 @@ func TestReplacementDelayIsSmallPartOfNotice(t *testing.T) {
 
 		time.Sleep(time.Second)
 		status.setDeadline(time.Now().Add(19*time.Second), time.Now())
-		expectDelay(status, 999, 2*time.Second)
+		expectDelay(status, 0, 4*time.Second)
+		expectDelay(status, 999, 7*time.Second)
 		status.Suspect = true
 		expectDelay(status, 999, 0)
 	})
