@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -83,7 +84,7 @@ func (f *blockFile) writeBlocks(blocks []Block) error {
 		for end < len(blocks) && blocks[end].Index == first+int64(end-start) && blocks[end].Index%ExtentBlockCount != 0 {
 			end++
 		}
-		entries, data = entries[:0], data[:0]
+		entries, data = entries[:0], slices.Grow(data[:0], (end-start)*BlockSize)
 		for _, block := range blocks[start:end] {
 			content := block.Data
 			if len(content) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -142,7 +143,11 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 			return err
 		}
 	}
-	buffer := j.buffer[:0]
+	frameBytes := 0
+	for _, entry := range entries {
+		frameBytes += frameHeaderSize + len(entry.payload)
+	}
+	buffer := slices.Grow(j.buffer[:0], frameBytes)
 	for _, entry := range entries {
 		buffer = appendFrame(buffer, entry.payload, j.salt+j.segment)
 	}
