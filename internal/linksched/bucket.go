@@ -162,7 +162,11 @@ func (b *bucket) serveWaiters(now time.Time) {
 	b.expireLevels(now)
 	b.serveFloor(now)
 	for len(b.waiters) > 0 {
-		next := slices.MinFunc(b.waiters, func(first, second *Flow) int { return first.level.depth - second.level.depth })
+		next := b.selectWaiter()
+		if next == nil {
+			b.armTimer(floorInterval)
+			return
+		}
 		if deficit := b.convertToBytes(getReserve(next.level.depth)) - b.tokens; deficit > 0 {
 			b.wasExhausted = true
 			b.armTimer(min(time.Duration(deficit/b.rate*float64(time.Second))+time.Microsecond, floorInterval))
@@ -171,6 +175,16 @@ func (b *bucket) serveWaiters(now time.Time) {
 		next.level.grantTime = now
 		b.grantRequest(next)
 	}
+}
+
+// selectWaiter returns the oldest waiter of the lowest depth, or nil if all are suspended.
+func (b *bucket) selectWaiter() (selected *Flow) {
+	for _, f := range b.waiters {
+		if !f.isSuspendedLocked() && (selected == nil || f.level.depth < selected.level.depth) {
+			selected = f
+		}
+	}
+	return selected
 }
 
 func (b *bucket) serveFloor(now time.Time) {

@@ -32,6 +32,8 @@ type Scheduler struct {
 	probeDueTime time.Time
 	counters     [2][ClassCount]int64
 	sentPerPeer  map[ids.HostID]int64
+	// favorCounts counts the calls of FavorPeer that are in effect.
+	favorCounts map[ids.HostID]int
 }
 
 // New returns a scheduler for a link of at most the given rate. Zero disables pacing.
@@ -42,6 +44,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 		estimator:     newEstimator(float64(max(linkBytesPerSecond, 0))),
 		paths:         pathTable{byPeer: map[ids.HostID]*path{}},
 		sentPerPeer:   map[ids.HostID]int64{},
+		favorCounts:   map[ids.HostID]int{},
 	}
 	for direction := range s.buckets {
 		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}

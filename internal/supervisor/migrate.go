@@ -44,6 +44,8 @@ type outgoingMigration struct {
 
 	// dequeued receives the rank of a queued migration.
 	dequeued chan int
+	// cancelFavor is nil until favorMigration. Only the instance's goroutine uses it.
+	cancelFavor context.CancelFunc
 
 	// The instance's mutex guards the rest.
 	isQueued bool

@@ -30,6 +30,7 @@ const (
 func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	start := time.Now()
 	defer close(outgoing.done)
+	defer outgoing.endFavor()
 	defer i.cancelOnTargetFailure(outgoing)()
 	key := migration.Key{VM: i.key.VM, Epoch: outgoing.epoch}
 
@@ -46,7 +47,7 @@ func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 		committed := i.awaitCommit(outgoing, key)
 		outgoing.waitUntilDequeued()
 		i.holdAt(outgoing.ctx, failpoint.Precopy, outgoing)
-		if err = i.runPrecopy(outgoing.ctx, sender, outgoing.Target.Host); err == nil {
+		if err = i.runPrecopy(outgoing, sender); err == nil {
 			pauseStart = time.Now()
 			// After a failed pause the abort resumes the guest, if it is still alive.
 			if deviceState, err = i.parkGuest(outgoing); err == nil {
@@ -86,7 +87,8 @@ const (
 // runPrecopy returns nil when the guest should be paused. A VM that is still arriving sends its
 // pages onward as they come, but is handed over only when it has all of them: the record names one
 // page source, and a VM never depends on more than two hosts.
-func (i *instance) runPrecopy(ctx context.Context, sender memorySender, target ids.HostID) error {
+func (i *instance) runPrecopy(outgoing *outgoingMigration, sender memorySender) error {
+	ctx, target := outgoing.ctx, outgoing.Target.Host
 	for attempt := 1; ; attempt++ {
 		if err := sender.Precopy(ctx); err != nil {
 			return err
@@ -98,6 +100,7 @@ func (i *instance) runPrecopy(ctx context.Context, sender memorySender, target i
 			}
 		}
 		// The target commits inside the pause, so it waits out an election while the guest runs.
+		callStart := time.Now()
 		if _, err := retryUntilDecided(ctx, func(ctx context.Context) (struct{}, error) {
 			return findLeaderMethod.Call(ctx, i.Transport, target, i.key.VM)
 		}); err != nil {
@@ -105,6 +108,9 @@ func (i *instance) runPrecopy(ctx context.Context, sender memorySender, target i
 		}
 		if time.Since(start) < maxPrecopyAge || attempt == maxPrecopyAttempts {
 			return nil
+		}
+		if time.Since(callStart) >= maxPrecopyAge {
+			i.favorMigration(outgoing)
 		}
 	}
 }
