@@ -32,6 +32,10 @@ const (
 	maxWasteFraction = 0.08
 	// hotWasteFraction replaces maxWasteFraction when the dirty rate rules out convergence.
 	hotWasteFraction = 0.01
+	// A remainder of at most convergenceDuration is not worth a post-copy, whatever has been wasted,
+	// if the dirty rate is below convergentDirtyFraction of the link.
+	convergenceDuration     = 100 * time.Millisecond
+	convergentDirtyFraction = 0.25
 	// wireOverheadFraction covers frame, TLS and TCP/IP headers at an MTU of 1,500 bytes.
 	wireOverheadFraction = 0.05
 
@@ -136,10 +140,11 @@ func decideAction(o observation) action {
 	if o.isDrained && o.remainingCount <= max(minPausePages, pausePages/8) || isStalled && o.remainingCount <= 2*pausePages {
 		return actionPause
 	}
-	if !isStalled && o.remainingCount <= 2*pausePages {
+	linkPageRate := float64(o.linkRate) / memory.PageSize
+	isConverging := o.remainingCount <= countPages(o.linkRate, convergenceDuration) && o.dirtyRate < convergentDirtyFraction*linkPageRate
+	if !isStalled && (isConverging || o.remainingCount <= 2*pausePages) {
 		return actionContinue
 	}
-	linkPageRate := float64(o.linkRate) / memory.PageSize
 	waste := float64(o.wastedCount) / float64(max(1, o.nonZeroCount))
 	transferTime := time.Duration(float64(o.remainingCount) / linkPageRate * float64(time.Second))
 	isLate := o.timeLeft != 0 && o.timeLeft < transferTime*3/2+deadlineMargin

@@ -58,7 +58,8 @@ func (s *Sender) Precopy(ctx context.Context) (err error) {
 			s.setThrottle(0)
 		}
 	}()
-	s.precopy.lastScanTime = time.Time{}
+	// The writes since an earlier call do not show that the rounds have stopped shrinking.
+	s.precopy.lastScanTime, s.precopy.roundCount = time.Time{}, int(s.region.GetPageCount())
 	timer := time.NewTimer(maxScanInterval)
 	defer timer.Stop()
 	for {
