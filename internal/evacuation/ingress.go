@@ -18,8 +18,10 @@ const (
 	claimLifetime = 500 * time.Millisecond
 	// claimTimeout bounds one claim. Claims are advisory, so a failure does not stop a migration.
 	claimTimeout = 100 * time.Millisecond
-	// maxAlternativeCount is how many other hosts are tried when the reserved target is too slow.
-	maxAlternativeCount = 2
+	// If the reserved target is too slow, up to maxAlternativeCount other hosts are tried, for as long
+	// as the previous transfer keeps the link busy.
+	maxAlternativeCount = 8
+	maxSearchDuration   = overlapTime * 2 / 3
 	// sufficientRateFraction is the part of a link's rate that counts as all of it.
 	sufficientRateFraction = 0.8
 )
@@ -107,12 +109,13 @@ func (e *Evacuator) claimTarget(instance supervisor.InstanceStatus, reserved vmr
 		// Placement has a reason for these targets that outweighs the rate.
 		IsForced: record.Spec.AntiAffinityGroup != "" || instance.Standby.Holder == reserved.Host,
 	}
+	start := time.Now()
 	bestReply, err := e.sendClaim(reserved, request)
 	if err != nil {
 		return reserved
 	}
 	best, excluded := reserved, append(e.reservations.listExcluded(record), reserved.Host)
-	for attempt := 0; attempt < maxAlternativeCount && !bestReply.IsGranted; attempt++ {
+	for attempt := 0; attempt < maxAlternativeCount && time.Since(start) < maxSearchDuration && !bestReply.IsGranted; attempt++ {
 		candidate, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, true), excluded...)
 		if err != nil {
 			break
