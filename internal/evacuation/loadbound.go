@@ -33,7 +33,7 @@ func estimateLoadBound(instances []supervisor.InstanceStatus, linkRate int64) ti
 		}
 		queuedCount++
 		firstWait = min(firstWait, estimateLoadWait(instance, linkRate))
-		if instance.Standby.IsHolderFull {
+		if instance.Standby.IsHolderIneligible {
 			remoteTime = max(remoteTime, EstimateDuration(migration.EstimateBytes(instance.Profile, linkRate), linkRate))
 		}
 	}

@@ -11,10 +11,10 @@ import (
 
 func TestLoadBoundFollowsSizesAndRates(t *testing.T) {
 	const linkRate, payloadRate = 10_000_000, payloadFraction * 10_000_000
-	createInstance := func(currentBytes, loadRate int64, isHolderFull bool) supervisor.InstanceStatus {
+	createInstance := func(currentBytes, loadRate int64, isHolderIneligible bool) supervisor.InstanceStatus {
 		return supervisor.InstanceStatus{
 			Profile: memory.Profile{NonZeroBytes: 100e6, WorkingSetBytes: 9e6, CompressionRatio: 1},
-			Standby: standby.Status{Holder: 1, CurrentBytes: currentBytes, LoadBytesPerSecond: loadRate, IsHolderFull: isHolderFull},
+			Standby: standby.Status{Holder: 1, CurrentBytes: currentBytes, LoadBytesPerSecond: loadRate, IsHolderIneligible: isHolderIneligible},
 		}
 	}
 	fast, slow, partial := createInstance(91e6, 355e6, false), createInstance(91e6, 82e6, false), createInstance(50e6, 82e6, false)

@@ -37,8 +37,8 @@ type Status struct {
 	CurrentBytes int64
 	// LoadBytesPerSecond is how fast the holder can supply pages, or zero if no limit is known.
 	LoadBytesPerSecond int64
-	// IsHolderFull is set if the holder could not be the target at the last renewal.
-	IsHolderFull bool
+	// IsHolderIneligible is set if the holder could not be the target at the last renewal.
+	IsHolderIneligible bool
 }
 
 // Copy is the owner's side of one guest's standby copy. It is safe for concurrent use.
@@ -60,7 +60,7 @@ type Copy struct {
 	current, stale, unsent *memory.Bitmap
 	grant                  refreshGrant
 	loadBytesPerSecond     int64
-	isHolderFull           bool
+	isHolderIneligible     bool
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// wasDelegated is set if the latest migration told its target of the copy.
@@ -116,7 +116,7 @@ func (c *Copy) GetStatus() Status {
 	c.mu.Lock()
 	status := Status{
 		Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize,
-		LoadBytesPerSecond: c.loadBytesPerSecond, IsHolderFull: c.isHolderFull,
+		LoadBytesPerSecond: c.loadBytesPerSecond, IsHolderIneligible: c.isHolderIneligible,
 	}
 	c.mu.Unlock()
 	if status.Holder == 0 || !c.manager.isHolderAvailable(status.Holder) {
@@ -224,14 +224,14 @@ func (c *Copy) renewCopy(state *holderState) {
 func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
 	rate := reply.ReadBytesPerSecond
 	member, _ := c.manager.config.Members.GetMember(holder)
-	isHolderFull := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned
-	if isHolderFull {
+	isHolderIneligible := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned
+	if isHolderIneligible {
 		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / c.estimateWireBytesPerPage())
 		rate = min(cmp.Or(rate, linkRate), linkRate)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loadBytesPerSecond, c.isHolderFull = rate, isHolderFull
+	c.loadBytesPerSecond, c.isHolderIneligible = rate, isHolderIneligible
 }
 
 // replaceHolder creates a copy if there is none, or if it has been in the wrong zone for long.
@@ -255,7 +255,7 @@ func (c *Copy) setLocation(state *holderState, next location) {
 	state.stopUploader()
 	c.mu.Lock()
 	previous := c.location
-	c.location, c.wasDelegated, c.isHolderFull = next, false, false
+	c.location, c.wasDelegated, c.isHolderIneligible = next, false, false
 	c.collectWritesLocked()
 	for _, uploaded := range [...]*memory.Bitmap{c.current, c.stale} {
 		c.unsent.AddAll(uploaded)
