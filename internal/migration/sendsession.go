@@ -174,10 +174,15 @@ func (s *Sender) openSession(generation uint64) (session *sendSession, targetMis
 	return session, targetMissing, nil
 }
 
-// openFlow performs the handshake of one stream. Every stream starts in ClassControl, so that a
-// saturated link does not delay the handshake.
+// openFlow performs the handshake of one stream, whose messages are short enough to bypass the link's
+// queue. A bulk flow is paced from the start: in ClassControl, it would get megabytes of credit that
+// the target's scheduler has not granted, and several sources would overflow the target's link.
 func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64, index int) (welcome, time.Duration, error) {
-	stream, err := s.engine.transport.OpenStream(ctx, s.target, streamName, linksched.ClassControl)
+	class := linksched.ClassControl
+	if flow.isBulk || index != controlIndex && s.engine.options.DisableUrgentClass {
+		class = linksched.ClassMigration
+	}
+	stream, err := s.engine.transport.OpenStream(ctx, s.target, streamName, class)
 	if err != nil {
 		return welcome{}, 0, err
 	}
@@ -195,9 +200,6 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	reply, err := readValue[welcome](&flow.reader, messageWelcome, getMessageLimit(request.PageCount))
 	if err == nil {
 		err = s.acceptWelcome(reply)
-	}
-	if flow.isBulk || index != controlIndex && s.engine.options.DisableUrgentClass {
-		stream.SetClass(linksched.ClassMigration)
 	}
 	return reply, time.Since(start), err
 }
