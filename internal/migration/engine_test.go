@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"evac/internal/ids"
+	"evac/internal/linksched"
 	"evac/internal/memory"
 )
 
@@ -186,6 +187,23 @@ func TestLowerRankGetsTheLinkFirst(t *testing.T) {
 		t.Logf("first %+v, total ratio %.3f", first, totalRatio)
 		if first.ratio > 1.2 || totalRatio > 1.15 || first.maxReplyGap > 40*time.Millisecond {
 			t.Error("the first migration was delayed, or the link was idle")
+		}
+	})
+}
+
+func TestTwoSourcesStayWithinTargetLinkRateFromTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 100 * time.Millisecond
+		simulation := startSimulation(t, 1, simulatedLinkRate, Options{}, calmGuest)
+		other := *simulation
+		other.guest, other.epoch, other.host = simulation.bootGuest(2, calmGuest), 100, 3
+		var second sync.WaitGroup
+		second.Go(func() { other.startAttempt(2, SenderOptions{}).precopyFor(duration) })
+		simulation.startAttempt(2, SenderOptions{}).precopyFor(duration)
+		second.Wait()
+		share := float64(simulation.schedulers[2].GetReceivedBytes(linksched.ClassMigration)) / (simulatedLinkRate * duration.Seconds())
+		if share < 0.5 || share > 1.05 {
+			t.Errorf("target received %.2f of its link rate in the first %v, expected 0.5 to 1.05", share, duration)
 		}
 	})
 }
