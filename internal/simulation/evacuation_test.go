@@ -352,3 +352,24 @@ func TestCrashOfGroupLeaderBeforeCutoverDoesNotStretchPause(t *testing.T) {
 		c.WaitUntilConverged()
 	})
 }
+
+// Every round trip to a VM's group takes over 20 ms here, so each migration suspends the others.
+func TestCutoversOnSlowNetworkDoNotBlockEachOther(t *testing.T) {
+	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+		names := createVMs(c, 3)
+		source := getVMHosts(c, subjectVM).owner
+		for _, name := range names {
+			if getVMHosts(c, name).owner != source {
+				moveVM(c, name, source)
+			}
+		}
+		c.network.SetLatency(11*time.Millisecond, 12*time.Millisecond)
+		c.RequireNoError(source.Revoke(testNotice))
+		waitUntilReleased(c, testNotice, source)
+		source.EraseData()
+		restoreCluster(c)
+		for _, name := range names {
+			requireBootCount(c, name, 1)
+		}
+	})
+}
