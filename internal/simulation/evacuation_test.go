@@ -11,6 +11,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/agent"
 	"evac/internal/failpoint"
 	"evac/internal/hostcontrol"
 	"evac/internal/ownership/vmrecord"
@@ -355,7 +356,11 @@ func TestCrashOfGroupLeaderBeforeCutoverDoesNotStretchPause(t *testing.T) {
 
 // Every round trip to a VM's group takes over 20 ms here, so each migration suspends the others.
 func TestCutoversOnSlowNetworkDoNotBlockEachOther(t *testing.T) {
-	runParallelCluster(t, Options{ConfigureNode: disableStandby}, func(_ *testing.T, c *Cluster) {
+	configureNode := func(host *Host, config *agent.NodeConfig) {
+		disableStandby(host, config)
+		host.cluster.network.SetLatency(11*time.Millisecond, 12*time.Millisecond)
+	}
+	runParallelCluster(t, Options{ConfigureNode: configureNode}, func(_ *testing.T, c *Cluster) {
 		names := createVMs(c, 3)
 		source := getVMHosts(c, subjectVM).owner
 		for _, name := range names {
@@ -363,7 +368,6 @@ func TestCutoversOnSlowNetworkDoNotBlockEachOther(t *testing.T) {
 				moveVM(c, name, source)
 			}
 		}
-		c.network.SetLatency(11*time.Millisecond, 12*time.Millisecond)
 		c.RequireNoError(source.Revoke(testNotice))
 		waitUntilReleased(c, testNotice, source)
 		source.EraseData()
