@@ -72,3 +72,16 @@ then lost too much goodput (16.3 Mbit/s in seconds 3-4 of fan-in); they are now 
 - Below the ceiling the estimate oscillates by about 15%, and the first decrease can undershoot by 30%.
 - With a single peer, its slow link is taken for the local one.
 - The wire size assumes IPv4 and an MTU of 1500, which wastes up to 4% of a link with jumbo frames.
+
+## A latency that rises is not a queue
+
+A simulation test of something else raised the latency to all peers by 22 ms just before a notice, and the host missed a deadline
+of 10 s for 3 MiB on a link of 8 MB/s. The estimator took the delay for a standing queue, set the rate to the throughput, and repeated that
+down to about 130 kB/s. The baselines would have kept it there for five to ten minutes, disk repair included. Any lasting rise of 3 ms, such as a
+changed route or a neighbor's traffic, would have done that.
+
+A queue of the host's own traffic means that the throughput is the link rate. So if the throughput halves while the delay stays
+within a quarter of its value, the delay is now added to the baselines, and the rate from before the first decrease returns. A wrong
+verdict is corrected by the next shorter round trip. The test then passed 20 of 20 runs; it had failed 3 of 5.
+
+A shorter lifetime of the baselines was not tried, because a long saturated transfer would then absorb its own queue.

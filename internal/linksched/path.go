@@ -109,6 +109,15 @@ func (t *pathTable) getBaseline(peer ids.HostID) time.Duration {
 	return 0
 }
 
+// raiseBaselines may overestimate, because the next shorter round trip lowers a baseline again.
+func (t *pathTable) raiseBaselines(latency time.Duration) {
+	for _, p := range t.rotation {
+		if p.baseline != 0 {
+			p.baseline, p.nextBaseline = p.baseline+latency, p.nextBaseline+latency
+		}
+	}
+}
+
 func (t *pathTable) recordRoundTrip(now time.Time, peer ids.HostID, roundTrip time.Duration, isLinkIdle bool) {
 	p := t.byPeer[peer]
 	if p == nil {

@@ -90,7 +90,9 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 		b.wasExhausted = false
 	}
 	if isMeasurable {
-		s.applyRateLocked(now, s.estimator.updateRate(now, observed))
+		drainDuration, addedLatency := s.estimator.updateRate(now, observed)
+		s.paths.raiseBaselines(addedLatency)
+		s.applyRateLocked(now, drainDuration)
 	}
 	s.paths.expirePaths(now)
 	s.estimator.startInterval(now)

@@ -86,7 +86,9 @@ type fifoLink struct {
 	mu            sync.Mutex
 	rate          float64
 	slowPeerDelay time.Duration
-	emptyTime     time.Time
+	// addedLatency applies to all peers, whatever the traffic.
+	addedLatency time.Duration
+	emptyTime    time.Time
 }
 
 func (l *fifoLink) enqueueBytes(wireBytes int) (queueDelay time.Duration) {
@@ -103,6 +105,7 @@ func (l *fifoLink) answerProbes(ctx context.Context, scheduler *Scheduler) {
 		case peer := <-scheduler.GetProbeRequests():
 			roundTrip := time.Millisecond + l.enqueueBytes(100)
 			l.mu.Lock()
+			roundTrip += l.addedLatency
 			if peer == 1 {
 				roundTrip += l.slowPeerDelay
 			}
@@ -115,7 +118,7 @@ func (l *fifoLink) answerProbes(ctx context.Context, scheduler *Scheduler) {
 	}
 }
 
-func TestRateFollowsLinkAndIgnoresSlowPeer(t *testing.T) {
+func TestRateFollowsLinkAndIgnoresSlowPeerAndLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, link := New(testRate), &fifoLink{rate: testRate}
 		defer scheduler.Close()
@@ -135,11 +138,14 @@ func TestRateFollowsLinkAndIgnoresSlowPeer(t *testing.T) {
 			})
 		})
 		for _, step := range []struct {
-			rate          float64
-			slowPeerDelay time.Duration
-		}{{testRate, 0}, {testRate, 80 * time.Millisecond}, {testRate / 10, 0}, {testRate, 0}} {
+			rate                        float64
+			slowPeerDelay, addedLatency time.Duration
+		}{
+			{testRate, 0, 0}, {testRate, 80 * time.Millisecond, 0}, {testRate / 10, 0, 0}, {testRate, 0, 0},
+			{testRate, 0, 20 * time.Millisecond}, {testRate / 10, 0, 20 * time.Millisecond}, {testRate, 0, 0}, {testRate, 0, 5 * time.Millisecond},
+		} {
 			link.mu.Lock()
-			link.rate, link.slowPeerDelay = step.rate, step.slowPeerDelay
+			link.rate, link.slowPeerDelay, link.addedLatency = step.rate, step.slowPeerDelay, step.addedLatency
 			link.mu.Unlock()
 			time.Sleep(3 * time.Second)
 			if ratio := float64(scheduler.GetRate()) / step.rate; ratio < 0.8 || ratio > 1.3 {

@@ -354,26 +354,34 @@ func TestCrashOfGroupLeaderBeforeCutoverDoesNotStretchPause(t *testing.T) {
 	})
 }
 
-// Every round trip to a VM's group takes over 20 ms here, so each migration suspends the others.
-func TestCutoversOnSlowNetworkDoNotBlockEachOther(t *testing.T) {
-	configureNode := func(host *Host, config *agent.NodeConfig) {
-		disableStandby(host, config)
-		host.cluster.network.SetLatency(11*time.Millisecond, 12*time.Millisecond)
-	}
-	runParallelCluster(t, Options{ConfigureNode: configureNode}, func(_ *testing.T, c *Cluster) {
-		names := createVMs(c, 3)
-		source := getVMHosts(c, subjectVM).owner
-		for _, name := range names {
-			if getVMHosts(c, name).owner != source {
-				moveVM(c, name, source)
+// Every round trip to a VM's group takes over 20 ms here, so each migration suspends the others. A
+// latency that rises later resembles a queue at the local link.
+func TestHostIsEvacuatedOverSlowNetwork(t *testing.T) {
+	slowDown := func(c *Cluster) { c.network.SetLatency(11*time.Millisecond, 12*time.Millisecond) }
+	for name, isSlowAtStart := range map[string]bool{"from the start": true, "from the notice": false} {
+		t.Run(name, func(t *testing.T) {
+			configureNode := func(host *Host, config *agent.NodeConfig) {
+				if disableStandby(host, config); isSlowAtStart {
+					slowDown(host.cluster)
+				}
 			}
-		}
-		c.RequireNoError(source.Revoke(testNotice))
-		waitUntilReleased(c, testNotice, source)
-		source.EraseData()
-		restoreCluster(c)
-		for _, name := range names {
-			requireBootCount(c, name, 1)
-		}
-	})
+			runParallelCluster(t, Options{ConfigureNode: configureNode}, func(_ *testing.T, c *Cluster) {
+				names := createVMs(c, 3)
+				source := getVMHosts(c, subjectVM).owner
+				for _, name := range names {
+					if getVMHosts(c, name).owner != source {
+						moveVM(c, name, source)
+					}
+				}
+				slowDown(c)
+				c.RequireNoError(source.Revoke(testNotice))
+				waitUntilReleased(c, testNotice, source)
+				source.EraseData()
+				restoreCluster(c)
+				for _, name := range names {
+					requireBootCount(c, name, 1)
+				}
+			})
+		})
+	}
 }
