@@ -13,7 +13,7 @@
 // order for the cluster; in the others, ingress compares only the ranks of one peer.
 // There are two exceptions, so that no protocol times out: each class gets one quantum per
 // floorInterval, and short writes such as acknowledgments bypass the queue within a small budget.
-// Both also apply to the flows that FavorPeer suspends.
+// Both also apply to the flows that PreemptForPeer suspends.
 //
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
 // sampled peers show a standing queue, and raises it again while there is demand and no queue. One

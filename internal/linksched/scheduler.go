@@ -32,19 +32,19 @@ type Scheduler struct {
 	probeDueTime time.Time
 	counters     [2][ClassCount]int64
 	sentPerPeer  map[ids.HostID]int64
-	// favorCounts counts the calls of FavorPeer that are in effect.
-	favorCounts map[ids.HostID]int
+	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
+	preemptionCounts map[ids.HostID]int
 }
 
 // New returns a scheduler for a link of at most the given rate. Zero disables pacing.
 func New(linkBytesPerSecond int64) *Scheduler {
 	s := &Scheduler{
-		probeRequests: make(chan ids.HostID, 64),
-		isPacing:      linkBytesPerSecond > 0,
-		estimator:     newEstimator(float64(max(linkBytesPerSecond, 0))),
-		paths:         pathTable{byPeer: map[ids.HostID]*path{}},
-		sentPerPeer:   map[ids.HostID]int64{},
-		favorCounts:   map[ids.HostID]int{},
+		probeRequests:    make(chan ids.HostID, 64),
+		isPacing:         linkBytesPerSecond > 0,
+		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
+		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
+		sentPerPeer:      map[ids.HostID]int64{},
+		preemptionCounts: map[ids.HostID]int{},
 	}
 	for direction := range s.buckets {
 		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}

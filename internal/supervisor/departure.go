@@ -42,7 +42,7 @@ func (i *instance) finishDeparture(outgoing *outgoingMigration, key migration.Ke
 		outgoing.phase = PhaseForwarding
 		i.mu.Unlock()
 	}
-	outgoing.endFavor()
+	outgoing.endPreemption()
 	if err := <-forwarded; err != nil {
 		return fmt.Errorf("forward the packets of VM %s: %w", i.name, err)
 	}

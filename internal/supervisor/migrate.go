@@ -44,8 +44,8 @@ type outgoingMigration struct {
 
 	// dequeued receives the rank of a queued migration.
 	dequeued chan int
-	// cancelFavor is nil until favorMigration. Only the instance's goroutine uses it.
-	cancelFavor context.CancelFunc
+	// cancelPreemption is nil until preemptForMigration. Only the instance's goroutine uses it.
+	cancelPreemption context.CancelFunc
 
 	// The instance's mutex guards the rest.
 	isQueued bool

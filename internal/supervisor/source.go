@@ -30,7 +30,7 @@ const (
 func (i *instance) sendGuest(outgoing *outgoingMigration) error {
 	start := time.Now()
 	defer close(outgoing.done)
-	defer outgoing.endFavor()
+	defer outgoing.endPreemption()
 	defer i.cancelOnTargetFailure(outgoing)()
 	key := migration.Key{VM: i.key.VM, Epoch: outgoing.epoch}
 
@@ -110,7 +110,7 @@ func (i *instance) runPrecopy(outgoing *outgoingMigration, sender memorySender) 
 			return nil
 		}
 		if time.Since(callStart) >= maxPrecopyAge {
-			i.favorMigration(outgoing)
+			i.preemptForMigration(outgoing)
 		}
 	}
 }

@@ -105,7 +105,7 @@ func Start(config Config) *Supervisor {
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
 	findLeaderMethod.Handle(s.Transport, s.handleFindLeader)
-	favorSourceMethod.Handle(s.Transport, s.handleFavorSource)
+	preemptMethod.Handle(s.Transport, s.handlePreempt)
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
 	ConsoleMethod.Handle(s.Transport, s.handleConsole)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)

@@ -10,17 +10,17 @@ import (
 	"evac/internal/ids"
 )
 
-func TestFavorSuspendsBulkTrafficOfOtherPeersForBoundedTime(t *testing.T) {
-	const favoredPeer, otherPeer ids.HostID = 1, 2
+func TestPreemptionSuspendsBulkTrafficOfOtherPeersForBoundedTime(t *testing.T) {
+	const preemptingPeer, otherPeer ids.HostID = 1, 2
 	for _, direction := range []Direction{Egress, Ingress} {
-		for _, favorDuration := range []time.Duration{100 * time.Millisecond, time.Hour} {
+		for _, preemptionDuration := range []time.Duration{100 * time.Millisecond, time.Hour} {
 			synctest.Test(t, func(t *testing.T) {
 				scheduler := New(testRate)
 				defer scheduler.Close()
-				ctx, cancel := context.WithTimeout(context.Background(), favorDuration)
+				ctx, cancel := context.WithTimeout(context.Background(), preemptionDuration)
 				defer cancel()
-				scheduler.FavorPeer(ctx, favoredPeer)
-				// Each flow asks for a twentieth of the link, so only the favor can delay it.
+				scheduler.PreemptForPeer(ctx, preemptingPeer)
+				// Each flow asks for a twentieth of the link, so only the preemption can delay it.
 				countGrants := func(peer ids.HostID, class Class, duration time.Duration) (grantCount int) {
 					ctx, cancel := context.WithTimeout(context.Background(), duration)
 					defer cancel()
@@ -30,13 +30,13 @@ func TestFavorSuspendsBulkTrafficOfOtherPeersForBoundedTime(t *testing.T) {
 					})
 					return grantCount
 				}
-				duration := min(favorDuration, maxFavorDuration) - 10*time.Millisecond
+				duration := min(preemptionDuration, maxPreemptionDuration) - 10*time.Millisecond
 				var flows sync.WaitGroup
 				for _, flow := range []struct {
 					peer        ids.HostID
 					class       Class
 					isSuspended bool
-				}{{favoredPeer, ClassMigration, false}, {otherPeer, ClassUrgentRepair, false}, {otherPeer, ClassMigration, true}, {otherPeer, ClassRepair, true}} {
+				}{{preemptingPeer, ClassMigration, false}, {otherPeer, ClassUrgentRepair, false}, {otherPeer, ClassMigration, true}, {otherPeer, ClassRepair, true}} {
 					flows.Go(func() {
 						if count := countGrants(flow.peer, flow.class, duration); (count <= int(duration/floorInterval)) != flow.isSuspended {
 							t.Errorf("flow %+v in direction %d got %d grants in %v", flow, direction, count, duration)
@@ -45,7 +45,7 @@ func TestFavorSuspendsBulkTrafficOfOtherPeersForBoundedTime(t *testing.T) {
 				}
 				flows.Wait()
 				if count := countGrants(otherPeer, ClassMigration, 140*time.Millisecond); count < 4 {
-					t.Errorf("flow in direction %d got %d grants after the favor, expected at least 4", direction, count)
+					t.Errorf("flow in direction %d got %d grants after the preemption, expected at least 4", direction, count)
 				}
 			})
 		}
