@@ -80,8 +80,21 @@ of 10 s for 3 MiB on a link of 8 MB/s. The estimator took the delay for a standi
 down to about 130 kB/s. The baselines would have kept it there for five to ten minutes, disk repair included. Any lasting rise of 3 ms, such as a
 changed route or a neighbor's traffic, would have done that.
 
-A queue of the host's own traffic means that the throughput is the link rate. So if the throughput halves while the delay stays
-within a quarter of its value, the delay is now added to the baselines, and the rate from before the first decrease returns. A wrong
-verdict is corrected by the next shorter round trip. The test then passed 20 of 20 runs; it had failed 3 of 5.
+**The first rule (90c95fb) was wrong.** If the throughput halved while the delay stayed within a quarter of its value, it added
+the delay to the baselines and restored the earlier rate. I had assumed that the next shorter round trip would correct a wrong verdict.
+A review with the unit test's link model found both kinds of error:
+
+- A bounded queue that is full also has a constant delay. When the link collapsed twice within 0.5 s, 45 of 60 timings ended at 5 to 20
+  times the link rate. The sender then kept the queue full, so no shorter round trip came.
+- Under light traffic, or beside unpaced traffic, the throughput never halves. A migration then got 0.3 to 4% of the link.
+
+The delay must now last 0.8 s and then outlast a pause of all paced classes for 0.5 s, which ends as soon as the delay does. The rate is not
+restored but grows as usual, so that a wrong verdict meets an emptier queue. Traffic that a low estimate starves now keeps the probes running.
+All 180 timings of two collapses end within 0.8 to 1.3 of the link rate, and the migration fills the link.
+
+The same review found that a [preemption](cutover-contention.md) lowered the throughput, which the estimator took for the link rate: 0.06
+after a delay of 300 ms, against 0.93 without a preemption. Intervals with suspended flows are now ignored.
+
+Not solved: a latency to all peers that keeps varying by more than 3 ms, slower than an interval, still counts as a queue.
 
 A shorter lifetime of the baselines was not tried, because a long saturated transfer would then absorb its own queue.

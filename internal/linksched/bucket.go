@@ -58,8 +58,9 @@ type bucket struct {
 	rate       float64 // bytes per second
 	tokens     float64
 	refillTime time.Time
-	// wasExhausted is set when a request has to wait. The estimator clears it.
-	wasExhausted bool
+	// wasExhausted is set when a request waits for tokens, and wasSuspended when it waits for the end
+	// of a preemption. The estimator clears both.
+	wasExhausted, wasSuspended bool
 
 	waiters     []*Flow // in FIFO order
 	levels      []*level
@@ -180,7 +181,9 @@ func (b *bucket) serveWaiters(now time.Time) {
 // selectWaiter returns the oldest waiter of the lowest depth, or nil if all are suspended.
 func (b *bucket) selectWaiter() (selected *Flow) {
 	for _, f := range b.waiters {
-		if !f.isSuspendedLocked() && (selected == nil || f.level.depth < selected.level.depth) {
+		if f.isSuspendedLocked() {
+			b.wasSuspended = true
+		} else if selected == nil || f.level.depth < selected.level.depth {
 			selected = f
 		}
 	}

@@ -17,8 +17,8 @@
 //
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
 // sampled peers show a standing queue, and raises it again while there is demand and no queue. One
-// slow or dead peer has no effect, unless it is the only peer. A delay that persists at half the
-// throughput counts as a new path latency, and the earlier rate returns.
+// slow or dead peer has no effect, unless it is the only peer. A delay that outlasts a pause of the
+// paced classes counts as a new path latency.
 //
 // An idle Scheduler has no running timer.
 package linksched

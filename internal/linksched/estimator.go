@@ -28,10 +28,6 @@ const (
 	maxGrowth    = 0.5
 	// increaseHoldoff follows each decrease.
 	increaseHoldoff = 300 * time.Millisecond
-	// A delay that changes by less than latencyTolerance while the throughput falls to
-	// latencyThroughputFraction is not a queue of this host's traffic.
-	latencyTolerance          = 0.25
-	latencyThroughputFraction = 0.5
 	// estimateLifetime is how long a reduced rate is kept when no traffic is limited by it.
 	estimateLifetime = 10 * time.Second
 	// averageTimeConstant spans several cycles of decrease and increase.
@@ -46,15 +42,8 @@ type observation struct {
 	standingDelay, latestDelay time.Duration
 	// wasExhausted reports whether a request had to wait for tokens.
 	wasExhausted bool
-}
-
-// congestionPeriod describes consecutive intervals with a standing delay.
-type congestionPeriod struct {
-	// previousRate is the rate before the first decrease, or zero outside of a period.
-	previousRate float64
-	// throughput and delay are those of the last interval in which the delay changed.
-	throughput float64
-	delay      time.Duration
+	// wasSuspended reports whether grants were withheld, so that the throughput is not the link rate.
+	wasSuspended bool
 }
 
 // estimator derives the link rate from the fact that a link with a standing queue is fully used:
@@ -74,7 +63,6 @@ type estimator struct {
 	byteCounts     [2]int // per direction, since intervalStart
 	pacedByteCount int
 
-	congestion congestionPeriod
 	// drainedTime is when the queue that caused the last decrease is gone from the probes.
 	drainedTime time.Time
 	// confirmedTime is the last time at which the link or the rate limited the traffic.
@@ -99,46 +87,35 @@ func (e *estimator) startInterval(now time.Time) {
 	e.intervalStart, e.byteCounts, e.pacedByteCount = now, [2]int{}, 0
 }
 
-// isPathLatency records an interval with a standing delay, and reports whether sending less has
-// failed to change it. Further decreases would then lead to minRateFraction on an idle link.
-func (p *congestionPeriod) isPathLatency(rate, throughput float64, delay time.Duration) bool {
-	if (delay - p.delay).Abs().Seconds() > latencyTolerance*p.delay.Seconds() {
-		*p = congestionPeriod{previousRate: max(p.previousRate, rate), throughput: throughput, delay: delay}
-	}
-	return throughput < latencyThroughputFraction*p.throughput
+// getNoiseDelay returns the highest delay that is no evidence of a queue.
+func (e *estimator) getNoiseDelay() time.Duration {
+	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay)
 }
 
-// updateRate evaluates the interval. It returns the time for which grants must stop to drain the
-// queue, and the latency that the caller must add to the baselines.
-func (e *estimator) updateRate(now time.Time, observed observation) (drainDuration, addedLatency time.Duration) {
+// updateRate evaluates the interval. It returns the time for which grants must stop to drain the queue.
+func (e *estimator) updateRate(now time.Time, observed observation) (drainDuration time.Duration) {
 	e.updateAverage(now)
 	if observed.wasExhausted {
 		e.confirmedTime = now
 	}
-	if !observed.hasDelay || e.intervalStart.Before(e.drainedTime) {
-		return 0, 0
+	if !observed.hasDelay || observed.wasSuspended || e.intervalStart.Before(e.drainedTime) {
+		return 0
 	}
 	throughput := float64(max(e.byteCounts[Egress], e.byteCounts[Ingress])) / now.Sub(e.intervalStart).Seconds()
 	// On a very slow link, the transmission of one quantum is not a standing queue.
-	threshold := max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
-	if observed.standingDelay <= threshold {
-		e.congestion = congestionPeriod{}
-	}
+	threshold := max(e.getNoiseDelay(), time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
 	switch {
-	case observed.standingDelay > threshold && e.congestion.isPathLatency(e.rate, throughput, observed.standingDelay):
-		e.rate, e.congestion = e.congestion.previousRate, congestionPeriod{}
-		return 0, observed.standingDelay
 	case observed.standingDelay > threshold:
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
 		drainDuration = min(observed.latestDelay, maxDrainDuration)
 		e.drainedTime = now.Add(2 * drainDuration)
-		return drainDuration, 0
+		return drainDuration
 	case observed.wasExhausted && observed.latestDelay < threshold && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)
 	}
-	return 0, 0
+	return 0
 }
 
 // expireRate reports whether it restored the configured rate.
@@ -147,6 +124,6 @@ func (e *estimator) expireRate(now time.Time) bool {
 		return false
 	}
 	e.updateAverage(now)
-	e.rate, e.congestion = e.configuredRate, congestionPeriod{}
+	e.rate = e.configuredRate
 	return true
 }

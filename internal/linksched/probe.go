@@ -1,6 +1,7 @@
 package linksched
 
 import (
+	"slices"
 	"time"
 
 	"evac/internal/ids"
@@ -87,17 +88,22 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	for direction := range s.buckets {
 		b := &s.buckets[direction]
 		observed.wasExhausted = observed.wasExhausted || b.wasExhausted
-		b.wasExhausted = false
+		observed.wasSuspended = observed.wasSuspended || b.wasSuspended
+		b.wasExhausted, b.wasSuspended = false, slices.ContainsFunc(b.waiters, (*Flow).isSuspendedLocked)
 	}
-	if isMeasurable {
-		drainDuration, addedLatency := s.estimator.updateRate(now, observed)
-		s.paths.raiseBaselines(addedLatency)
-		s.applyRateLocked(now, drainDuration)
+	// Paced traffic that a too low estimate starves must still be able to raise it.
+	isMeasurable = isMeasurable || observed.wasExhausted
+	observed.wasSuspended = observed.wasSuspended || s.latencyDetector.isPausing()
+	s.paths.raiseBaselines(s.latencyDetector.recordInterval(observed, s.estimator.getNoiseDelay()))
+	if s.latencyDetector.isPausing() {
+		s.applyRateLocked(now, (roundsPerInterval+1)*probeInterval)
+	} else if isMeasurable {
+		s.applyRateLocked(now, s.estimator.updateRate(now, observed))
 	}
 	s.paths.expirePaths(now)
 	s.estimator.startInterval(now)
 	s.probeRound = 0
-	return isMeasurable || now.Before(s.estimator.drainedTime)
+	return isMeasurable || s.latencyDetector.intervalCount > 0 || now.Before(s.estimator.drainedTime)
 }
 
 func (s *Scheduler) expireEstimateLocked(now time.Time) {

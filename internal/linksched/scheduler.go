@@ -22,16 +22,17 @@ type Scheduler struct {
 	probeRequests chan ids.HostID
 
 	// mu guards the fields below and all flows.
-	mu           sync.Mutex
-	isPacing     bool // false for a rate of zero and after Close
-	buckets      [2]bucket
-	estimator    estimator
-	paths        pathTable
-	probeTimer   *time.Timer // non-nil while paced traffic is active
-	probeRound   int
-	probeDueTime time.Time
-	counters     [2][ClassCount]int64
-	sentPerPeer  map[ids.HostID]int64
+	mu              sync.Mutex
+	isPacing        bool // false for a rate of zero and after Close
+	buckets         [2]bucket
+	estimator       estimator
+	latencyDetector latencyDetector
+	paths           pathTable
+	probeTimer      *time.Timer // non-nil while paced traffic is active
+	probeRound      int
+	probeDueTime    time.Time
+	counters        [2][ClassCount]int64
+	sentPerPeer     map[ids.HostID]int64
 	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
 	preemptionCounts map[ids.HostID]int
 }

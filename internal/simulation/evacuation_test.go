@@ -354,15 +354,15 @@ func TestCrashOfGroupLeaderBeforeCutoverDoesNotStretchPause(t *testing.T) {
 	})
 }
 
-// Every round trip to a VM's group takes over 20 ms here, so each migration suspends the others. A
-// latency that rises later resembles a queue at the local link.
+// Every round trip to a VM's group takes over 20 ms here, and the resulting preemptions must not block
+// each other. A latency that rises later resembles a queue at the local link.
 func TestHostIsEvacuatedOverSlowNetwork(t *testing.T) {
-	slowDown := func(c *Cluster) { c.network.SetLatency(11*time.Millisecond, 12*time.Millisecond) }
+	setHighLatency := func(c *Cluster) { c.network.SetLatency(11*time.Millisecond, 12*time.Millisecond) }
 	for name, isSlowAtStart := range map[string]bool{"from the start": true, "from the notice": false} {
 		t.Run(name, func(t *testing.T) {
 			configureNode := func(host *Host, config *agent.NodeConfig) {
 				if disableStandby(host, config); isSlowAtStart {
-					slowDown(host.cluster)
+					setHighLatency(host.cluster)
 				}
 			}
 			runParallelCluster(t, Options{ConfigureNode: configureNode}, func(_ *testing.T, c *Cluster) {
@@ -373,7 +373,7 @@ func TestHostIsEvacuatedOverSlowNetwork(t *testing.T) {
 						moveVM(c, name, source)
 					}
 				}
-				slowDown(c)
+				setHighLatency(c)
 				c.RequireNoError(source.Revoke(testNotice))
 				waitUntilReleased(c, testNotice, source)
 				source.EraseData()
