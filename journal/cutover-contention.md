@@ -25,7 +25,8 @@ and whatever slows the lock's holder shows at once.
 Small disks and Raft voters waited for 6 to 15% of the notice, which is 7 to 18 s of 120 s but only 1.8 to 4.5 s of 30 s. A migration
 is no shorter under a short notice. The wait is now 7 to 18 s, or 25 to 40% of the notice if that is less. It still applies only while
 two other replicas are safe, and a second notice or a suspicion ends it. The price is up to 12 s instead of 4.5 s without
-a replacement under a notice of 30 s. Notices of 120 s are unaffected.
+a replacement under a notice of 30 s. Under one of 60 s, the wait doubled. Notices of 120 s are unaffected. Nothing limits the sum of the waiting
+disks, so many small ones can remain at two replicas for some seconds after a short deadline.
 
 With both changes, the unchanged scenario took 6.0, 6.2 and 6.1 s (1.17). Two buffers of the replica store are now sized once; that
 was in the same run, and its gain was not measured.
@@ -64,10 +65,12 @@ In the [independent check](independent-check.md), long pauses went with concurre
 credit defect was found:
 
 - The round trip to the VM's group that precedes each pause is a probe of the path that the pause will take. If it takes 20 ms,
-  both hosts suspend their bulk traffic with all other hosts until this migration ends, for at most 0.5 s.
+  both hosts preempt their bulk traffic with all other hosts until this migration ends, for at most 0.5 s.
 - A pre-copy that was continued after such a slow round trip judged itself stalled before it had sent a page, and chose post-copy.
   It now runs one more round first.
-- A remainder of under 100 ms that converges no longer goes to post-copy because of earlier waste.
+- A remainder of under 100 ms that converges no longer goes to post-copy because of earlier waste. At first that rule had
+  no bound and preceded the deadline check. A review found that a target 40 times slower than its source then kept a pre-copy running for
+  30 s, past its deadline, because the sender assumes at least a quarter of its own link. It now ends at a waste of 50%, or near the deadline.
 
 Six hosts and a gateway on separate machines of 2 cores, 24 VMs of 32 MiB, two zones revoked in turn, 20 or 21 migrations per run,
 alternating. The three changes were measured together, and not again after the credit fix, which may have taken over part of their gain.

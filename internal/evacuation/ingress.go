@@ -18,8 +18,8 @@ const (
 	claimLifetime = 500 * time.Millisecond
 	// claimTimeout bounds one claim. Claims are advisory, so a failure does not stop a migration.
 	claimTimeout = 100 * time.Millisecond
-	// If the reserved target is too slow, up to maxAlternativeCount other hosts are tried, for as long
-	// as the previous transfer keeps the link busy.
+	// If the reserved target is too slow, up to maxAlternativeCount other hosts are tried. No attempt
+	// starts after maxSearchDuration, so that a previous transfer usually still fills the link.
 	maxAlternativeCount = 8
 	maxSearchDuration   = overlapTime * 2 / 3
 	// sufficientRateFraction is the part of a link's rate that counts as all of it.

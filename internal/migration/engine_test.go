@@ -208,6 +208,28 @@ func TestTwoSourcesStayWithinTargetLinkRateFromTheStart(t *testing.T) {
 	})
 }
 
+// The achievable rate has a floor, so the sender overestimates this target tenfold.
+func TestPrecopyToMuchSlowerTargetEndsLongBeforeDeadline(t *testing.T) {
+	for _, workingSetFraction := range []float64{0.2, 0.4, 0.6} {
+		synctest.Test(t, func(t *testing.T) {
+			const targetRate, slowHost = 12_000_000, 4
+			guest := guestSpecification{pageCount: 4096, workingSetFraction: workingSetFraction, pagesPerSecond: 5000}
+			simulation := startSimulation(t, 1, 40*targetRate, Options{}, guest)
+			scheduler := linksched.New(targetRate)
+			t.Cleanup(scheduler.Close)
+			slowTransport, err := simulation.network.NewPacedTransport(slowHost, scheduler)
+			requireSuccess(t, err)
+			simulation.engines[slowHost] = NewEngine(Config{Transport: slowTransport})
+			time.Sleep(time.Second)
+			attempt := simulation.startAttempt(slowHost, SenderOptions{Deadline: time.Now().Add(10 * time.Second)})
+			// One copy of the memory takes 1.4 s.
+			ctx, cancel := context.WithTimeout(simulation.ctx, 3*time.Second)
+			defer cancel()
+			requireSuccess(t, attempt.sender.Precopy(ctx))
+		})
+	}
+}
+
 func TestGuestStaysBlockedAfterSourceCrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		simulation := startSimulation(t, 1, simulatedLinkRate, Options{}, calmGuest)

@@ -32,8 +32,10 @@ const (
 	maxWasteFraction = 0.08
 	// hotWasteFraction replaces maxWasteFraction when the dirty rate rules out convergence.
 	hotWasteFraction = 0.01
-	// A remainder of at most convergenceDuration is not worth a post-copy, whatever has been wasted,
-	// if the dirty rate is below convergentDirtyFraction of the link.
+	// convergentWasteFraction replaces maxWasteFraction for a remainder of at most convergenceDuration
+	// and a dirty rate below convergentDirtyFraction of the link. It is finite because the link rate may
+	// be overestimated.
+	convergentWasteFraction = 0.5
 	convergenceDuration     = 100 * time.Millisecond
 	convergentDirtyFraction = 0.25
 	// wireOverheadFraction covers frame, TLS and TCP/IP headers at an MTU of 1,500 bytes.
@@ -140,23 +142,27 @@ func decideAction(o observation) action {
 	if o.isDrained && o.remainingCount <= max(minPausePages, pausePages/8) || isStalled && o.remainingCount <= 2*pausePages {
 		return actionPause
 	}
-	linkPageRate := float64(o.linkRate) / memory.PageSize
-	isConverging := o.remainingCount <= countPages(o.linkRate, convergenceDuration) && o.dirtyRate < convergentDirtyFraction*linkPageRate
-	if !isStalled && (isConverging || o.remainingCount <= 2*pausePages) {
+	if !isStalled && o.remainingCount <= 2*pausePages {
 		return actionContinue
 	}
+	linkPageRate := float64(o.linkRate) / memory.PageSize
+	isConverging := o.remainingCount <= countPages(o.linkRate, convergenceDuration) && o.dirtyRate < convergentDirtyFraction*linkPageRate
 	waste := float64(o.wastedCount) / float64(max(1, o.nonZeroCount))
 	transferTime := time.Duration(float64(o.remainingCount) / linkPageRate * float64(time.Second))
 	isLate := o.timeLeft != 0 && o.timeLeft < transferTime*3/2+deadlineMargin
 	// With stable pages first, invalidations start when the transfer reaches the working set.
 	isInWorkingSet := o.invalidationRate > 0.1*linkPageRate && waste > hotWasteFraction
 	isOutpaced := isInWorkingSet && o.dirtyRate > 0.7*linkPageRate
+	wasteLimit := maxWasteFraction
+	if isConverging && !isLate {
+		wasteLimit = convergentWasteFraction
+	}
 	switch {
 	case isLate && isInWorkingSet:
 		return actionPostcopy
 	case o.strategy == StrategyThrottle && o.throttle < maxThrottle && (isStalled || isOutpaced):
 		return actionThrottle
-	case isStalled || o.strategy == StrategyPostcopy && (isOutpaced || waste > maxWasteFraction) || waste > 1:
+	case isStalled || o.strategy == StrategyPostcopy && (isOutpaced || waste > wasteLimit) || waste > 1:
 		return actionPostcopy
 	}
 	return actionContinue

@@ -13,20 +13,22 @@ func TestDecideAction(t *testing.T) {
 		observation
 		expected action
 	}{
-		"cold pages of a hot guest":    {observation{remainingCount: 80_000, dirtyRate: 2e5, roundIndex: 1}, actionContinue},
-		"working set of a hot guest":   {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500}, actionPostcopy},
-		"converging":                   {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500}, actionContinue},
-		"converging too late":          {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second}, actionPostcopy},
-		"too much waste":               {observation{remainingCount: 40_000, wastedCount: 9000}, actionPostcopy},
-		"much waste, nearly converged": {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 9000}, actionContinue},
-		"much waste, small but hot":    {observation{remainingCount: 8000, dirtyRate: 5e4, wastedCount: 9000}, actionPostcopy},
-		"small and shrinking":          {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 2000}, actionContinue},
-		"small and stalled":            {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 520}, actionPause},
-		"large and stalled":            {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200}, actionPostcopy},
-		"negligible":                   {observation{remainingCount: 100, isDrained: true, roundIndex: 1, roundCount: 100_000}, actionPause},
-		"unacknowledged":               {observation{remainingCount: 100, roundIndex: 1}, actionContinue},
-		"throttle":                     {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500, strategy: StrategyThrottle}, actionThrottle},
-		"throttle exhausted":           {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200, strategy: StrategyThrottle, throttle: maxThrottle}, actionPostcopy},
+		"cold pages of a hot guest":     {observation{remainingCount: 80_000, dirtyRate: 2e5, roundIndex: 1}, actionContinue},
+		"working set of a hot guest":    {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500}, actionPostcopy},
+		"converging":                    {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500}, actionContinue},
+		"converging too late":           {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second}, actionPostcopy},
+		"too much waste":                {observation{remainingCount: 40_000, wastedCount: 9000}, actionPostcopy},
+		"much waste, nearly converged":  {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 9000}, actionContinue},
+		"nearly converged, but late":    {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 9000, timeLeft: time.Second}, actionPostcopy},
+		"nearly converged for too long": {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 60_000}, actionPostcopy},
+		"much waste, small but hot":     {observation{remainingCount: 8000, dirtyRate: 5e4, wastedCount: 9000}, actionPostcopy},
+		"small and shrinking":           {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 2000}, actionContinue},
+		"small and stalled":             {observation{remainingCount: 500, isDrained: true, roundIndex: 3, roundCount: 520}, actionPause},
+		"large and stalled":             {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200}, actionPostcopy},
+		"negligible":                    {observation{remainingCount: 100, isDrained: true, roundIndex: 1, roundCount: 100_000}, actionPause},
+		"unacknowledged":                {observation{remainingCount: 100, roundIndex: 1}, actionContinue},
+		"throttle":                      {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500, strategy: StrategyThrottle}, actionThrottle},
+		"throttle exhausted":            {observation{remainingCount: 5000, isDrained: true, roundIndex: 3, roundCount: 5200, strategy: StrategyThrottle, throttle: maxThrottle}, actionPostcopy},
 	} {
 		test.linkRate, test.nonZeroCount = 100_000*memory.PageSize, 100_000
 		if actual := decideAction(test.observation); actual != test.expected {
