@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -234,42 +233,51 @@ func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.Host
 	if len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) >= minStableReplicaCount {
 		return failedHosts
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
-	defer cancel()
-	confirmed := slices.Clone(failedHosts)
-	isReplaced := len(filterHosts(record.ListHosts(), func(host ids.HostID) bool {
-		replica, _ := record.GetReplica(host)
-		return s.isStable(host) && r.getDelivery(replica).isAcknowledged
-	})) >= minStableReplicaCount
-	var (
-		probes    sync.WaitGroup
-		slowHosts []ids.HostID
-	)
-	for index, host := range failedHosts {
+	isReplaced := r.countStableAcknowledgements(record) >= minStableReplicaCount
+	var confirmed, suspectHosts, slowHosts []ids.HostID
+	for _, host := range failedHosts {
 		replica, _ := record.GetReplica(host)
 		state := r.getDelivery(replica)
 		isSilent, isSuspect := r.isLate(state, silentTickLimit), s.isSuspect(host)
 		switch {
 		case !replica.Complete, state.isReplicaUnusable(), isSilent && (isSuspect || isReplaced):
-		case !isSuspect:
-			if confirmed[index] = 0; isSilent {
-				slowHosts = append(slowHosts, host)
-			}
-		default:
-			probes.Go(func() {
-				if _, err := backlogMethod.Call(ctx, s.config.Transport, host, backlogRequest{}); err == nil {
-					confirmed[index] = 0
-				}
-			})
+			confirmed = append(confirmed, host)
+		case isSuspect:
+			confirmed, suspectHosts = append(confirmed, host), append(suspectHosts, host)
+		case isSilent:
+			slowHosts = append(slowHosts, host)
 		}
 	}
-	probes.Wait()
-	confirmed = subtractHosts(confirmed, 0)
+	confirmed = subtractHosts(confirmed, r.listResponsiveHosts(suspectHosts)...)
 	// Of two slow replicas one goes, which makes room for a replacement.
 	if len(slowHosts) > 0 && len(subtractHosts(record.ListCompleteHosts(), confirmed...)) > minStableReplicaCount {
 		confirmed = append(confirmed, slowHosts[0])
 	}
 	return confirmed
+}
+
+func (r *round) countStableAcknowledgements(record diskrecord.Record) int {
+	return len(filterHosts(record.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return r.device.store.isStable(host) && r.getDelivery(replica).isAcknowledged
+	}))
+}
+
+// listResponsiveHosts returns the hosts that answer a fresh request within confirmationTimeout.
+func (r *round) listResponsiveHosts(hosts []ids.HostID) []ids.HostID {
+	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
+	defer cancel()
+	responsive := make([]ids.HostID, len(hosts))
+	var probes sync.WaitGroup
+	for index, host := range hosts {
+		probes.Go(func() {
+			if _, err := backlogMethod.Call(ctx, r.device.store.config.Transport, host, backlogRequest{}); err == nil {
+				responsive[index] = host
+			}
+		})
+	}
+	probes.Wait()
+	return subtractHosts(responsive, 0)
 }
 
 // updateRecord reads the record if it may be outdated, and commits the removal of failed

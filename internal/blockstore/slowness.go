@@ -3,6 +3,8 @@ package blockstore
 import (
 	"sync"
 	"time"
+
+	"evac/internal/slidingwindow"
 )
 
 // A late replica is replaced because another host is expected to be faster. When all disks are slow
@@ -17,34 +19,22 @@ const (
 
 // slownessMeter covers the rounds of all devices of a host. It is safe for concurrent use.
 type slownessMeter struct {
-	mu sync.Mutex
-	// The peaks are those of the current and of the previous half of slownessLifetime.
-	peakTickCount, previousPeakTickCount int
-	periodEnd                            time.Time
+	mu         sync.Mutex
+	tickCounts slidingwindow.Peak
 }
 
 // recordRound takes the ticks until the first acknowledgement of a round.
 func (m *slownessMeter) recordRound(tickCount int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.expirePeaksLocked()
-	m.peakTickCount = max(m.peakTickCount, tickCount)
+	m.tickCounts.AdvancePeriod(slownessLifetime / 2)
+	m.tickCounts.Current = max(m.tickCounts.Current, tickCount)
 }
 
 // extendTickLimit returns limit, or more if even the fastest replicas have been slow.
 func (m *slownessMeter) extendTickLimit(limit int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.expirePeaksLocked()
-	return max(limit, min(slownessFactor*max(m.peakTickCount, m.previousPeakTickCount), int(slownessLifetime/roundTickInterval)))
-}
-
-func (m *slownessMeter) expirePeaksLocked() {
-	const period = slownessLifetime / 2
-	if excess := time.Since(m.periodEnd); excess >= 0 {
-		if m.previousPeakTickCount = m.peakTickCount; excess > period {
-			m.previousPeakTickCount = 0
-		}
-		m.peakTickCount, m.periodEnd = 0, time.Now().Add(period)
-	}
+	m.tickCounts.AdvancePeriod(slownessLifetime / 2)
+	return max(limit, min(slownessFactor*m.tickCounts.GetMax(), int(slownessLifetime/roundTickInterval)))
 }

@@ -3,6 +3,8 @@ package transport
 import (
 	"sync"
 	"time"
+
+	"evac/internal/slidingwindow"
 )
 
 const (
@@ -18,26 +20,21 @@ const (
 // receiveBudget divides the memory for received data among a transport's streams. Credit cannot be
 // revoked, so an idle stream keeps what it has but is not counted.
 type receiveBudget struct {
-	mu          sync.Mutex
-	periodStart time.Time
-	periodIndex uint64
-	// currentCount and previousCount count the streams that were active in the last two periods.
-	currentCount, previousCount int
+	mu                 sync.Mutex
+	periodIndex        uint64
+	activeStreamCounts slidingwindow.Peak
 }
 
 // recordActivity counts a stream once per period. lastPeriodIndex belongs to the stream.
 func (b *receiveBudget) recordActivity(lastPeriodIndex *uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if elapsed := time.Since(b.periodStart); elapsed >= activityPeriod {
-		b.periodStart, b.periodIndex = time.Now(), b.periodIndex+1
-		if b.previousCount, b.currentCount = b.currentCount, 0; elapsed >= 2*activityPeriod {
-			b.previousCount = 0
-		}
+	if b.activeStreamCounts.AdvancePeriod(activityPeriod) {
+		b.periodIndex++
 	}
 	if *lastPeriodIndex != b.periodIndex {
 		*lastPeriodIndex = b.periodIndex
-		b.currentCount++
+		b.activeStreamCounts.Current++
 	}
 }
 
@@ -45,5 +42,5 @@ func (b *receiveBudget) recordActivity(lastPeriodIndex *uint64) {
 func (b *receiveBudget) getShare(windowBytes int) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max((sharedReceiveBytes+windowBytes)/max(b.currentCount, b.previousCount, 1), minReceiveShareBytes)
+	return max((sharedReceiveBytes+windowBytes)/max(b.activeStreamCounts.GetMax(), 1), minReceiveShareBytes)
 }
