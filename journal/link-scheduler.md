@@ -93,8 +93,20 @@ restored but grows as usual, so that a wrong verdict meets an emptier queue. Tra
 All 180 timings of two collapses end within 0.8 to 1.3 of the link rate, and the migration fills the link.
 
 The same review found that a [preemption](cutover-contention.md) lowered the throughput, which the estimator took for the link rate: 0.06
-after a delay of 300 ms, against 0.93 without a preemption. Intervals with suspended flows are now ignored.
+after a delay of 300 ms, against 0.93 without a preemption. Intervals with suspended flows no longer lower the rate.
 
-Not solved: a latency to all peers that keeps varying by more than 3 ms, slower than an interval, still counts as a queue.
+**The pause alone (8e88010) was not enough either.** A second review, with the same kind of model:
+
+| Case | Result | Rule now |
+|---|---|---|
+| Guest writes, which are unpaced, fill a collapsed link for 3 s | 10 times the link rate | The pause counts only if the throughput falls below 0.7 of the earlier rate. The latency is revoked unless the throughput of the next 5 s is 1.25 times that of the pause. |
+| A collapse to 5% under 8 flows, whose backlog outlasts the pause | 20 times | The pause counts only while requests wait for it. |
+| Preemptions for 400 of every 500 ms | The estimate froze, at 0.09 or at 10 times | They block only decreases, and only for 0.6 s. |
+
+All three now end within 1.13 of the link rate. The lesson of both rounds is that a rule which raises a baseline needs a way back
+that does not depend on the queue draining. The review also noticed that I had overwritten a test file; the test is restored.
+
+Not solved: a latency to all peers that keeps varying by more than 3 ms, slower than an interval, still counts as a queue. So does
+a rise while unpaced traffic takes over 70% of the link.
 
 A shorter lifetime of the baselines was not tried, because a long saturated transfer would then absorb its own queue.

@@ -28,6 +28,8 @@ const (
 	maxGrowth    = 0.5
 	// increaseHoldoff follows each decrease.
 	increaseHoldoff = 300 * time.Millisecond
+	// maxSuspendedIntervalCount spans one preemption. Later intervals may lower the rate again.
+	maxSuspendedIntervalCount = int(maxPreemptionDuration/(roundsPerInterval*probeInterval)) + 1
 	// estimateLifetime is how long a reduced rate is kept when no traffic is limited by it.
 	estimateLifetime = 10 * time.Second
 	// averageTimeConstant spans several cycles of decrease and increase.
@@ -44,6 +46,8 @@ type observation struct {
 	wasExhausted bool
 	// wasSuspended reports whether grants were withheld, so that the throughput is not the link rate.
 	wasSuspended bool
+	// hasWaiters reports whether a request is pending at the end of the interval.
+	hasWaiters bool
 }
 
 // estimator derives the link rate from the fact that a link with a standing queue is fully used:
@@ -63,6 +67,8 @@ type estimator struct {
 	byteCounts     [2]int // per direction, since intervalStart
 	pacedByteCount int
 
+	// suspendedIntervalCount counts the consecutive intervals with observation.wasSuspended.
+	suspendedIntervalCount int
 	// drainedTime is when the queue that caused the last decrease is gone from the probes.
 	drainedTime time.Time
 	// confirmedTime is the last time at which the link or the rate limited the traffic.
@@ -87,9 +93,14 @@ func (e *estimator) startInterval(now time.Time) {
 	e.intervalStart, e.byteCounts, e.pacedByteCount = now, [2]int{}, 0
 }
 
-// getNoiseDelay returns the highest delay that is no evidence of a queue.
-func (e *estimator) getNoiseDelay() time.Duration {
-	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay)
+// getNoiseDelay returns the highest delay that is no evidence of a queue at rate. On a very slow link,
+// that is the transmission time of one quantum.
+func (e *estimator) getNoiseDelay(rate float64) time.Duration {
+	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minQuantumBytes/rate*float64(time.Second)))
+}
+
+func (e *estimator) getThroughput(now time.Time) float64 {
+	return float64(max(e.byteCounts[Egress], e.byteCounts[Ingress])) / now.Sub(e.intervalStart).Seconds()
 }
 
 // updateRate evaluates the interval. It returns the time for which grants must stop to drain the queue.
@@ -98,14 +109,16 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	if observed.wasExhausted {
 		e.confirmedTime = now
 	}
-	if !observed.hasDelay || observed.wasSuspended || e.intervalStart.Before(e.drainedTime) {
+	if e.suspendedIntervalCount++; !observed.wasSuspended {
+		e.suspendedIntervalCount = 0
+	}
+	if !observed.hasDelay || e.intervalStart.Before(e.drainedTime) {
 		return 0
 	}
-	throughput := float64(max(e.byteCounts[Egress], e.byteCounts[Ingress])) / now.Sub(e.intervalStart).Seconds()
-	// On a very slow link, the transmission of one quantum is not a standing queue.
-	threshold := max(e.getNoiseDelay(), time.Duration(minQuantumBytes/e.rate*float64(time.Second)))
+	throughput, threshold := e.getThroughput(now), e.getNoiseDelay(e.rate)
+	isThroughputValid := !observed.wasSuspended || e.suspendedIntervalCount > maxSuspendedIntervalCount
 	switch {
-	case observed.standingDelay > threshold:
+	case observed.standingDelay > threshold && isThroughputValid:
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
 		drainDuration = min(observed.latestDelay, maxDrainDuration)

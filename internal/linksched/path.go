@@ -29,6 +29,7 @@ type path struct {
 
 	baseline, nextBaseline time.Duration // zero until the first reply
 	baselineTime           time.Time
+	previousBaseline       time.Duration // before the last raiseBaselines
 	// isCalibrated is set once the path was sampled without evidence of a local queue. Before that,
 	// the baseline may include the queue and would hide it.
 	isCalibrated bool
@@ -112,8 +113,16 @@ func (t *pathTable) getBaseline(peer ids.HostID) time.Duration {
 // raiseBaselines may overestimate, because the next shorter round trip lowers a baseline again.
 func (t *pathTable) raiseBaselines(latency time.Duration) {
 	for _, p := range t.rotation {
-		if p.baseline != 0 {
-			p.baseline, p.nextBaseline = p.baseline+latency, p.nextBaseline+latency
+		if p.baseline != 0 && latency > 0 {
+			p.previousBaseline, p.baseline, p.nextBaseline = p.baseline, p.baseline+latency, p.nextBaseline+latency
+		}
+	}
+}
+
+func (t *pathTable) restoreBaselines() {
+	for _, p := range t.rotation {
+		if p.previousBaseline != 0 {
+			p.baseline, p.nextBaseline = min(p.baseline, p.previousBaseline), min(p.nextBaseline, p.previousBaseline)
 		}
 	}
 }

@@ -89,12 +89,16 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 		b := &s.buckets[direction]
 		observed.wasExhausted = observed.wasExhausted || b.wasExhausted
 		observed.wasSuspended = observed.wasSuspended || b.wasSuspended
+		observed.hasWaiters = observed.hasWaiters || len(b.waiters) > 0
 		b.wasExhausted, b.wasSuspended = false, slices.ContainsFunc(b.waiters, (*Flow).isSuspendedLocked)
 	}
 	// Paced traffic that a too low estimate starves must still be able to raise it.
 	isMeasurable = isMeasurable || observed.wasExhausted
 	observed.wasSuspended = observed.wasSuspended || s.latencyDetector.isPausing()
-	s.paths.raiseBaselines(s.latencyDetector.recordInterval(observed, s.estimator.getNoiseDelay()))
+	if s.latencyDetector.recordThroughput(s.estimator.getThroughput(now)) {
+		s.paths.restoreBaselines()
+	}
+	s.paths.raiseBaselines(s.latencyDetector.recordInterval(now, observed, &s.estimator))
 	if s.latencyDetector.isPausing() {
 		s.applyRateLocked(now, (roundsPerInterval+1)*probeInterval)
 	} else if isMeasurable {

@@ -47,6 +47,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 		sentPerPeer:      map[ids.HostID]int64{},
 		preemptionCounts: map[ids.HostID]int{},
 	}
+	s.latencyDetector.initialRate = s.estimator.rate
 	for direction := range s.buckets {
 		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}
 	}
