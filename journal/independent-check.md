@@ -33,6 +33,8 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 12 | fd4106a | 11 machines | A rehearsal: 2 revocations, gateway freezes and restarts, a partition, 2 power losses; 98 migrations, 26 restarts | Passed. Pause p99 129 ms of 34. |
 | 13 | 01b2ab7 | 11 machines | Full schedule; 160 migrations, 67 restarts | Passed. Pause p99 179 ms of 98. Three VMs and 8 catalog shards waited for the withheld host (C). |
 | 14 | 80b5179 | 11 machines | Full schedule, and faults around the failure timeout; 184 migrations, 75 restarts | **Failed.** Pause p99 204 ms of 116 (H). Nine VMs and 10 catalog shards waited for the withheld host (C). All else held. |
+| 15 | 90c95fb | 11 machines | As run 14, but operated by the product's author; 190 migrations, 82 restarts | Passed. Pause p99 107 ms of 119. |
+| 16 | 2f7e35e | 11 machines of half the size | A shorter schedule with 9 VMs; 134 migrations, 34 restarts | Passed. Pause p99 196 ms of 123 (I). |
 
 Runs 11 to 13 used the same clients and checker. Another reader, who wrote a few small fixes of the product before
 them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
@@ -43,6 +45,16 @@ Run 14 is the first with the [suspension of addresses](failover-time.md). A thir
 reused the scripts of run 13 and added faults that end while an address may be suspended. Four freezes of 2 s, one of 3 s
 and a partition of 2.5 s restarted nothing. A freeze of 4.2 s restarted 2 VMs of its host, and a partition of 5 s
 restarted 4. No instance answered after its successor. The slowest restart after a host failure fell from 8.6 to 5.4 s.
+
+Run 15 had the machines and the schedule of run 14, and unchanged clients and checker. The product's author operated it,
+so it is not independent. It had no violation in 473,396 writes and 1,438,956 reads. The pause was 45 ms at p50, 107 ms at
+p99 and at most 135 ms, and no migration used post-copy. Each restart had its event, and the slowest took 5.5 s.
+
+Run 16 was operated by a model that wrote none of the product and did not read it. It rebuilt the schedule from the page,
+and left the clients and the checker unchanged. The budget allowed one attempt, which used 2.5 core-hours, so agents had one
+vCPU instead of two and the load was halved beforehand. The withheld host and the short partitions were left out, and the
+creates past capacity came first. Random migrations between the faults raised the sample above 100. The scripts had one
+rehearsal in namespaces, with an earlier build and a light load, which passed.
 
 **A. The client's fault.** After a reconnect each writer read all its 256 blocks before it wrote. That took 20 s on the
 overloaded machine, and no write was attempted. A writer now reads each block just before it overwrites it, and sweeps
@@ -80,6 +92,13 @@ Each time the longest gap was the one across the cutover, not one of the five af
 explain them, as D supposed. The remaining 66 to 106 ms were spent outside the source's pause; page faults before the
 first reply and waiting for the two vCPUs are the suspects, and neither was measured. With 179 ms in run 13, the p99 on
 these machines is at the limit. The run was not repeated.
+
+**I. A narrow pass on one vCPU.** The longest measured gaps were 214, 196, 187 and 182 ms, each across the cutover of a
+requested move; their sources measured 117, 102, 107 and 125 ms. Only the first used post-copy, so post-copy alone does not
+explain the 57 to 97 ms outside the source's pause. Waiting for the CPU is the suspect: the agents' CPU pressure was 34 to
+43% over the run, but it was not measured at those cutovers. A second gap over 200 ms would have failed the run. During
+notices and shutdowns the longest was 131 ms. Machines, load and commit all differ from run 15, so 107 and 196 ms are no
+measurement of a regression.
 
 ## Deployment page
 
