@@ -140,3 +140,16 @@ One run each with seed 1201:
 
 Steal does not explain `mixed-hosts`. The host with 40 Gbit/s sent its largest VM last, alone, to a target with 25 Gbit/s,
 so its link was 57% busy for the last 5.6 s. At its earlier 93% the ratio would have been about 1.22. Nothing was changed.
+
+## Runs at 2f7e35e
+
+Seed 1441, on 32 cores while `short-notice` ran beside them. All passed, as they had with seed 1341 at 90c95fb.
+
+| Scenario | Restart, s | Pause p99, ms | Longest write of a stationary VM |
+|---|---|---|---|
+| `faults`; 22 stale writes and 1,463 stale packets rejected | 5.6 | 55 | 6.3 s |
+| `last-copy` | 4.7 | 99 | 1.7 s |
+| `repeated-waves` | 4.5 | 139 | 1.7 s |
+| `capacity` | | 30 | 44 ms |
+| `missed-deadline`; 57% live | | 22 | 50 ms |
+| `smoke` | | 15 | 72 ms |

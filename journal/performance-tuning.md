@@ -267,3 +267,37 @@ regression, but does not explain the longer pauses either; the hypervisor's shar
 heap growth (7a1b138), and rebuilds, which now journal while they receive and start during the migration. The slow disk writes point at the last.
 
 `hot-writers` with seed 1204, unchanged and alone on the 32 cores, passed with a ratio of 1.14 and a pause p99 of 23 ms.
+
+## Runs at 90c95fb and 2f7e35e
+
+[cutover-contention.md](cutover-contention.md) traces the regression above. On a machine of their own, alternating with the
+baseline; "wait" is the total time that the vCPUs waited for the hypervisor. Every VM stayed live, without a violation.
+
+| Scenario | Seeds | Commit | Ratio | Pause p99, ms | Disk write p99, ms | Wait, s | Passed |
+|---|---|---|---|---|---|---|---|
+| `full-size` | 1371 to 1373 | 1e610ff | 1.25, 1.14, 1.19 | 36, 36, 49 | 66, 37, 54 | 38, 7, 35 | 3 |
+| | | 90c95fb | 1.19, 1.42, 1.13 | 32, 54, 40 | 29, 44, 33 | 34, 127, 9 | **2** |
+| `full-size` | 1451 to 1453 | 1e610ff | 2.53, 1.92, 1.41 | 1,920, 104, 49 | 12,358, 1,040, 109 | 849, 810, 283 | 0 |
+| | | 2f7e35e | 1.91, 1.84, 1.18 | 57, 52, 53 | 87, 69, 44 | 808, 926, 88 | **0** |
+| `hot-writers` | 1431 to 1433 | 1e610ff | 1.13, 1.27, 1.15 | 112, 29, 36 | 7, 55, 8 | 5, 513, 4 | 3 |
+| | | 8e88010 | 1.13, 1.17, 1.13 | 21, 82, 24 | 6, 38, 7 | 4, 364, 4 | 3 |
+| `wave` | 1451 to 1453 | 1e610ff | 0.93, 0.93, 0.92 | 248, 162, 121 | 90, 49, 70 | 119, 68, 415 | 0 |
+| | | 2f7e35e | 0.104, 0.118, 0.108 | 47, 39, 50 | 193, 264, 161 | 44, 14, 54 | 3 |
+| `wave-cold` | 1411 to 1413 | 1e610ff | 1.17, 1.25, 1.17 | 118, 101, 116 | 92, 84, 109 | 55, 19, 36 | 0 |
+| | | 90c95fb | 1.17, 1.16, 1.17 | 65, 54, 94 | 22, 18, 33 | 19, 9, 51 | 3 |
+
+The ratio of `full-size` follows the wait in both builds. **There is no gain over the baseline** in it, although the baseline's drill
+lets the hypervisor reclaim touched memory.
+
+Four drills at once, at 2f7e35e with seeds 1441 to 1443:
+
+| Scenario | Ratio | Pause p99, ms | Ratio at 90c95fb, seeds 1351 to 1353 |
+|---|---|---|---|
+| `link-collapse` | 1.200, 1.193, 1.198 | 70, 49, 75 | 1.207, 1.208, 1.212 |
+| `dirty-jump` | 1.156, 1.144, 1.145 | 26, 31, 35 | 1.137, 1.134, 1.143 |
+| `uneven-vms` | 1.150, 1.148, 1.143 | 34, 29, 27 | 1.150, 1.138, 1.153 |
+| `mixed-hosts` | 1.223, 1.214, **1.263** | 47, 45, 37 | **1.252**, 1.201, 1.188 |
+
+In the run with 1.263, the host with 40 Gbit/s sent its two largest VMs last, each to a target with 25 Gbit/s, and the last one had
+the link to itself for 1.7 s. Small VMs go first because that saves the most under a deadline. Sending the largest first when everything
+fits was not tried.
