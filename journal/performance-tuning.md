@@ -285,6 +285,9 @@ baseline; "wait" is the total time that the vCPUs waited for the hypervisor. Eve
 | | | 2f7e35e | 0.104, 0.118, 0.108 | 47, 39, 50 | 193, 264, 161 | 44, 14, 54 | 3 |
 | `wave-cold` | 1411 to 1413 | 1e610ff | 1.17, 1.25, 1.17 | 118, 101, 116 | 92, 84, 109 | 55, 19, 36 | 0 |
 | | | 90c95fb | 1.17, 1.16, 1.17 | 65, 54, 94 | 22, 18, 33 | 19, 9, 51 | 3 |
+| `wave-cold` | 1451 to 1453 | 1e610ff | 1.28, 1.17, 1.18 | 148, 145, 130 | 135, 122, 71 | 205, 45, 11 | 0 |
+| | | 2f7e35e | 1.18, 1.16, 1.17 | 54, 46, 65 | 95, 15, 21 | 238, 11, 8 | 3 |
+| `full-size`, on another machine after the failed series, not alternating | 1441 to 1443 | 2f7e35e | 1.25, 1.20, 1.13 | 31, 31, 23 | 47, 40, 22 | 126, 7, 6 (steal) | 3 |
 
 The ratio of `full-size` follows the wait in both builds. **There is no gain over the baseline** in it, although the baseline's drill
 lets the hypervisor reclaim touched memory.

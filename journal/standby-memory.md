@@ -201,3 +201,28 @@ at its best and a full link, the ratio would be 0.63 to 0.75.
 Loading from the file after the cutover would free the source after the working set. It was not built: a page
 that then fails its hash, or a read error, has no other copy, and a bad copy would cost the VM instead of time.
 Verifying the file before the source leaves takes the same reads as loading it.
+
+## Runs at 90c95fb and 2f7e35e
+
+Three seeds each, alternating, on 32 cores.
+
+| Case | Commit | Figure | Standby | `--no-standby` |
+|---|---|---|---|---|
+| `wave` | 2f7e35e | Ratio | 0.092, 0.090, 0.090 | 0.918, 0.917, 0.922 |
+| | | Pause p99, ms | 51, 84, 69 | 45, 45, 43 |
+| | | Quiet p99, ms | 3.6, 4.1, 4.8 | 4.1, 3.7, 3.5 |
+| | | Disk write p99, ms | 181, 184, 84 | 18, 22, 22 |
+| `wave`, two pairs | 90c95fb | Ratio; quiet p99, ms | 0.093, 0.085; 4.7, 2.6 | 0.914, 0.916; 3.0, 3.2 |
+| | | Disk write p99, ms | 52, 30 | 13, 14 |
+| `short-notice` | 2f7e35e | Live; seconds | All; 17.7, 15.2, 17.6 | 0.34, 0.34, 0.36 |
+| `full-size`, first move | 5cf2102, 90c95fb | Ratio | 1.04, 1.07, 1.05 | 1.15, 1.12, 1.11 |
+| | | Quiet p99, ms | 1.91, 1.96, 1.57 | 1.96, 2.01, 1.86 |
+| Every page hot | 90c95fb | Seconds | 13.18, 13.23, 13.17 | 13.23, 13.28, 13.28 |
+| Notice after boot | 90c95fb | Seconds | 13.20, 13.17, 13.12 | 13.13, 13.12, 13.10 |
+
+The disk write p99 of `wave` has ranged from 29 to 264 ms over several commits. The 42 first fills share one disk with every replica
+there, which is the likely cause; it was not traced.
+
+The first `wave` failed `max_refused_placements`. Its seed fills the fleet to 94% of the memory outside the reserve, and the six VMs of
+16 GiB are created last. One found at most 15.5 GiB on any host. The refusal was correct, and the same seed without standby happened to fit.
+Even spreading is what keeps each host's evacuation short, so it stays. Moving a small VM to make room was not built.
