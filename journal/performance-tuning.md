@@ -304,3 +304,7 @@ Four drills at once, at 2f7e35e with seeds 1441 to 1443:
 In the run with 1.263, the host with 40 Gbit/s sent its two largest VMs last, each to a target with 25 Gbit/s, and the last one had
 the link to itself for 1.7 s. Small VMs go first because that saves the most under a deadline. Sending the largest first when everything
 fits was not tried.
+
+`hot-writers` at 2f7e35e, alone, with seeds 1441 to 1443, **failed two of three runs**: ratios 1.14, 1.38 and 1.21, and a pause p99 of 29, 367
+and 377 ms. Every VM stayed live. CPU steal was 8, 3,026 and 1,737 s, and the failed runs had a request p99 of 31 to 42 ms before the
+notice, against 2. Steal is thus the likely cause, but no baseline ran beside them.
