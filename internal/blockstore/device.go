@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -109,6 +110,7 @@ func (d *Device) Close() {
 // WriteAt returns nil when data is durable on every replica. It does not retain data.
 func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if err := cmp.Or(d.validateRange(data, offset), d.Err()); err != nil {
+		d.store.countStaleWrites(len(data)/blockSize, err)
 		return err
 	}
 	var writes []pendingWrite
@@ -187,6 +189,10 @@ func (d *Device) run() {
 	if d.ctx.Err() == nil {
 		s.config.Logger.Warn("block device failed", "disk", d.disk, "epoch", d.epoch, "error", err)
 		d.cancel(err)
+		unsent, _, _ := d.takeRequests(math.MaxInt)
+		for _, write := range unsent {
+			s.countStaleWrites(len(write.data)/blockSize, err)
+		}
 		close(d.failed)
 	}
 	unregister()

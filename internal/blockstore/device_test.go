@@ -49,6 +49,36 @@ func TestStaleOwnerCanNeitherWriteNorRead(t *testing.T) {
 	})
 }
 
+func TestWritesBehindFencedReadAreCounted(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 5}, func(t *testing.T, c *testCluster) {
+		stale := c.attachDisk(4, 1)
+		c.writeBlock(stale, 0, 1)
+		current := c.attachDisk(5, 7)
+		setReplicasBlocked := func(isBlocked bool) {
+			for host := range hostNumber(3) {
+				c.setBlocked(4, host+1, isBlocked)
+			}
+		}
+		setReplicasBlocked(true)
+		results := make(chan error, 2)
+		go func() { results <- stale.ReadAt(t.Context(), makeBlock(0), 0) }()
+		time.Sleep(time.Millisecond)
+		go func() { results <- stale.WriteAt(t.Context(), make([]byte, 2*blockSize), 0) }()
+		time.Sleep(time.Millisecond)
+		setReplicasBlocked(false)
+		requireError(t, <-results, ErrStaleEpoch)
+		requireError(t, <-results, ErrStaleEpoch)
+		<-stale.Failed()
+		requireError(t, stale.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
+		for host, expected := range map[hostNumber]int64{1: 0, 2: 0, 3: 0, 4: 3} {
+			if count := c.hosts[host].store.GetUsage().StaleWritesRejected; count != expected {
+				t.Errorf("host %d counted %d stale writes, expected %d", host, count, expected)
+			}
+		}
+		c.requireBlock(current, 0, 1)
+	})
+}
+
 func TestCrashOfReplicaStallsWritesBriefly(t *testing.T) {
 	// Host 1 also leads the group.
 	for _, crashed := range []hostNumber{1, 2} {

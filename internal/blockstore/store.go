@@ -71,7 +71,8 @@ type Usage struct {
 	CapacityBytes, UsedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order.
 	Replicas []ids.VMID
-	// StaleWritesRejected counts the block writes of superseded owners that replicas rejected.
+	// StaleWritesRejected counts the block writes of superseded owners that this host rejected: as a
+	// replica, or as the owner after it had met the fence or read a later record.
 	StaleWritesRejected int64
 	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
 	CorruptBlocksRepaired int64
@@ -255,4 +256,11 @@ func (s *Store) proposeCommand(ctx context.Context, disk ids.VMID, command diskr
 	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
 	defer cancel()
 	return diskrecord.Type.Propose(ctx, s.config.Groups, disk, command)
+}
+
+// countStaleWrites adds blockCount to Usage.StaleWritesRejected if err matches ErrStaleEpoch.
+func (s *Store) countStaleWrites(blockCount int, err error) {
+	if errors.Is(err, ErrStaleEpoch) {
+		s.staleWriteCount.Add(int64(blockCount))
+	}
 }
