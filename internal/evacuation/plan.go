@@ -68,12 +68,6 @@ func BuildPlan(transfers []Transfer, linkBytesPerSecond int64, timeToDeadline ti
 		}
 	}
 	plan.Duration = EstimateDuration(plan.Bytes, linkBytesPerSecond)
-	// With time to spare, largest first leaves only a small VM alone on the link at the end.
-	if len(plan.AtRisk) == 0 && timeToDeadline/2 > plan.Duration {
-		slices.SortStableFunc(plan.Saved, func(a, b Transfer) int {
-			return cmp.Or(cmp.Compare(b.Priority, a.Priority), compareStarted(a, b), cmp.Compare(b.Bytes, a.Bytes))
-		})
-	}
 	return plan
 }
 
