@@ -188,7 +188,8 @@ func (e *Evacuator) advanceEvacuation() bool {
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
-	saved = sortArrivingLast(sortLoadedFirst(e.sortCriticalFirst(e.startLoads(saved, plan, deadline))))
+	saved = e.startLoads(saved, plan, deadline)
+	saved = sortArrivingLast(sortLoadedFirst(e.sortCriticalFirst(saved, plan, timeToDeadline)))
 	e.reviewLeadTransfer(instances, plan)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	e.isLinkUnclaimed = e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan)

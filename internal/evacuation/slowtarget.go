@@ -2,6 +2,7 @@ package evacuation
 
 import (
 	"slices"
+	"time"
 
 	"evac/internal/supervisor"
 )
@@ -14,8 +15,8 @@ type cappedTransfer struct {
 	targetRate int64
 }
 
-// sortCriticalFirst keeps the order of waiting otherwise.
-func (e *Evacuator) sortCriticalFirst(waiting []supervisor.InstanceStatus) []supervisor.InstanceStatus {
+// sortCriticalFirst moves the instance that findCriticalTransfer selects to the front of waiting.
+func (e *Evacuator) sortCriticalFirst(waiting []supervisor.InstanceStatus, plan Plan, timeToDeadline time.Duration) []supervisor.InstanceStatus {
 	linkRate := e.Link.GetAverageRate()
 	transfers := make([]cappedTransfer, len(waiting))
 	for index, instance := range waiting {
@@ -24,7 +25,7 @@ func (e *Evacuator) sortCriticalFirst(waiting []supervisor.InstanceStatus) []sup
 		transfers[index] = cappedTransfer{instance.Record.Spec.Priority, estimateTransferBytes(instance, linkRate), member.LinkBytesPerSecond}
 	}
 	index, ok := findCriticalTransfer(transfers, linkRate)
-	if !ok {
+	if !ok || len(plan.AtRisk) > 0 || !canReorder(transfers, plan.Bytes, timeToDeadline) {
 		return waiting
 	}
 	return slices.Concat(waiting[index:index+1], waiting[:index], waiting[index+1:])
@@ -50,4 +51,12 @@ func findCriticalTransfer(waiting []cappedTransfer, linkRate int64) (criticalInd
 		}
 	}
 	return criticalIndex, ok
+}
+
+// canReorder reports whether planBytes fit before the deadline even at the rate of the slowest
+// target. Otherwise only smallest first is certain to save the most VMs.
+func canReorder(waiting []cappedTransfer, planBytes int64, timeToDeadline time.Duration) bool {
+	return !slices.ContainsFunc(waiting, func(transfer cappedTransfer) bool {
+		return transfer.targetRate > 0 && EstimateDuration(planBytes, transfer.targetRate) > timeToDeadline-StopMargin
+	})
 }

@@ -2,6 +2,7 @@ package evacuation
 
 import (
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -42,4 +43,13 @@ func TestNoTransferIsCriticalWithoutSlowerTarget(t *testing.T) {
 			t.Fatalf("transfer %d of %+v is critical", index, waiting)
 		}
 	})
+}
+
+func TestReorderingNeedsTimeForSlowestTarget(t *testing.T) {
+	waiting := []cappedTransfer{{0, 100, 0}, {0, 200, 10}, {0, 600, 25}}
+	for timeToDeadline, expected := range map[time.Duration]bool{100 * time.Second: false, 101 * time.Second: true} {
+		if actual := canReorder(waiting, 900, timeToDeadline); actual != expected {
+			t.Errorf("canReorder is %t with %v left, expected %t", actual, timeToDeadline, expected)
+		}
+	}
 }
