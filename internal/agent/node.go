@@ -167,7 +167,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, diskDirectory), CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
-		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes,
+		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"evac/internal/blockstore/replicastore"
+	"evac/internal/failpoint"
 	"evac/internal/ids"
 	"evac/internal/linksched"
 	"evac/internal/liveness"
@@ -73,6 +74,7 @@ type testHost struct {
 	// The file systems are separate so that a rollback of replicas is invisible to Raft.
 	groupFS, diskFS   *vfs.MemFS
 	isStalled, isFull atomic.Bool
+	failpoints        failpoint.Set
 
 	store     *Store
 	groups    *multiraft.Node
@@ -183,7 +185,7 @@ func (c *testCluster) startHost(number hostNumber) {
 	config := Config{
 		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
 		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
-		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory,
+		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints,
 		RankHosts: func(_ context.Context, _ ids.VMID, _ int64, keep []ids.HostID) []ids.HostID {
 			return rankHosts(directory, keep)
 		},

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +110,6 @@ func (d *Device) Close() {
 // WriteAt returns nil when data is durable on every replica. It does not retain data.
 func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if err := cmp.Or(d.validateRange(data, offset), d.Err()); err != nil {
-		d.store.countStaleWrites(len(data)/blockSize, err)
 		return err
 	}
 	var writes []pendingWrite
@@ -189,10 +188,6 @@ func (d *Device) run() {
 	if d.ctx.Err() == nil {
 		s.config.Logger.Warn("block device failed", "disk", d.disk, "epoch", d.epoch, "error", err)
 		d.cancel(err)
-		unsent, _, _ := d.takeRequests(math.MaxInt)
-		for _, write := range unsent {
-			s.countStaleWrites(len(write.data)/blockSize, err)
-		}
 		close(d.failed)
 	}
 	unregister()
@@ -216,6 +211,9 @@ func (d *Device) serveRounds() error {
 		batch := buildBatch(writes, previous)
 		start := time.Now()
 		if err := d.replicateBatch(batch, len(writes) > 0); err != nil {
+			if len(writes) == 0 && d.mustAttemptStaleWrite(err) {
+				continue // round stays open, so its reads end only with the device.
+			}
 			return err
 		}
 		for _, write := range writes {
@@ -231,6 +229,12 @@ func (d *Device) serveRounds() error {
 		}
 	}
 	return d.Err()
+}
+
+// mustAttemptStaleWrite reports whether a failpoint keeps the device running despite err, until a
+// replica has rejected one of its writes. The device then acts like an owner that has not seen err.
+func (d *Device) mustAttemptStaleWrite(err error) bool {
+	return errors.Is(err, ErrStaleEpoch) && d.store.config.Failpoints.IsHoldingStaleInstances()
 }
 
 // computeMaxBatchBlockCount takes the link rate in bytes per second, or zero if it is unlimited.

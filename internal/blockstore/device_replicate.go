@@ -290,6 +290,9 @@ func (r *round) updateRecord() error {
 	}
 	r.needsRefresh = false
 	if isCurrent, err := d.refreshRecord(); !isCurrent {
+		if len(r.batch.Blocks) > 0 && d.mustAttemptStaleWrite(err) {
+			return nil
+		}
 		return err
 	}
 	for len(r.results) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/blockstore/replicastore"
+	"evac/internal/failpoint"
 )
 
 func TestDeviceReadsItsWritesAndRejectsInvalidRanges(t *testing.T) {
@@ -49,34 +50,31 @@ func TestStaleOwnerCanNeitherWriteNorRead(t *testing.T) {
 	})
 }
 
-func TestWritesBehindFencedReadAreCounted(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 5}, func(t *testing.T, c *testCluster) {
-		stale := c.attachDisk(4, 1)
-		c.writeBlock(stale, 0, 1)
-		current := c.attachDisk(5, 7)
-		setReplicasBlocked := func(isBlocked bool) {
-			for host := range hostNumber(3) {
-				c.setBlocked(4, host+1, isBlocked)
-			}
-		}
-		setReplicasBlocked(true)
-		results := make(chan error, 2)
-		go func() { results <- stale.ReadAt(t.Context(), makeBlock(0), 0) }()
-		time.Sleep(time.Millisecond)
-		go func() { results <- stale.WriteAt(t.Context(), make([]byte, 2*blockSize), 0) }()
-		time.Sleep(time.Millisecond)
-		setReplicasBlocked(false)
-		requireError(t, <-results, ErrStaleEpoch)
-		requireError(t, <-results, ErrStaleEpoch)
-		<-stale.Failed()
-		requireError(t, stale.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
-		for host, expected := range map[hostNumber]int64{1: 0, 2: 0, 3: 0, 4: 3} {
-			if count := c.hosts[host].store.GetUsage().StaleWritesRejected; count != expected {
-				t.Errorf("host %d counted %d stale writes, expected %d", host, count, expected)
-			}
-		}
-		c.requireBlock(current, 0, 1)
-	})
+func TestFailpointMakesStaleOwnerSendWrite(t *testing.T) {
+	for name, readsFirst := range map[string]bool{"after a read": true, "after reading the record": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				stale := c.attachDisk(4, 1)
+				c.writeBlock(stale, 0, 1)
+				current := c.attachDisk(5, 7)
+				requireNoError(t, c.hosts[4].failpoints.Configure(failpoint.StaleInstance, &failpoint.Rule{}))
+				if readsFirst {
+					requireError(t, stale.ReadAt(c.newContext(time.Second), makeBlock(0), 0), context.DeadlineExceeded)
+				} else {
+					for host := range hostNumber(3) {
+						c.setBlocked(4, host+1, true)
+						time.AfterFunc(8*time.Second, func() { c.setBlocked(4, host+1, false) })
+					}
+				}
+				requireError(t, stale.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
+				<-stale.Failed()
+				if !slices.ContainsFunc([]hostNumber{1, 2, 3}, func(host hostNumber) bool { return c.hosts[host].store.GetUsage().StaleWritesRejected > 0 }) {
+					t.Error("no replica has rejected the write")
+				}
+				c.requireBlock(current, 0, 1)
+			})
+		})
+	}
 }
 
 func TestCrashOfReplicaStallsWritesBriefly(t *testing.T) {

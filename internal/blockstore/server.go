@@ -227,7 +227,9 @@ func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, request writeRequ
 	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
 		err = replica.WriteBatch(ctx, request.Version, request.Batch, request.IsComplete)
 	}
-	s.countStaleWrites(len(request.Batch.Blocks), err)
+	if errors.Is(err, ErrStaleEpoch) {
+		s.staleWriteCount.Add(int64(len(request.Batch.Blocks)))
+	}
 	return struct{}{}, err
 }
 

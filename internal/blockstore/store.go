@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/blockstore/replicastore"
+	"evac/internal/failpoint"
 	"evac/internal/ids"
 	"evac/internal/liveness"
 	"evac/internal/membership"
@@ -63,6 +64,8 @@ type Config struct {
 	RankHosts func(ctx context.Context, disk ids.VMID, sizeBytes int64, keep []ids.HostID) []ids.HostID
 	// JournalSegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
 	JournalSegmentBytes int64
+	// Failpoints is nil unless failpoints are enabled.
+	Failpoints *failpoint.Set
 }
 
 // Usage describes the capacity and the counters of a Store.
@@ -71,8 +74,7 @@ type Usage struct {
 	CapacityBytes, UsedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order.
 	Replicas []ids.VMID
-	// StaleWritesRejected counts the block writes of superseded owners that this host rejected: as a
-	// replica, or as the owner after it had met the fence or read a later record.
+	// StaleWritesRejected counts the block writes of superseded owners that replicas rejected.
 	StaleWritesRejected int64
 	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
 	CorruptBlocksRepaired int64
@@ -256,11 +258,4 @@ func (s *Store) proposeCommand(ctx context.Context, disk ids.VMID, command diskr
 	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
 	defer cancel()
 	return diskrecord.Type.Propose(ctx, s.config.Groups, disk, command)
-}
-
-// countStaleWrites adds blockCount to Usage.StaleWritesRejected if err matches ErrStaleEpoch.
-func (s *Store) countStaleWrites(blockCount int, err error) {
-	if errors.Is(err, ErrStaleEpoch) {
-		s.staleWriteCount.Add(int64(blockCount))
-	}
 }

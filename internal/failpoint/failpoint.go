@@ -83,6 +83,9 @@ func (s *Set) Hold(ctx context.Context, name Name, vm, targetHost string, setHel
 	}
 }
 
+// IsHoldingStaleInstances reports whether StaleInstance is armed for every VM.
+func (s *Set) IsHoldingStaleInstances() bool { return s.claimPoint(StaleInstance, "", "") != nil }
+
 func (s *Set) claimPoint(name Name, vm, targetHost string) *armedPoint {
 	if s == nil {
 		return nil

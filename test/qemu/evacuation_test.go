@@ -222,8 +222,7 @@ func TestFrozenInstanceCanNeitherWriteNorSend(t *testing.T) {
 		requireNoError(t, resume())
 		waitUntil(t, "the old guest has met both fences", func() error {
 			var writeCount int64
-			// sourceHost is omitted, because it also counts the writes that it never sent to a replica.
-			for _, host := range []string{"b-1", "c-1", "d-1"} {
+			for _, host := range []string{"a-1", "b-1", "c-1", "d-1"} {
 				writeCount += f.getHost(host).GetDetail().GetStaleWritesRejected()
 			}
 			packetCount := f.getHost(gatewayName).GetDetail().GetStalePacketsRejected()
