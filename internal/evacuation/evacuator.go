@@ -188,8 +188,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
-	saved = e.startLoads(saved, plan, deadline)
-	saved = sortArrivingLast(sortLoadedFirst(e.sortCriticalFirst(saved, plan, timeToDeadline)))
+	saved = sortArrivingLast(sortLoadedFirst(e.startLoads(saved, plan, deadline)))
 	e.reviewLeadTransfer(instances, plan)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	e.isLinkUnclaimed = e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan)
