@@ -43,6 +43,9 @@ type Device struct {
 	ready   chan struct{}
 	failed  chan struct{}
 	stopped chan struct{}
+	// readCtx ends with ctx, or earlier if a failpoint keeps a superseded device running.
+	readCtx     context.Context
+	cancelReads context.CancelCauseFunc
 	// submitted reports new requests, and changed reports a new record or liveness status.
 	submitted, changed workqueue.Signal
 	watches            watchSet
@@ -80,6 +83,7 @@ func (s *Store) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device 
 		submitted: workqueue.NewSignal(), changed: workqueue.NewSignal(),
 	}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	d.readCtx, d.cancelReads = context.WithCancelCause(d.ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.startGoroutineLocked(d.run) {
@@ -212,7 +216,8 @@ func (d *Device) serveRounds() error {
 		start := time.Now()
 		if err := d.replicateBatch(batch, len(writes) > 0); err != nil {
 			if len(writes) == 0 && d.mustAttemptStaleWrite(err) {
-				continue // round stays open, so its reads end only with the device.
+				d.cancelReads(err) // A pending read could block the guest's next write.
+				continue
 			}
 			return err
 		}

@@ -291,6 +291,9 @@ func (r *round) updateRecord() error {
 	r.needsRefresh = false
 	if isCurrent, err := d.refreshRecord(); !isCurrent {
 		if len(r.batch.Blocks) > 0 && d.mustAttemptStaleWrite(err) {
+			for _, state := range r.deliveries {
+				state.isAcknowledged = false // A replica may have acknowledged the batch before it was fenced.
+			}
 			return nil
 		}
 		return err

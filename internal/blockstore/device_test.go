@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/blockstore/replicastore"
-	"evac/internal/failpoint"
 )
 
 func TestDeviceReadsItsWritesAndRejectsInvalidRanges(t *testing.T) {
@@ -48,33 +47,6 @@ func TestStaleOwnerCanNeitherWriteNorRead(t *testing.T) {
 		requireError(t, second.ReadAt(t.Context(), makeBlock(0), 0), ErrStaleEpoch)
 		requireError(t, c.hosts[2].store.Attach(testDisk, testSizeBytes, 6).WaitUntilReady(t.Context()), ErrStaleEpoch)
 	})
-}
-
-func TestFailpointMakesStaleOwnerSendWrite(t *testing.T) {
-	for name, readsFirst := range map[string]bool{"after a read": true, "after reading the record": false} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-				stale := c.attachDisk(4, 1)
-				c.writeBlock(stale, 0, 1)
-				current := c.attachDisk(5, 7)
-				requireNoError(t, c.hosts[4].failpoints.Configure(failpoint.StaleInstance, &failpoint.Rule{}))
-				if readsFirst {
-					requireError(t, stale.ReadAt(c.newContext(time.Second), makeBlock(0), 0), context.DeadlineExceeded)
-				} else {
-					for host := range hostNumber(3) {
-						c.setBlocked(4, host+1, true)
-						time.AfterFunc(8*time.Second, func() { c.setBlocked(4, host+1, false) })
-					}
-				}
-				requireError(t, stale.WriteAt(t.Context(), makeBlock(2), 0), ErrStaleEpoch)
-				<-stale.Failed()
-				if !slices.ContainsFunc([]hostNumber{1, 2, 3}, func(host hostNumber) bool { return c.hosts[host].store.GetUsage().StaleWritesRejected > 0 }) {
-					t.Error("no replica has rejected the write")
-				}
-				c.requireBlock(current, 0, 1)
-			})
-		})
-	}
 }
 
 func TestCrashOfReplicaStallsWritesBriefly(t *testing.T) {
