@@ -302,9 +302,28 @@ Four drills at once, at 2f7e35e with seeds 1441 to 1443:
 | `mixed-hosts` | 1.223, 1.214, **1.263** | 47, 45, 37 | **1.252**, 1.201, 1.188 |
 
 In the run with 1.263, the host with 40 Gbit/s sent its two largest VMs last, each to a target with 25 Gbit/s, and the last one had
-the link to itself for 1.7 s. Small VMs go first because that saves the most under a deadline. Sending the largest first when everything
-fits was not tried.
+the link to itself for 1.7 s. Small VMs go first because that saves the most under a deadline. [transfer-order.md](transfer-order.md) compares
+other orders.
 
 `hot-writers` at 2f7e35e, alone, with seeds 1441 to 1443, **failed two of three runs**: ratios 1.14, 1.38 and 1.21, and a pause p99 of 29, 367
 and 377 ms. Every VM stayed live. CPU steal was 8, 3,026 and 1,737 s, and the failed runs had a request p99 of 31 to 42 ms before the
 notice, against 2. Steal is thus the likely cause, but no baseline ran beside them.
+
+## Runs at eb097d3
+
+Without failpoints this commit behaves like 2f7e35e. `hot-writers` ran at 57090ab, which also has an order of transfers that
+applies only to unequal links. Seeds 1601 to 1603, alternating with the baseline on a machine of their own. No run had a violation.
+
+| Scenario | Ratio | Pause p99, ms | Wait, s | Baseline: ratio | Pause p99, ms | Wait, s |
+|---|---|---|---|---|---|---|
+| `hot-writers` | 1.130, 1.133, 1.128 | 42, 19, 21 | 3, 2, 5 | 1.167, 1.144, 1.162 | 133, 57, 39 | 57, 4, 3 |
+| `full-size` | 1.175, 1.177, 1.134 | 40, 39, 48 | 26, 20, 8 | 1.156, 1.164, 1.176 | 45, 50, 45 | 47, 14, 20 |
+| `mixed-hosts` | **1.260**, 1.214, 1.224 | 18, 18, 19 | 9, 58, 9 | 2.083, 1.341, 1.258 | 16, 23, 45 | 24, 17, 240 |
+| `slow-targets` | **1.338**, 1.199, 1.206 | 16, 20, 16 | | 1.301, 1.284, 1.466 | 28, 27, 32 | |
+| `uneven-vms` | 1.144, 1.138, 1.140 | 48, 18, 16 | | 1.153, 1.143, 1.185 | 46, 17, 66 | |
+| `dirty-jump` | 1.148, 1.140, 1.135 | 23, 17, 30 | | 1.229, 1.334, 1.157 | 32, 297, 92 | |
+| `link-collapse` | 1.206, 1.198, 1.200 | 66, 78, 69 | | 3.687, 4.023, 2.419 | 93, 47, 197 | |
+| `missed-deadline`, share live | 0.54, 0.54, 0.50 | 23, 20, 17 | | 0.55, 0.57, 0.42 | 21, 64, 47 | |
+
+The last six ran in pairs, and the wait of `mixed-hosts` covers all of them. `hot-writers` and `full-size` were repeated because
+their last series had failed under CPU steal. They pass without it, which supports that explanation but does not prove it.
