@@ -153,3 +153,20 @@ Seed 1441, on 32 cores while `short-notice` ran beside them. All passed, as they
 | `capacity` | | 30 | 44 ms |
 | `missed-deadline`; 57% live | | 22 | 50 ms |
 | `smoke` | | 15 | 72 ms |
+
+## Runs at eb097d3
+
+Seed 1601, on 32 cores. No run had a violation.
+
+| Scenario | Restart, s | Pause p99, ms | Longest write of a stationary VM |
+|---|---|---|---|
+| `faults`; 19 stale writes and 1,505 stale packets rejected | 5.2 | 16 | 2.0 s |
+| `last-copy` | 4.6 | 68 | 1.5 s |
+| `capacity` | | 23 | 43 ms |
+| `smoke` | | 29 | 48 ms |
+| `repeated-waves`, beside the three above; **failed** | 4.4 | **278** | 1.7 s |
+| `repeated-waves`, repeated once alone | 4.3 | 194 | 1.3 s |
+
+Three cutovers, 0.2 s after the first notice, paused for 229 to 278 ms. `last-copy` had begun to move its disks 4 s earlier, on the
+same physical disk. For 0.4 s the median disk write of both clusters rose from about 10 to over 200 ms, while the median request without I/O
+stayed under 6 ms. The commits therefore probably waited for `fsync`. The 194 ms of the second run were not traced.

@@ -316,6 +316,7 @@ applies only to unequal links. Seeds 1601 to 1603, alternating with the baseline
 
 | Scenario | Ratio | Pause p99, ms | Wait, s | Baseline: ratio | Pause p99, ms | Wait, s |
 |---|---|---|---|---|---|---|
+| `wave-cold` | 1.176, 1.164, 1.169 | 56, 44, 53 | 13, 5, 7 | 1.174, 1.208, 1.269 | 184, 172, 149 | 20, 51, 361 |
 | `hot-writers` | 1.130, 1.133, 1.128 | 42, 19, 21 | 3, 2, 5 | 1.167, 1.144, 1.162 | 133, 57, 39 | 57, 4, 3 |
 | `full-size` | 1.175, 1.177, 1.134 | 40, 39, 48 | 26, 20, 8 | 1.156, 1.164, 1.176 | 45, 50, 45 | 47, 14, 20 |
 | `mixed-hosts` | **1.260**, 1.214, 1.224 | 18, 18, 19 | 9, 58, 9 | 2.083, 1.341, 1.258 | 16, 23, 45 | 24, 17, 240 |
