@@ -316,6 +316,7 @@ applies only to unequal links. Seeds 1601 to 1603, alternating with the baseline
 
 | Scenario | Ratio | Pause p99, ms | Wait, s | Baseline: ratio | Pause p99, ms | Wait, s |
 |---|---|---|---|---|---|---|
+| `wave` | 0.106, 0.106, 0.096 | 61, 52, 79 | 129, 37, 19 | none, 0.916, 0.927 | none, 138, 208 | 49, 8, 19 |
 | `wave-cold` | 1.176, 1.164, 1.169 | 56, 44, 53 | 13, 5, 7 | 1.174, 1.208, 1.269 | 184, 172, 149 | 20, 51, 361 |
 | `hot-writers` | 1.130, 1.133, 1.128 | 42, 19, 21 | 3, 2, 5 | 1.167, 1.144, 1.162 | 133, 57, 39 | 57, 4, 3 |
 | `full-size` | 1.175, 1.177, 1.134 | 40, 39, 48 | 26, 20, 8 | 1.156, 1.164, 1.176 | 45, 50, 45 | 47, 14, 20 |
@@ -328,3 +329,6 @@ applies only to unequal links. Seeds 1601 to 1603, alternating with the baseline
 
 The last six ran in pairs, and the wait of `mixed-hosts` covers all of them. `hot-writers` and `full-size` were repeated because
 their last series had failed under CPU steal. They pass without it, which supports that explanation but does not prove it.
+
+The baseline's first run of `wave` had not converged after 500 s and was stopped. The disk write p99 of `wave` was 552, 288 and 313 ms,
+against 30 and 34 for the baseline and 161 to 264 at 2f7e35e. That is not traced.
