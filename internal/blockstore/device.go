@@ -96,7 +96,9 @@ func (s *Store) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device 
 }
 
 // WaitUntilReady returns nil once the replicas are fenced and identical.
-func (d *Device) WaitUntilReady(ctx context.Context) error { return d.waitUntilClosed(ctx, d.ready) }
+func (d *Device) WaitUntilReady(ctx context.Context) error {
+	return waitUntilClosed(ctx, d.ctx, d.ready)
+}
 
 // Failed is closed when the device has lost the disk. Close does not close it.
 func (d *Device) Failed() <-chan struct{} { return d.failed }
@@ -126,7 +128,7 @@ func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	d.mu.Unlock()
 	d.submitted.Notify()
 	for _, write := range writes {
-		if err := d.waitUntilClosed(ctx, write.done); err != nil {
+		if err := waitUntilClosed(ctx, d.ctx, write.done); err != nil {
 			return err
 		}
 	}
@@ -142,14 +144,15 @@ func (d *Device) validateRange(data []byte, offset int64) error {
 	return nil
 }
 
-func (d *Device) waitUntilClosed(ctx context.Context, done <-chan struct{}) error {
+// waitUntilClosed returns the cause of deviceCtx if that ends before done is closed.
+func waitUntilClosed(ctx, deviceCtx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-d.ctx.Done():
-		return d.Err()
+	case <-deviceCtx.Done():
+		return context.Cause(deviceCtx)
 	}
 }
 

@@ -46,7 +46,7 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 		offset += int64(len(chunk))
 	}
 	for {
-		if err := d.waitForRound(ctx, confirmed); err != nil {
+		if err := waitUntilClosed(ctx, d.readCtx, confirmed); err != nil {
 			return err
 		}
 		// A value from the batch in flight could still be discarded by a takeover.
@@ -54,17 +54,6 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 			return nil
 		}
 		confirmed = d.requestRound()
-	}
-}
-
-func (d *Device) waitForRound(ctx context.Context, round <-chan struct{}) error {
-	select {
-	case <-round:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-d.readCtx.Done():
-		return context.Cause(d.readCtx)
 	}
 }
 
@@ -95,7 +84,7 @@ func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicas
 			return nil, fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, index, hosts, ErrCorrupt)
 		}
 		// The round removes the replicas that failed, or detects that the device is stale.
-		if err := d.waitForRound(ctx, d.requestRound()); err != nil {
+		if err := waitUntilClosed(ctx, d.readCtx, d.requestRound()); err != nil {
 			return nil, err
 		}
 		if workqueue.Sleep(ctx, readRetryInterval) != nil {
