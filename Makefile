@@ -24,11 +24,11 @@ lint: $(GOLANGCI_LINT)
 unit-test: test-packages
 	$(SUDO) go test -race -timeout 15m $$(go list ./... | grep -v /simulation)
 
-# Under the race detector a simulation has one thread (see internal/racetest), so only one test of
+# Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
 simulation-test:
-	EVAC_SIMULATION_SEED_COUNT=200 go test -timeout 20m ./internal/simulation
-	go test -race -timeout 20m ./internal/simulation -run \
+	EVAC_SIMULATION_SEED_COUNT=200 go test -timeout 20m ./internal/testing/simulation
+	go test -race -timeout 20m ./internal/testing/simulation -run \
 		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
 # test/cluster starts real clusters in network namespaces, and test/models runs the model checker.

@@ -14,7 +14,7 @@ import (
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
-	"evac/internal/pki"
+	"evac/internal/network/pki"
 )
 
 func createCluster(t *testing.T) (serverAddress string, credentials client.Credentials) {

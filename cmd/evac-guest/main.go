@@ -9,7 +9,7 @@ import (
 	"os"
 	"os/signal"
 
-	"evac/internal/guest"
+	"evac/internal/vm/guest"
 )
 
 func main() {

@@ -4,8 +4,8 @@ package main
 import (
 	"os"
 
+	"evac/internal/base/runtimetune"
 	"evac/internal/cli"
-	"evac/internal/runtimetune"
 )
 
 func main() {

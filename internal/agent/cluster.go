@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"evac/internal/durable"
-	"evac/internal/pki"
-	"evac/internal/workqueue"
+	"evac/internal/base/durable"
+	"evac/internal/base/workqueue"
+	"evac/internal/network/pki"
 )
 
 // The files that InitCluster leaves in the data directory for the operator.

@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"evac/internal/durable"
-	"evac/internal/ids"
-	"evac/internal/pki"
+	"evac/internal/base/durable"
+	"evac/internal/base/ids"
+	"evac/internal/network/pki"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"evac/internal/blockstore/replicastore"
-	"evac/internal/membership"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/replicastore"
 	"evac/internal/memory"
-	"evac/internal/ownership/vmrecord"
-	"evac/internal/pki"
+	"evac/internal/network/pki"
 )
 
 const testTimeout = 40 * time.Second

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/membership"
-	"evac/internal/pki"
-	"evac/internal/units"
-	"evac/internal/workqueue"
+	"evac/internal/base/units"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/pki"
 )
 
 // ErrInvalidSetup is the class of errors that a restart with the same settings would meet again.

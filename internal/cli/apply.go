@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/manifest"
-	"evac/internal/yamlfile"
+	"evac/internal/base/yamlfile"
+	"evac/internal/cli/manifest"
 )
 
 const maxConcurrentChanges = 8

@@ -21,7 +21,7 @@ import (
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
-	"evac/internal/pki"
+	"evac/internal/network/pki"
 )
 
 const controlText = "a\x1b[2J\tb\nc\u009b\u202e\x7f"

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"evac/internal/yamlfile"
+	"evac/internal/base/yamlfile"
 )
 
 const (

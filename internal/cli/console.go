@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/workqueue"
+	"evac/internal/base/workqueue"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/pki"
+	"evac/internal/network/pki"
 )
 
 const issuingHelp = "\n\nRun this on any agent or gateway, as a user who can read its data directory. The result goes to\nstandard output and cannot be revoked before it expires."

@@ -16,15 +16,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"evac/internal/agent"
-	"evac/internal/driver/qemu"
-	"evac/internal/gateway"
-	"evac/internal/metrics"
-	"evac/internal/notice"
-	"evac/internal/ownership/vmrecord"
-	"evac/internal/pki"
-	"evac/internal/placement"
-	"evac/internal/runtimetune"
-	"evac/internal/standby"
+	"evac/internal/base/runtimetune"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/notice"
+	"evac/internal/memory/standby"
+	"evac/internal/network/pki"
+	"evac/internal/operator/metrics"
+	"evac/internal/route/gateway"
+	"evac/internal/vm/driver/qemu"
 )
 
 const (

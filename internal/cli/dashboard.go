@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/dashboard"
+	"evac/internal/operator/dashboard"
 )
 
 func newDashboardCommand() *cobra.Command {

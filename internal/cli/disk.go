@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/durable"
-	"evac/internal/units"
+	"evac/internal/base/durable"
+	"evac/internal/base/units"
 )
 
 const importChunkBytes = 512 << 10

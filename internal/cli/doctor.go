@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/doctor"
+	"evac/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

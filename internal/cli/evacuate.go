@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/workqueue"
+	"evac/internal/base/workqueue"
 )
 
 // The values of --wait.

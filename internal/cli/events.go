@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/ownership/vmrecord"
-	"evac/internal/workqueue"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/units"
+	"evac/internal/base/units"
 )
 
 // quantityFlag is a flag whose value has a unit.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/units"
+	"evac/internal/base/units"
 )
 
 const (

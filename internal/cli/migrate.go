@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/units"
-	"evac/internal/workqueue"
+	"evac/internal/base/units"
+	"evac/internal/base/workqueue"
 )
 
 func newVMMigrateCommand() *cobra.Command {

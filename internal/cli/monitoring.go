@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/metrics"
-	"evac/internal/webhook"
+	"evac/internal/operator/metrics"
+	"evac/internal/operator/webhook"
 )
 
 const defaultMetricsAddress = "127.0.0.1:7404"

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"evac/internal/units"
+	"evac/internal/base/units"
 )
 
 // maxListedNameCount bounds a list of names in a table cell.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/units"
+	"evac/internal/base/units"
 )
 
 const (

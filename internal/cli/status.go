@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/placement"
+	"evac/internal/cluster/placement"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/driver"
+	"evac/internal/vm/driver"
 )
 
 const (

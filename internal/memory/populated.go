@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/driver"
+	"evac/internal/vm/driver"
 )
 
 // AttachPopulated is Attach for a guest that has already written its memory, and may be running.

@@ -2,4 +2,4 @@
 
 package memory_test
 
-import _ "evac/internal/racetest"
+import _ "evac/internal/testing/racetest"

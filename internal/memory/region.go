@@ -28,7 +28,7 @@ import (
 	"sync"
 	"time"
 
-	"evac/internal/driver"
+	"evac/internal/vm/driver"
 )
 
 // PageSize is the unit of tracking and transfer in bytes.

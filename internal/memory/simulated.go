@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"evac/internal/driver"
+	"evac/internal/vm/driver"
 )
 
 // simulatedBackend keeps pages on the heap and allocates them on the first write.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"evac/internal/drill/checker"
-	"evac/internal/drill/report"
+	"evac/internal/testing/drill/checker"
+	"evac/internal/testing/drill/report"
 )
 
 func getScenarioPath(name string) string { return filepath.Join("testdata", name+".yaml") }

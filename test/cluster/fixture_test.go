@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/drill/checker"
-	"evac/internal/drill/history"
-	"evac/internal/drill/scenario"
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/checker"
+	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
 )
 

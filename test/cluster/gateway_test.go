@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/testbed"
 )
 
 // startEpochCapture captures the packets of vm that pass any gateway into the sandbox's client

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/drill/history"
+	"evac/internal/testing/drill/history"
 	"evac/test/sandboxtest"
 )
 

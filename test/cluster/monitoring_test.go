@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"evac/internal/webhook"
+	"evac/internal/operator/webhook"
 	"evac/test/sandboxtest"
 )
 

@@ -13,12 +13,12 @@ import (
 	"strings"
 	"testing"
 
-	"evac/internal/drill"
-	"evac/internal/drill/checker"
-	"evac/internal/drill/scenario"
-	"evac/internal/driver"
-	"evac/internal/driver/process"
 	"evac/internal/memory"
+	"evac/internal/testing/drill"
+	"evac/internal/testing/drill/checker"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/process"
 	"evac/test/sandboxtest"
 )
 

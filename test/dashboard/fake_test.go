@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/dashboard"
+	"evac/internal/operator/dashboard"
 )
 
 // fakeCluster has a fixed state. While isDown is set, every call fails.

@@ -1,5 +1,5 @@
 /*
- * The handoff of one VM: internal/ownership/vmrecord and internal/supervisor.
+ * The handoff of one VM: internal/cluster/ownership/vmrecord and internal/control/supervisor.
  *
  * Process Group is vmrecord.Apply. A proposed command stays proposed, so it applies at any later
  * time, any number of times, and each reply may be lost. Process Instance(e) is the instance of

@@ -1,5 +1,5 @@
 /*
- * The replica set of one disk: internal/blockstore and internal/ownership/diskrecord.
+ * The replica set of one disk: internal/disk/blockstore and internal/cluster/ownership/diskrecord.
  *
  * Writer w has epoch w + 1. Its attachment has stamp 2w + 1 and its one write has stamp 2w + 2.
  * Each batch writes a block of its own, so the contents of a replica are a set of stamps. Writer 0

@@ -1,5 +1,5 @@
 /*
- * The route of one VM at one gateway: internal/routelease and internal/gateway.
+ * The route of one VM at one gateway: internal/route/routelease and internal/route/gateway.
  *
  * The address group's log has three entries in any valid order: SetOwner(epoch 2), and the start
  * and the end of a joint change from voters {0, 1, 2} to voter {3}. The owner of epoch 1 sends

@@ -6,7 +6,7 @@ import (
 	"log"
 	"net/http"
 
-	"evac/internal/notice/noticemock"
+	"evac/internal/control/notice/noticemock"
 )
 
 func main() {

@@ -24,9 +24,9 @@ import (
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/drill/scenario"
-	"evac/internal/drill/testbed"
-	"evac/internal/notice/noticemock"
+	"evac/internal/control/notice/noticemock"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
 )
 

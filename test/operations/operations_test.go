@@ -13,7 +13,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/notice/noticemock"
+	"evac/internal/control/notice/noticemock"
 )
 
 func TestAWSNoticeEvacuatesHostUnderLoad(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"evac/internal/driver"
-	"evac/internal/driver/qemu"
 	"evac/internal/memory"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/qemu"
 )
 
 const machineMemoryBytes = 192 << 20

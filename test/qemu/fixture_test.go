@@ -16,8 +16,8 @@ import (
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/drill/scenario"
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
 )
 

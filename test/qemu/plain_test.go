@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/testbed"
 )
 
 // plainTimeout is three and a half times as long as the link needs for all of the guest's memory.

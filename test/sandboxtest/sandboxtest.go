@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/testbed"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/drill"
-	"evac/internal/drill/scenario"
-	"evac/internal/drill/testbed"
-	"evac/internal/units"
+	"evac/internal/base/units"
+	"evac/internal/testing/drill"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 )
 
 func newDevCommand() *cobra.Command {

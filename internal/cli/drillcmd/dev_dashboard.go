@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"evac/internal/dashboard"
+	"evac/internal/operator/dashboard"
 )
 
 func newDevDashboardCommand(stateDirectory *string) *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/drill/scenario"
+	"evac/internal/testing/drill/scenario"
 )
 
 const (

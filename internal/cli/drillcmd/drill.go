@@ -11,13 +11,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"evac/internal/drill"
-	"evac/internal/drill/checker"
-	"evac/internal/drill/history"
-	"evac/internal/drill/load"
-	"evac/internal/drill/report"
-	"evac/internal/drill/scenario"
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill"
+	"evac/internal/testing/drill/checker"
+	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/load"
+	"evac/internal/testing/drill/report"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 )
 
 // planFileName is the resolved scenario in the output directory. The sandbox reads it from there.

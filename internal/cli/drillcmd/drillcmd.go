@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/testbed"
 )
 
 // Exit statuses of `evac drill`.

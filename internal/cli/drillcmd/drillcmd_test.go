@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/drill/scenario"
+	"evac/internal/testing/drill/scenario"
 )
 
 const smokeScenarioPath = "../../../scenarios/smoke.yaml"

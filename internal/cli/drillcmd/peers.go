@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"evac/internal/drill/machines"
-	"evac/internal/drill/testbed"
+	"evac/internal/testing/drill/machines"
+	"evac/internal/testing/drill/testbed"
 )
 
 // peersFileName passes the resolved peers to the sandbox, which has no name service. The file is in

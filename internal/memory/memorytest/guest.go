@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/driver"
 	"evac/internal/memory"
+	"evac/internal/vm/driver"
 )
 
 const sizeVariable = "EVAC_MEMORYTEST_SIZE"

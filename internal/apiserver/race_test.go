@@ -1,5 +1,0 @@
-//go:build race
-
-package apiserver
-
-import _ "evac/internal/racetest"

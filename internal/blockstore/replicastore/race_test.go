@@ -1,5 +1,0 @@
-//go:build race
-
-package replicastore
-
-import _ "evac/internal/racetest"

@@ -1,0 +1,128 @@
+package manifest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/units"
+)
+
+// Action is what has to happen to one VM.
+type Action string
+
+// The actions. ActionStart and ActionStop include any update.
+const (
+	ActionCreate  Action = "create"
+	ActionUpdate  Action = "update"
+	ActionStart   Action = "start"
+	ActionStop    Action = "stop"
+	ActionReplace Action = "replace"
+	ActionDelete  Action = "delete"
+)
+
+// Change makes one VM match the manifest. For ActionDelete, Spec is that of the existing VM.
+type Change struct {
+	VM
+	Action Action
+	Detail string
+}
+
+// ListChanges returns the changes in the order of desired, followed by the deletions. A VM is deleted
+// only if pruneLabels is not empty and the VM has all of them.
+func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]string) (changes []Change, unchangedCount int) {
+	unmatched := map[string]*evacv1.VM{}
+	for _, vm := range existing {
+		if vm.State != evacv1.VMState_VM_STATE_DELETING {
+			unmatched[vm.Spec.Name] = vm
+		}
+	}
+	for _, vm := range desired {
+		if change := compareVM(vm, unmatched[vm.Spec.Name]); change.Action != "" {
+			changes = append(changes, change)
+		} else {
+			unchangedCount++
+		}
+		delete(unmatched, vm.Spec.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
+		if spec := unmatched[name].Spec; len(pruneLabels) > 0 && hasLabels(spec, pruneLabels) {
+			changes = append(changes, Change{VM{Spec: spec}, ActionDelete, "not in the manifest"})
+		}
+	}
+	return changes, unchangedCount
+}
+
+func hasLabels(spec *evacv1.VMSpec, labels map[string]string) bool {
+	for key, expected := range labels {
+		if value, ok := spec.Labels[key]; !ok || value != expected {
+			return false
+		}
+	}
+	return true
+}
+
+// differences collects descriptions of the form "field old -> new".
+type differences []string
+
+func (d *differences) compareField(field string, isEqual bool, existing, desired any) {
+	if !isEqual {
+		*d = append(*d, fmt.Sprintf("%s %v -> %v", field, existing, desired))
+	}
+}
+
+// compareVM returns a Change without an Action if nothing differs. existing may be nil.
+func compareVM(desired VM, existing *evacv1.VM) Change {
+	spec := desired.Spec
+	if existing == nil {
+		return Change{desired, ActionCreate, fmt.Sprintf("memory %s, disk %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.DiskBytes))}
+	}
+	old := existing.Spec
+	var found differences
+	found.compareField("memory", old.MemoryBytes == spec.MemoryBytes, units.FormatBytes(old.MemoryBytes), units.FormatBytes(spec.MemoryBytes))
+	found.compareField("disk", old.DiskBytes == spec.DiskBytes, units.FormatBytes(old.DiskBytes), units.FormatBytes(spec.DiskBytes))
+	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
+	found.compareField("options", maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption), formatPairs(old.DriverOptions), formatPairs(spec.DriverOptions))
+	if len(found) > 0 {
+		return Change{desired, ActionReplace, strings.Join(found, ", ")}
+	}
+	// An update must repeat the options as the cluster has them.
+	desired.Spec = &evacv1.VMSpec{
+		Name: old.Name, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Driver: old.Driver, DriverOptions: old.DriverOptions,
+		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup,
+	}
+	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
+	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
+	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)
+	var action Action
+	switch isStopped := existing.State == evacv1.VMState_VM_STATE_STOPPED || existing.State == evacv1.VMState_VM_STATE_STOPPING; {
+	case desired.IsStopped && !isStopped:
+		action, found = ActionStop, append(found, "state running -> stopped")
+	case !desired.IsStopped && isStopped:
+		action, found = ActionStart, append(found, "state stopped -> running")
+	case len(found) > 0:
+		action = ActionUpdate
+	}
+	return Change{desired, action, strings.Join(found, ", ")}
+}
+
+// isSameOption accepts another spelling of a size or a rate, which is no reason to delete a disk.
+// Values without a unit are compared as text.
+func isSameOption(first, second string) bool {
+	return first == second || strings.ContainsAny(first+second, "bB") &&
+		slices.ContainsFunc([]func(string) (int64, error){units.ParseBytes, units.ParseRate}, func(parse func(string) (int64, error)) bool {
+			firstValue, firstErr := parse(first)
+			secondValue, secondErr := parse(second)
+			return firstErr == nil && secondErr == nil && firstValue == secondValue
+		})
+}
+
+func formatPairs(pairs map[string]string) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(pairs)) {
+		parts = append(parts, key+": "+pairs[key])
+	}
+	return "{" + strings.Join(parts, ", ") + "}"
+}

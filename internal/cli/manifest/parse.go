@@ -1,0 +1,105 @@
+// Package manifest reads the files of evac apply, and compares them with a cluster's VMs.
+package manifest
+
+import (
+	"math"
+
+	"go.yaml.in/yaml/v3"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/yamlfile"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/process"
+)
+
+const (
+	maxVMCount    = 20000
+	defaultDriver = "process"
+)
+
+// VM is one entry of a manifest.
+type VM struct {
+	// Spec is as the cluster would store it: sizes are rounded up and the driver is named.
+	Spec      *evacv1.VMSpec
+	IsStopped bool
+}
+
+// Parse parses a manifest. file names it in errors.
+func Parse(file string, data []byte) ([]VM, error) {
+	parser := &yamlfile.Parser{File: file}
+	var vms []VM
+	firstLines := map[string]int{}
+	parser.ParseMapping(parser.ParseDocument(data, "the manifest"), yamlfile.Setters{"vms": func(list yamlfile.Value) {
+		// A truncated file must not pass for one that prunes every VM.
+		if list.IsNull() {
+			parser.RecordError(list.Node.Line, "vms has no value; write [] for no VMs")
+		}
+		parser.ParseList(list, maxVMCount, func(item yamlfile.Value) {
+			vm := parseVM(parser, item)
+			if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
+				parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
+			}
+			firstLines[vm.Spec.Name], vms = item.Node.Line, append(vms, vm)
+		})
+	}}, "vms")
+	if parser.Err != nil {
+		return nil, parser.Err
+	}
+	return vms, nil
+}
+
+func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
+	spec := &evacv1.VMSpec{Driver: defaultDriver}
+	vm, optionsLine := VM{Spec: spec}, item.Node.Line
+	parser.ParseMapping(item, yamlfile.Setters{
+		"name": func(v yamlfile.Value) { spec.Name = parseName(parser, v) },
+		"memory": func(v yamlfile.Value) {
+			spec.MemoryBytes = parseSize(parser, v, vmrecord.MinMemoryBytes, vmrecord.MaxMemoryBytes)
+		},
+		"disk":                func(v yamlfile.Value) { spec.DiskBytes = parseSize(parser, v, driver.BlockSize, vmrecord.MaxDiskBytes) },
+		"priority":            func(v yamlfile.Value) { spec.Priority = int32(parser.ParseInteger(v, math.MinInt32, math.MaxInt32)) },
+		"labels":              func(v yamlfile.Value) { spec.Labels = parsePairs(parser, v) },
+		"anti_affinity_group": func(v yamlfile.Value) { spec.AntiAffinityGroup = parseName(parser, v) },
+		"driver":              func(v yamlfile.Value) { spec.Driver = parser.ParseText(v) },
+		"options":             func(v yamlfile.Value) { spec.DriverOptions, optionsLine = parsePairs(parser, v), v.Node.Line },
+		"state": func(v yamlfile.Value) {
+			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
+		},
+	}, "name", "memory", "disk")
+	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
+	if err := record.Validate(); err != nil {
+		parser.RecordError(item.Node.Line, "%v", err)
+	} else if spec.Driver == defaultDriver {
+		// Only the cluster can validate the options of other drivers.
+		if err := process.New("").ValidateOptions(spec.MemoryBytes, spec.DriverOptions); err != nil {
+			parser.RecordError(optionsLine, "options: %v", err)
+		}
+	}
+	return vm
+}
+
+func parseName(parser *yamlfile.Parser, value yamlfile.Value) string {
+	name := parser.ParseText(value)
+	if err := vmrecord.ValidateName(value.Key, name); err != nil {
+		parser.RecordError(value.Node.Line, "%v", err)
+	}
+	return name
+}
+
+func parseSize(parser *yamlfile.Parser, value yamlfile.Value, minBytes, maxBytes float64) int64 {
+	byteCount := int64(parser.ParseNumber(value, yamlfile.NewSizeQuantity(minBytes, maxBytes)))
+	return (byteCount + driver.BlockSize - 1) / driver.BlockSize * driver.BlockSize
+}
+
+// parsePairs keeps each value as it is written, so 1.10 and no stay text.
+func parsePairs(parser *yamlfile.Parser, mapping yamlfile.Value) map[string]string {
+	pairs := map[string]string{}
+	for _, entry := range parser.ListEntries(mapping) {
+		if entry.Node.Kind != yaml.ScalarNode || entry.IsNull() {
+			parser.RecordError(entry.Node.Line, "%q in %s needs a single value", entry.Key, mapping.Key)
+		}
+		pairs[entry.Key] = entry.Node.Value
+	}
+	return pairs
+}

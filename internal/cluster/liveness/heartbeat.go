@@ -1,0 +1,88 @@
+package liveness
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	formatVersion = 1
+	heartbeatSize = 2 + 6*8 + 4
+)
+
+const (
+	// flagWatching asks the receiver for periodic heartbeats.
+	flagWatching = 1 << iota
+	// flagReplyRequested asks the receiver for one immediate heartbeat.
+	flagReplyRequested
+	flagLeaving
+	flagHasDeadline
+)
+
+// heartbeat is the only message. It is encoded as formatVersion followed by the fields in order,
+// little-endian. A receiver ignores trailing bytes.
+type heartbeat struct {
+	flags       uint8
+	incarnation ids.Incarnation
+	// sequence increases with every heartbeat of one incarnation.
+	sequence uint64
+	// sendTime is on the sender's activeClock.
+	sendTime time.Duration
+	// echoIncarnation and echoTime repeat the latest heartbeat from the receiver.
+	echoIncarnation ids.Incarnation
+	echoTime        time.Duration
+	// timeToDeadline is relative, so that hosts need no synchronized clocks.
+	timeToDeadline time.Duration
+	// leavingVersion counts the sender's SetLeaving calls.
+	leavingVersion uint32
+}
+
+func (h heartbeat) encode() []byte {
+	data := append(make([]byte, 0, heartbeatSize), formatVersion, h.flags)
+	for _, value := range [...]uint64{
+		uint64(h.incarnation), h.sequence, uint64(h.sendTime),
+		uint64(h.echoIncarnation), uint64(h.echoTime), uint64(h.timeToDeadline),
+	} {
+		data = binary.LittleEndian.AppendUint64(data, value)
+	}
+	return binary.LittleEndian.AppendUint32(data, h.leavingVersion)
+}
+
+func decodeHeartbeat(data []byte) (heartbeat, error) {
+	if len(data) < heartbeatSize {
+		return heartbeat{}, fmt.Errorf("heartbeat has %d bytes, expected at least %d", len(data), heartbeatSize)
+	}
+	if data[0] != formatVersion {
+		return heartbeat{}, fmt.Errorf("heartbeat has format version %d, expected %d", data[0], formatVersion)
+	}
+	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[2+8*index:]) }
+	return heartbeat{
+		flags:           data[1],
+		incarnation:     ids.Incarnation(getField(0)),
+		sequence:        getField(1),
+		sendTime:        time.Duration(getField(2)),
+		echoIncarnation: ids.Incarnation(getField(3)),
+		echoTime:        time.Duration(getField(4)),
+		timeToDeadline:  time.Duration(getField(5)),
+		leavingVersion:  binary.LittleEndian.Uint32(data[2+8*6:]),
+	}, nil
+}
+
+// maxClockStep is the longest time between two readings that activeClock counts in full.
+const maxClockStep = heartbeatInterval + 100*time.Millisecond
+
+// activeClock measures the time during which the local process ran. The monitor reads it at
+// least once per heartbeatInterval, so a longer step is a local freeze, not a peer's silence.
+type activeClock struct {
+	lastReading time.Time
+	elapsed     time.Duration
+}
+
+func (c *activeClock) advance(now time.Time) time.Duration {
+	c.elapsed += min(now.Sub(c.lastReading), maxClockStep)
+	c.lastReading = now
+	return c.elapsed
+}

@@ -1,0 +1,363 @@
+// Package liveness detects failed hosts and spreads revocation notices by direct heartbeats.
+//
+// Two hosts exchange one datagram per direction every 500 ms while either watches the other. Each
+// heartbeat echoes the send time of the latest one received, so contact means a round trip: a host
+// that can only send, or only receive, has no contact. Time during which the local process is
+// frozen does not count as a peer's silence. Ticks fall on multiples of the interval in wall-clock
+// time, so that the heartbeats of all peers arrive in one burst and cause few wake-ups.
+//
+// A status only triggers work. Safety never depends on it.
+package liveness
+
+import (
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/network/transport"
+)
+
+const (
+	// SuspectTimeout is the silence after which a host is Suspect.
+	SuspectTimeout = 1500 * time.Millisecond
+	// FailureTimeout is the silence after which a host is Failed. A 2 s freeze does not reach it.
+	FailureTimeout = 4 * time.Second
+
+	heartbeatInterval = workqueue.TickInterval
+	// maxEchoAge is how long after its send time an echoed heartbeat proves contact. A healthy
+	// peer holds an echo for up to heartbeatInterval.
+	maxEchoAge = heartbeatInterval * 3 / 2
+	// remoteWatchTimeout is how long a peer gets heartbeats after it last asked for them.
+	remoteWatchTimeout = 4 * heartbeatInterval
+	// deadlineTolerance is the smallest correction of a peer's deadline that is reported.
+	deadlineTolerance = 100 * time.Millisecond
+)
+
+// Status is the local view of one host.
+type Status struct {
+	// Suspect is also true when Failed is.
+	Suspect, Failed bool
+	// Silence is the time since the last round trip or the start of the watch.
+	Silence time.Duration
+	// Incarnation is zero until the host has been heard.
+	Incarnation ids.Incarnation
+	// Leaving is true while the host is under notice or draining.
+	Leaving bool
+	// Deadline is the end of the notice on the local clock, or zero.
+	Deadline time.Time
+	// noticeTime is when Deadline became known, or zero.
+	noticeTime time.Time
+}
+
+// peer is a host that is watched locally, watches the local host, or both. Durations are readings
+// of the activeClock.
+type peer struct {
+	// status has zero Silence, so that comparing two values detects a reportable change.
+	status            Status
+	watchCount        int
+	remoteWatchExpiry time.Duration
+	lastContact       time.Duration
+	latest            heartbeat
+	// previousIncarnation identifies delayed heartbeats from before the peer's restart.
+	previousIncarnation ids.Incarnation
+}
+
+type outgoingHeartbeat struct {
+	to        ids.HostID
+	heartbeat heartbeat
+}
+
+// effects is the work that an update leaves for after Monitor.mu is released.
+type effects struct {
+	heartbeats []outgoingHeartbeat
+	changed    []ids.HostID
+}
+
+// Monitor tracks the status of watched hosts. Its methods are safe for concurrent use.
+type Monitor struct {
+	transport *transport.Transport
+	host      ids.HostID
+
+	// mu guards the fields below.
+	mu             sync.Mutex
+	clock          activeClock
+	local          Status
+	leavingVersion uint32
+	sequence       uint64
+	peers          map[ids.HostID]*peer
+	subscribers    map[*func(ids.HostID)]struct{}
+	// timer is nil while there are no peers.
+	timer    *time.Timer
+	nextTick time.Time
+	closed   bool
+}
+
+// New returns a monitor that handles the datagrams of t. The caller must call Close.
+func New(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
+	m := &Monitor{
+		transport:   t,
+		host:        t.GetHost(),
+		clock:       activeClock{lastReading: time.Now()},
+		local:       Status{Incarnation: incarnation},
+		peers:       make(map[ids.HostID]*peer),
+		subscribers: make(map[*func(ids.HostID)]struct{}),
+	}
+	t.HandleDatagram(m.handleDatagram)
+	return m
+}
+
+// Close stops sending and answering heartbeats.
+func (m *Monitor) Close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closed = true
+	if m.timer != nil {
+		m.timer.Stop()
+	}
+}
+
+// Watch monitors host until release is called. Watches are reference-counted, and silence counts
+// from the start of the first. Neither Watch nor release calls a subscriber.
+func (m *Monitor) Watch(host ids.HostID) (release func()) {
+	if host == m.host {
+		return func() {}
+	}
+	var pending effects
+	m.mu.Lock()
+	now := m.clock.advance(time.Now())
+	p := m.ensurePeerLocked(host)
+	p.watchCount++
+	if p.watchCount == 1 {
+		p.lastContact = now
+		p.status.Suspect, p.status.Failed = false, false
+		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
+	}
+	m.mu.Unlock()
+	m.applyEffects(pending)
+	return sync.OnceFunc(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		p.watchCount--
+	})
+}
+
+// GetStatus returns the status of a watched host or the local host, and zero for other hosts.
+func (m *Monitor) GetStatus(host ids.HostID) Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if host == m.host {
+		return m.local
+	}
+	p := m.peers[host]
+	if p == nil || p.watchCount == 0 {
+		return Status{}
+	}
+	status := p.status
+	status.Silence = m.clock.advance(time.Now()) - p.lastContact
+	return status
+}
+
+// Subscribe calls callback after any field but Silence changes for a watched host or the local
+// host. Calls may be concurrent, and one may still run after cancel returns. The callback must not
+// block; it may call the monitor.
+func (m *Monitor) Subscribe(callback func(host ids.HostID)) (cancel func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.subscribers[&callback] = struct{}{}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.subscribers, &callback)
+	}
+}
+
+// SetLeaving sets the local host's Leaving and Deadline and sends them to all watchers at once.
+func (m *Monitor) SetLeaving(leaving bool, deadline time.Time) {
+	var pending effects
+	m.mu.Lock()
+	if m.local.Leaving != leaving || !m.local.Deadline.Equal(deadline) {
+		m.clock.advance(time.Now())
+		m.local.Leaving = leaving
+		m.local.setDeadline(deadline, m.clock.lastReading)
+		m.leavingVersion++
+		pending.changed = append(pending.changed, m.host)
+		for host, p := range m.peers {
+			m.queueHeartbeatLocked(&pending, host, p, 0)
+		}
+	}
+	m.mu.Unlock()
+	m.applyEffects(pending)
+}
+
+func (m *Monitor) ensurePeerLocked(host ids.HostID) *peer {
+	p := m.peers[host]
+	if p == nil {
+		p = &peer{}
+		m.peers[host] = p
+	}
+	if m.timer == nil && !m.closed {
+		m.nextTick = workqueue.GetNextTick(m.clock.lastReading)
+		m.timer = time.AfterFunc(time.Until(m.nextTick), m.handleTimer)
+	}
+	return p
+}
+
+// handleTimer runs at every tick and whenever a peer's silence reaches a timeout.
+func (m *Monitor) handleTimer() {
+	var pending effects
+	m.mu.Lock()
+	now := m.clock.advance(time.Now())
+	isTick := !m.clock.lastReading.Before(m.nextTick)
+	if isTick {
+		// The offset prevents a second tick if the wall clock is slightly behind the timer.
+		m.nextTick = workqueue.GetNextTick(m.clock.lastReading.Add(time.Millisecond))
+		pending.heartbeats = make([]outgoingHeartbeat, 0, len(m.peers))
+	}
+	delay := m.nextTick.Sub(m.clock.lastReading)
+	for host, p := range m.peers {
+		if p.watchCount == 0 && now >= p.remoteWatchExpiry {
+			delete(m.peers, host)
+			continue
+		}
+		var flags uint8
+		if p.watchCount > 0 {
+			if p.updateTimeouts(now) {
+				pending.changed = append(pending.changed, host)
+			}
+			silence := now - p.lastContact
+			if !p.status.Suspect {
+				delay = min(delay, SuspectTimeout-silence)
+			} else if !p.status.Failed {
+				delay = min(delay, FailureTimeout-silence)
+			}
+			if silence > maxEchoAge {
+				flags = flagReplyRequested
+			}
+		}
+		if isTick {
+			m.queueHeartbeatLocked(&pending, host, p, flags)
+		}
+	}
+	if len(m.peers) == 0 || m.closed {
+		m.timer = nil
+	} else {
+		m.timer.Reset(delay)
+	}
+	m.mu.Unlock()
+	m.applyEffects(pending)
+}
+
+func (m *Monitor) handleDatagram(from ids.HostID, payload []byte) {
+	received, err := decodeHeartbeat(payload)
+	if err != nil || from == m.host {
+		return // An invalid heartbeat is equivalent to a lost one.
+	}
+	var pending effects
+	m.mu.Lock()
+	m.applyHeartbeatLocked(&pending, from, received)
+	m.mu.Unlock()
+	m.applyEffects(pending)
+}
+
+func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, received heartbeat) {
+	isWatching := received.flags&flagWatching != 0
+	if m.closed || (!isWatching && m.peers[from] == nil) {
+		return
+	}
+	now := m.clock.advance(time.Now())
+	p := m.ensurePeerLocked(from)
+	previousStatus := p.status
+	isNewIncarnation := received.incarnation != p.latest.incarnation
+	if isNewIncarnation {
+		// The order of two incarnations is only a guess from their arrival, so the guess is
+		// revised when the supposedly newer one is silent.
+		if received.incarnation == p.previousIncarnation && now-p.lastContact < SuspectTimeout {
+			return
+		}
+		p.previousIncarnation = p.latest.incarnation
+	} else if received.sequence <= p.latest.sequence {
+		return
+	}
+
+	var deadline time.Time
+	if received.flags&flagHasDeadline != 0 {
+		deadline = m.clock.lastReading.Add(received.timeToDeadline)
+	}
+	// A delayed heartbeat overestimates the deadline, so the earliest estimate is kept.
+	if isNewIncarnation || received.leavingVersion != p.latest.leavingVersion ||
+		p.status.Deadline.Sub(deadline) > deadlineTolerance {
+		p.status.setDeadline(deadline, m.clock.lastReading)
+	}
+	p.status.Incarnation = received.incarnation
+	p.status.Leaving = received.flags&flagLeaving != 0
+	p.latest = received
+	if isWatching {
+		p.remoteWatchExpiry = now + remoteWatchTimeout
+	}
+	if received.echoIncarnation == m.local.Incarnation {
+		p.lastContact = max(p.lastContact, min(now, received.echoTime+maxEchoAge))
+	}
+	p.updateTimeouts(now)
+	if p.watchCount > 0 && p.status != previousStatus {
+		pending.changed = append(pending.changed, from)
+	}
+	if received.flags&flagReplyRequested != 0 || (isNewIncarnation && isWatching) {
+		m.queueHeartbeatLocked(pending, from, p, 0)
+	}
+}
+
+// updateTimeouts recomputes Suspect and Failed and reports whether either changed.
+func (p *peer) updateTimeouts(now time.Duration) bool {
+	previousStatus := p.status
+	p.status.Suspect = now-p.lastContact >= SuspectTimeout
+	p.status.Failed = now-p.lastContact >= FailureTimeout
+	return p.status != previousStatus
+}
+
+func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer, flags uint8) {
+	if m.closed {
+		return
+	}
+	m.sequence++
+	h := heartbeat{
+		flags:           flags,
+		incarnation:     m.local.Incarnation,
+		sequence:        m.sequence,
+		sendTime:        m.clock.elapsed,
+		echoIncarnation: p.latest.incarnation,
+		echoTime:        p.latest.sendTime,
+		leavingVersion:  m.leavingVersion,
+	}
+	if p.watchCount > 0 {
+		h.flags |= flagWatching
+	}
+	if m.local.Leaving {
+		h.flags |= flagLeaving
+	}
+	if !m.local.Deadline.IsZero() {
+		h.flags |= flagHasDeadline
+		h.timeToDeadline = m.local.Deadline.Sub(m.clock.lastReading)
+	}
+	pending.heartbeats = append(pending.heartbeats, outgoingHeartbeat{to, h})
+}
+
+func (m *Monitor) applyEffects(pending effects) {
+	for _, outgoing := range pending.heartbeats {
+		m.transport.SendDatagram(outgoing.to, outgoing.heartbeat.encode())
+	}
+	if len(pending.changed) == 0 {
+		return
+	}
+	m.mu.Lock()
+	callbacks := make([]func(ids.HostID), 0, len(m.subscribers))
+	for callback := range m.subscribers {
+		callbacks = append(callbacks, *callback)
+	}
+	m.mu.Unlock()
+	for _, host := range pending.changed {
+		for _, callback := range callbacks {
+			callback(host)
+		}
+	}
+}

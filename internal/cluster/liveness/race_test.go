@@ -1,0 +1,5 @@
+//go:build race
+
+package liveness
+
+import _ "evac/internal/testing/racetest"

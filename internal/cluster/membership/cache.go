@@ -1,0 +1,68 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/durable"
+	"evac/internal/format/wire"
+)
+
+const cacheFileName = "members"
+
+// cacheFile is the CBOR content of the cache. It is synced, because after a power loss of every host
+// it may be the only way to find the cluster: the seeds may have been replaced long ago.
+type cacheFile struct {
+	Version int
+	Members []cachedMember
+}
+
+type cachedMember struct {
+	Member    Member
+	DeathTime time.Time
+}
+
+// loadCache adds the cached members as dead ones with generation zero, which any gossip replaces.
+func (t *table) loadCache(path string) error {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file, err := wire.Decode[cacheFile](data)
+	if err != nil {
+		return fmt.Errorf("member cache %s: %w", path, err)
+	}
+	if file.Version != formatVersion {
+		return fmt.Errorf("member cache %s has format version %d, expected %d", path, file.Version, formatVersion)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, cached := range file.Members {
+		if cached.Member.Alive {
+			cached.Member.Alive, cached.DeathTime = false, time.Now()
+		}
+		if t.entries[cached.Member.ID] == nil && cached.Member.Address.IsValid() {
+			t.entries[cached.Member.ID] = &entry{metadata: metadata{Member: cached.Member}, deathTime: cached.DeathTime}
+		}
+	}
+	return nil
+}
+
+func (t *table) saveCache(path string) error {
+	file := cacheFile{Version: formatVersion}
+	t.mu.RLock()
+	for _, e := range t.entries {
+		if e != t.local {
+			file.Members = append(file.Members, cachedMember{e.Member, e.deathTime})
+		}
+	}
+	t.mu.RUnlock()
+	return durable.ReplaceFile(vfs.Default, path, wire.Encode(file))
+}

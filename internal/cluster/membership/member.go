@@ -1,0 +1,63 @@
+// Package membership discovers the nodes of a cluster by gossip (hashicorp/memberlist).
+//
+// Gossip takes 10 s or more to report a crash, so its view is a hint for placement and address
+// resolution; package liveness detects failures. Messages are encrypted with a key derived from the
+// cluster's authority and use TCP and UDP on the node's port plus GossipPortOffset.
+//
+// Every process start gossips under its own name with a generation number. A higher generation
+// with the same ID, address or name supersedes the older entry at once. The last known members are
+// cached in the data directory, so a restarted node resolves and rejoins them without its seeds.
+package membership
+
+import (
+	"net/netip"
+
+	"evac/internal/base/ids"
+)
+
+// Role is the type of a node.
+type Role uint8
+
+// The values are part of the disk and wire formats.
+const (
+	RoleAgent Role = iota
+	RoleGateway
+)
+
+func (r Role) String() string {
+	if r == RoleGateway {
+		return "gateway"
+	}
+	return "agent"
+}
+
+// Member describes one node. Integer keys keep its encoding at about 70 bytes.
+type Member struct {
+	ID                 ids.HostID     `cbor:"1,keyasint"`
+	Name               string         `cbor:"2,keyasint,omitempty"`
+	Zone               string         `cbor:"3,keyasint,omitempty"`
+	Role               Role           `cbor:"4,keyasint,omitempty"`
+	OnDemand           bool           `cbor:"5,keyasint,omitempty"`
+	Address            netip.AddrPort `cbor:"6,keyasint"`
+	MemoryBytes        int64          `cbor:"7,keyasint,omitempty"`
+	DiskBytes          int64          `cbor:"8,keyasint,omitempty"`
+	LinkBytesPerSecond int64          `cbor:"9,keyasint,omitempty"`
+	// CatalogShards has one bit for each catalog shard of which the node holds a replica.
+	CatalogShards uint32 `cbor:"10,keyasint,omitempty"`
+	Leaving       bool   `cbor:"11,keyasint,omitempty"`
+	Cordoned      bool   `cbor:"12,keyasint,omitempty"`
+	// Alive is the view of gossip.
+	Alive bool `cbor:"13,keyasint,omitempty"`
+}
+
+// Directory is one node's view of the cluster.
+type Directory interface {
+	// GetMember also returns members that died within the last 24 hours.
+	GetMember(ids.HostID) (Member, bool)
+	// ListMembers returns the alive members, including the local one, in order of ID. The caller
+	// must not modify the slice.
+	ListMembers() []Member
+	// UpdateLocal changes the local member and spreads the change in the background. The
+	// function must not change ID, Name, Zone or Address, or call the Directory.
+	UpdateLocal(func(*Member))
+}

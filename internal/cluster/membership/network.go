@@ -1,0 +1,69 @@
+package membership
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+
+	"evac/internal/network/linksched"
+)
+
+// GossipPortOffset is the distance from a node's port to its gossip port.
+const GossipPortOffset = 1
+
+// datagramOverheadBytes is the size of the Ethernet, IPv4 and UDP headers.
+const datagramOverheadBytes = 42
+
+func getGossipAddress(node netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(node.Addr(), node.Port()+GossipPortOffset)
+}
+
+// gossipTransport makes outgoing connections cancelable and reports datagrams to the scheduler.
+type gossipTransport struct {
+	*memberlist.NetTransport
+	gossip *Gossip
+}
+
+func (t gossipTransport) WriteToAddress(data []byte, to memberlist.Address) (time.Time, error) {
+	if address, err := netip.ParseAddrPort(to.Addr); err == nil && t.gossip.config.Scheduler != nil {
+		node := netip.AddrPortFrom(address.Addr(), address.Port()-GossipPortOffset)
+		if host := t.gossip.table.getHostAtAddress(node); host != 0 {
+			t.gossip.config.Scheduler.RecordSent(linksched.ClassControl, host, len(data)+datagramOverheadBytes)
+		}
+	}
+	return t.NetTransport.WriteToAddress(data, to)
+}
+
+func (t gossipTransport) DialAddressTimeout(to memberlist.Address, timeout time.Duration) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: timeout}
+	connection, err := dialer.DialContext(t.gossip.ctx, "tcp", to.Addr)
+	if err != nil {
+		return nil, err
+	}
+	return cancelableConnection{connection, context.AfterFunc(t.gossip.ctx, func() { _ = connection.Close() })}, nil
+}
+
+type cancelableConnection struct {
+	net.Conn
+	stopCancellation func() bool
+}
+
+func (c cancelableConnection) Close() error {
+	c.stopCancellation()
+	return c.Conn.Close()
+}
+
+// delegate receives the callbacks of memberlist.
+type delegate struct{ gossip *Gossip }
+
+func (d delegate) NodeMeta(int) []byte                { return d.gossip.table.getLocal().encode() }
+func (d delegate) NotifyJoin(node *memberlist.Node)   { d.gossip.handleEvent(node, true) }
+func (d delegate) NotifyUpdate(node *memberlist.Node) { d.gossip.handleEvent(node, true) }
+func (d delegate) NotifyLeave(node *memberlist.Node)  { d.gossip.handleEvent(node, false) }
+func (delegate) NotifyMsg([]byte)                     {}
+func (delegate) GetBroadcasts(int, int) [][]byte      { return nil }
+func (delegate) LocalState(bool) []byte               { return nil }
+func (delegate) MergeRemoteState([]byte, bool)        {}

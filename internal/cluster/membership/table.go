@@ -1,0 +1,225 @@
+package membership
+
+import (
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+const (
+	formatVersion = 1
+	// deadMemberRetention is how long GetMember returns a dead member.
+	deadMemberRetention = 24 * time.Hour
+)
+
+// metadata is what one process gossips about itself: formatVersion, then CBOR.
+type metadata struct {
+	Member Member `cbor:"1,keyasint"`
+	// Generation is the process's start time in Unix nanoseconds, raised if the clock was
+	// behind that of a predecessor at the same address.
+	Generation int64 `cbor:"2,keyasint"`
+}
+
+func (m metadata) encode() []byte { return append([]byte{formatVersion}, wire.Encode(m)...) }
+
+func decodeMetadata(data []byte) (metadata, error) {
+	if len(data) == 0 || data[0] != formatVersion {
+		return metadata{}, fmt.Errorf("metadata of %d bytes does not start with format version %d", len(data), formatVersion)
+	}
+	decoded, err := wire.Decode[metadata](data[1:])
+	if err == nil && (decoded.Member.ID == 0 || !decoded.Member.Address.IsValid()) {
+		err = fmt.Errorf("metadata has invalid ID %s or address %s", decoded.Member.ID, decoded.Member.Address)
+	}
+	return decoded, err
+}
+
+// entry is the latest generation of one ID.
+type entry struct {
+	metadata
+	// reachable is the view of memberlist. Member.Alive also requires that no other entry
+	// supersedes this one.
+	reachable bool
+	// deathTime is when Member.Alive became false.
+	deathTime time.Time
+}
+
+// conflictsWith reports whether a and b cannot both be current.
+func (a *entry) conflictsWith(b *entry) bool {
+	return a != b && (a.Member.Address == b.Member.Address ||
+		(a.Member.Name != "" && a.Member.Name == b.Member.Name && a.Member.Role == b.Member.Role))
+}
+
+// table holds the known members. Its methods are safe for concurrent use.
+type table struct {
+	mu      sync.RWMutex
+	local   *entry
+	entries map[ids.HostID]*entry
+	// alive caches ListMembers, and is nil after a change.
+	alive []Member
+	// hostsByAddress holds the member that was most recently alive at each node address.
+	hostsByAddress map[netip.AddrPort]ids.HostID
+}
+
+func newTable(local metadata) *table {
+	local.Member.Alive = true
+	localEntry := &entry{metadata: local, reachable: true}
+	return &table{
+		local:          localEntry,
+		entries:        map[ids.HostID]*entry{local.Member.ID: localEntry},
+		hostsByAddress: map[netip.AddrPort]ids.HostID{local.Member.Address: local.Member.ID},
+	}
+}
+
+// applyEvent records what memberlist reports about one process and returns the changed members.
+func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.HostID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	id, local := reported.Member.ID, t.local
+	// The local process has bound its address, which proves that it is the newer one.
+	// So does the death of another process with the local ID, which peers would otherwise keep
+	// resolving the ID to.
+	isPredecessor := reported.Member.Address == local.Member.Address || id == local.Member.ID && !reachable
+	if isPredecessor && reported.Generation > local.Generation {
+		local.Generation = reported.Generation + 1
+		changed = append(changed, local.Member.ID)
+	}
+	current := t.entries[id]
+	if current == local || (current != nil && reported.Generation < current.Generation) {
+		return changed
+	}
+	if current == nil {
+		current = &entry{deathTime: time.Now()}
+		t.entries[id] = current
+	}
+	previous := current.Member
+	current.metadata, current.reachable = reported, reachable
+	current.Member.Alive = previous.Alive
+	if t.updateAliveLocked(current) || current.Member != previous {
+		changed = append(changed, id)
+	}
+	for _, other := range t.entries {
+		if other.conflictsWith(current) && t.updateAliveLocked(other) {
+			changed = append(changed, other.Member.ID)
+		}
+	}
+	t.alive = nil
+	return changed
+}
+
+// updateAliveLocked recomputes e.Member.Alive and reports whether it changed.
+func (t *table) updateAliveLocked(e *entry) bool {
+	if e == t.local {
+		return false
+	}
+	alive := e.reachable
+	for _, other := range t.entries {
+		if other.reachable && other.Generation > e.Generation && other.conflictsWith(e) {
+			alive = false
+		}
+	}
+	if alive {
+		t.hostsByAddress[e.Member.Address] = e.Member.ID
+	}
+	if alive == e.Member.Alive {
+		return false
+	}
+	e.Member.Alive, e.deathTime = alive, time.Now()
+	return true
+}
+
+func (t *table) updateLocal(update func(*Member)) (id ids.HostID, changed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previous := t.local.Member
+	update(&t.local.Member)
+	t.alive = nil
+	return previous.ID, t.local.Member != previous
+}
+
+func (t *table) getLocal() metadata {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.local.metadata
+}
+
+func (t *table) getMember(id ids.HostID) (Member, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if e := t.entries[id]; e != nil {
+		return e.Member, true
+	}
+	return Member{}, false
+}
+
+func (t *table) getHostAtAddress(address netip.AddrPort) ids.HostID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.hostsByAddress[address]
+}
+
+func (t *table) listAliveMembers() []Member {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.alive == nil {
+		for _, e := range t.entries {
+			if e.Member.Alive {
+				t.alive = append(t.alive, e.Member)
+			}
+		}
+		sortMembers(t.alive)
+	}
+	return t.alive
+}
+
+func (t *table) listSupersededByName() (members []Member) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, e := range t.entries {
+		if e.reachable && e.Generation < t.local.Generation && e.conflictsWith(t.local) && e.Member.Address != t.local.Member.Address {
+			members = append(members, e.Member)
+		}
+	}
+	return members
+}
+
+// isAddressAliveLocked reports whether an alive member has the node address.
+func (t *table) isAddressAliveLocked(address netip.AddrPort) bool {
+	e := t.entries[t.hostsByAddress[address]]
+	return e != nil && e.Member.Alive && e.Member.Address == address
+}
+
+func (t *table) isAddressAlive(address netip.AddrPort) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.isAddressAliveLocked(address)
+}
+
+// listDeadAddresses returns the addresses without an alive member whose member died within maxAge.
+func (t *table) listDeadAddresses(maxAge time.Duration) []netip.AddrPort {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var addresses []netip.AddrPort
+	for _, e := range t.entries {
+		if !e.Member.Alive && time.Since(e.deathTime) <= maxAge && !t.isAddressAliveLocked(e.Member.Address) {
+			addresses = append(addresses, e.Member.Address)
+		}
+	}
+	return addresses
+}
+
+func (t *table) removeExpiredMembers() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, e := range t.entries {
+		if !e.reachable && time.Since(e.deathTime) > deadMemberRetention {
+			delete(t.entries, id)
+			if t.hostsByAddress[e.Member.Address] == id {
+				delete(t.hostsByAddress, e.Member.Address)
+			}
+		}
+	}
+}

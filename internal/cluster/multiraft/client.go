@@ -1,0 +1,264 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	// hedgeDelay is the time without a response after which another host is asked as well.
+	hedgeDelay = 200 * time.Millisecond
+	// attemptTimeout bounds one call to one host.
+	attemptTimeout = 5 * time.Second
+	// A host that has answered is asked again after a delay that doubles between these bounds.
+	minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 250 * time.Millisecond
+	// locateInterval is the minimum time between calls of Config.Locate for one request.
+	locateInterval = 500 * time.Millisecond
+	// unknownGroupTimeout is the time after which a request can fail with ErrGroupUnknown.
+	unknownGroupTimeout = 2 * time.Second
+)
+
+// Propose commits command and returns the result of Machine.Apply. It retries until ctx ends, so
+// the command may be applied twice. See IsRejected.
+func (n *Node) Propose(ctx context.Context, group ids.GroupID, command []byte) ([]byte, error) {
+	result, err := n.routeRequest(ctx, groupRequest{Operation: operationPropose, Group: group, Payload: command})
+	return result.Result, err
+}
+
+// Query returns the result of Machine.Query. It is linearizable.
+func (n *Node) Query(ctx context.Context, group ids.GroupID, query []byte) ([]byte, error) {
+	result, err := n.routeRequest(ctx, groupRequest{Operation: operationQuery, Group: group, Payload: query})
+	return result.Result, err
+}
+
+// GetGroupInfo returns the view of a leader that a quorum has confirmed.
+func (n *Node) GetGroupInfo(ctx context.Context, group ids.GroupID) (GroupInfo, error) {
+	result, err := n.routeRequest(ctx, groupRequest{Operation: operationGetInfo, Group: group})
+	if err != nil {
+		return GroupInfo{}, err
+	}
+	if result.Info == nil {
+		return GroupInfo{}, fmt.Errorf("group %s: response has no group information", group)
+	}
+	return *result.Info, nil
+}
+
+// SetMembers returns when the voters are exactly hosts and there are no learners. A host that is
+// listed in GroupInfo.Unverified gets a new replica. While a new host is unreachable, the call
+// waits until ctx ends or a later call with other hosts makes it return ErrSuperseded.
+func (n *Node) SetMembers(ctx context.Context, group ids.GroupID, hosts []ids.HostID) error {
+	_, err := n.routeRequest(ctx, groupRequest{Operation: operationSetMembers, Group: group, Hosts: slices.Clone(hosts)})
+	return err
+}
+
+// DestroyGroup deletes the group and leaves tombstones. It also succeeds if the group is already
+// destroyed or unknown to every host that should have it.
+func (n *Node) DestroyGroup(ctx context.Context, group ids.GroupID) error {
+	_, err := n.routeRequest(ctx, groupRequest{Operation: operationDestroy, Group: group})
+	if errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrGroupUnknown) {
+		return nil
+	}
+	return err
+}
+
+// candidate is a host that a router may ask.
+type candidate struct {
+	host      ids.HostID
+	isPending bool
+	// isUnaware is true if the last answer was that the host does not know the group.
+	isUnaware    bool
+	attemptCount int
+	retryTime    time.Time
+}
+
+type attemptResult struct {
+	candidate *candidate
+	response  response
+	err       error
+}
+
+// router finds the leader for one request. It never cancels an attempt to make another, because
+// the first host may only be slow.
+type router struct {
+	node       *Node
+	request    groupRequest
+	startTime  time.Time
+	candidates []*candidate
+	leaderHint ids.HostID
+	results    chan attemptResult
+	// hedgeTime is when the latest attempt stops blocking others.
+	hedgeTime time.Time
+	latest    *candidate
+	lastErr   error
+
+	located    chan []ids.HostID
+	isLocating bool
+	locateTime time.Time
+}
+
+func (n *Node) routeRequest(ctx context.Context, request groupRequest) (response, error) {
+	if err := request.validateFields(); err != nil {
+		return response{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &router{
+		node: n, request: request, startTime: time.Now(), lastErr: errors.New("no leader answered"),
+		results: make(chan attemptResult), located: make(chan []ids.HostID, 1),
+	}
+	result, err := r.findResponse(ctx)
+	switch {
+	case err == nil && result.Rejection != nil:
+		return result, rejectionError{result.Rejection}
+	case err == nil && result.Error == nil:
+		return result, nil
+	case err == nil:
+		err = result.Error
+	}
+	return response{}, fmt.Errorf("group %s: %w", request.Group, err)
+}
+
+func (r *router) findResponse(ctx context.Context) (response, error) {
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	for {
+		r.addCandidates(r.node.GetHints(r.request.Group))
+		timer.Reset(r.startAttempt(ctx))
+		select {
+		case <-ctx.Done():
+			return response{}, fmt.Errorf("%w (%s)", ctx.Err(), r.lastErr.Error())
+		case <-r.node.lifetime.Done():
+			return response{}, context.Cause(r.node.lifetime)
+		case <-timer.C:
+		case hosts := <-r.located:
+			r.isLocating = false
+			r.node.AddHints(r.request.Group, hosts)
+			r.addCandidates(hosts)
+		case result := <-r.results:
+			r.recordResult(result)
+			if result.err == nil && result.response.Done {
+				return result.response, nil
+			}
+			if r.isGroupUnknown() {
+				return response{}, ErrGroupUnknown
+			}
+		}
+	}
+}
+
+func (r *router) addCandidates(hosts []ids.HostID) {
+	for _, host := range hosts {
+		if host != 0 && !slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.host == host }) {
+			r.candidates = append(r.candidates, &candidate{host: host})
+		}
+	}
+}
+
+// startAttempt asks the best host that is due, and returns the delay until it should be called again.
+func (r *router) startAttempt(ctx context.Context) time.Duration {
+	now := time.Now()
+	if now.Before(r.hedgeTime) {
+		return r.hedgeTime.Sub(now)
+	}
+	var best *candidate
+	var pendingHosts []ids.HostID
+	delay := maxRetryDelay
+	for _, c := range r.candidates {
+		switch {
+		case c.isPending:
+			pendingHosts = append(pendingHosts, c.host)
+		case now.Before(c.retryTime):
+			delay = min(delay, c.retryTime.Sub(now))
+		case best == nil || r.getCost(c) < r.getCost(best):
+			best = c
+		}
+	}
+	if best == nil || best.attemptCount > 0 && best.host != r.leaderHint || now.Sub(r.startTime) > locateInterval {
+		r.startLocate(ctx)
+	}
+	if best == nil {
+		return delay
+	}
+	request := r.request
+	request.Age, request.PendingHosts = now.Sub(r.startTime), pendingHosts
+	best.isPending = true
+	best.attemptCount++
+	if best.host == r.leaderHint {
+		r.leaderHint = 0
+	}
+	r.latest, r.hedgeTime = best, now.Add(hedgeDelay)
+	go func() {
+		result := attemptResult{candidate: best}
+		result.response, result.err = r.node.callHost(ctx, best.host, request)
+		select {
+		case r.results <- result:
+		case <-ctx.Done():
+		}
+	}()
+	return hedgeDelay
+}
+
+// getCost orders the hosts: the indicated leader, then the least tried. Suspects count as tried.
+func (r *router) getCost(c *candidate) int {
+	switch {
+	case r.node.config.Liveness.GetStatus(c.host).Suspect:
+		return c.attemptCount + 2
+	case c.host == r.leaderHint:
+		return -1
+	}
+	return c.attemptCount
+}
+
+func (n *Node) callHost(ctx context.Context, host ids.HostID, request groupRequest) (response, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if host == n.host {
+		return n.serveRequest(ctx, host, request)
+	}
+	return requestMethod.Call(ctx, n.config.Transport, host, request)
+}
+
+func (r *router) startLocate(ctx context.Context) {
+	locate := r.node.config.Locate
+	if locate == nil || r.isLocating || time.Since(r.locateTime) < locateInterval {
+		return
+	}
+	r.isLocating, r.locateTime = true, time.Now()
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		r.located <- locate(ctx, r.request.Group)
+	}()
+}
+
+func (r *router) recordResult(result attemptResult) {
+	c, answer := result.candidate, result.response
+	c.isPending, c.isUnaware = false, result.err == nil && len(answer.Members) == 0
+	c.retryTime = time.Now().Add(min(minRetryDelay<<min(c.attemptCount-1, 16), maxRetryDelay))
+	if c == r.latest {
+		r.hedgeTime = time.Time{}
+	}
+	if result.err != nil {
+		r.lastErr = fmt.Errorf("host %s: %w", c.host, result.err)
+		return
+	}
+	r.addCandidates(append([]ids.HostID{answer.Leader}, answer.Members...))
+	r.node.hints.addHosts(r.request.Group, answer.Members)
+	if answer.Leader != 0 {
+		r.node.hints.setLeader(r.request.Group, answer.Leader)
+		r.leaderHint = answer.Leader
+		if r.latest.host != answer.Leader {
+			r.hedgeTime = time.Time{}
+		}
+	}
+}
+
+func (r *router) isGroupUnknown() bool {
+	return time.Since(r.startTime) >= unknownGroupTimeout && !r.isLocating &&
+		!slices.ContainsFunc(r.candidates, func(c *candidate) bool { return !c.isUnaware })
+}

@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// createGracePeriod is the time for which CreateGroup waits for the hosts beyond a majority.
+const createGracePeriod = 500 * time.Millisecond
+
+var (
+	getBootMethod = transport.Method[struct{}, bootID]{Name: "multiraft.get-boot", Class: linksched.ClassControl}
+	createMethod  = transport.Method[createRequest, struct{}]{Name: "multiraft.create", Class: linksched.ClassControl}
+)
+
+type createRequest struct {
+	Group ids.GroupID
+	Hosts []ids.HostID
+	// Boots holds the boot of each of Hosts, read before the first replica was created.
+	Boots []bootID
+	Items []item
+	// Campaign asks an existing replica to become the first leader.
+	Campaign bool
+}
+
+func (q createRequest) validateFields() error {
+	totalBytes := 0
+	for _, element := range q.Items {
+		totalBytes += len(element.Key) + len(element.Value)
+	}
+	if totalBytes > MaxCommandBytes {
+		return fmt.Errorf("initial state of %d bytes exceeds %d: %w", totalBytes, MaxCommandBytes, ErrInvalidRequest)
+	}
+	if len(q.Boots) != len(q.Hosts) {
+		return fmt.Errorf("%d boots do not match %d hosts: %w", len(q.Boots), len(q.Hosts), ErrInvalidRequest)
+	}
+	return validateHosts(q.Hosts)
+}
+
+// CreateGroup creates a group whose voters are hosts, and returns once a majority has stored it.
+// Every host must first report its boot, so that one which misses the creation can join without
+// verification, even if another voter is lost by then.
+//
+// The first host that stored the group becomes the leader. A repeated call has no effect, but it
+// must have the same hosts in the same order and the same initial state. It returns
+// ErrGroupNotFound if the group was destroyed.
+func (n *Node) CreateGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID, initial map[string][]byte) error {
+	request := createRequest{Group: group, Hosts: slices.Clone(hosts), Boots: make([]bootID, len(hosts)), Items: convertToItems(initial)}
+	if err := request.validateFields(); err != nil {
+		return fmt.Errorf("create group %s: %w", group, err)
+	}
+	if err := n.fetchBoots(ctx, request.Hosts, request.Boots); err != nil {
+		return fmt.Errorf("create group %s on hosts %v: %w", group, hosts, err)
+	}
+	n.AddHints(group, hosts)
+	created, err := n.createOnMajority(ctx, request)
+	if err != nil {
+		return fmt.Errorf("create group %s on hosts %v: %w", group, hosts, err)
+	}
+	leader := hosts[slices.IndexFunc(hosts, func(host ids.HostID) bool { return created[host] })]
+	n.hints.setLeader(group, leader)
+	ctx, cancel := context.WithTimeout(ctx, createGracePeriod)
+	defer cancel()
+	// If this call fails, an election timeout produces the leader.
+	_, _ = createMethod.Call(ctx, n.config.Transport, leader, createRequest{Group: group, Hosts: request.Hosts, Boots: request.Boots, Campaign: true})
+	return nil
+}
+
+// fetchBoots stores the boot of each of hosts at the same index of boots.
+func (n *Node) fetchBoots(ctx context.Context, hosts []ids.HostID, boots []bootID) error {
+	var calls errgroup.Group
+	for index, host := range hosts {
+		calls.Go(func() (err error) {
+			boots[index], err = callWithRetries(ctx, n, getBootMethod, host, struct{}{})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (n *Node) serveGetBoot(context.Context, ids.HostID, struct{}) (bootID, error) {
+	return n.durable.Boot, nil // Only durable.Sequence changes after Open.
+}
+
+func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map[ids.HostID]bool, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		host ids.HostID
+		err  error
+	}
+	outcomes := make(chan outcome, len(request.Hosts))
+	for _, host := range request.Hosts {
+		go func() {
+			_, err := callWithRetries(ctx, n, createMethod, host, request)
+			outcomes <- outcome{host, err}
+		}()
+	}
+	created := map[ids.HostID]bool{}
+	var graceExpired <-chan time.Time
+	for len(created) < len(request.Hosts) {
+		select {
+		case result := <-outcomes:
+			if result.err != nil && graceExpired != nil && ctx.Err() != nil {
+				return created, nil
+			} else if result.err != nil {
+				return nil, result.err
+			}
+			if created[result.host] = true; len(created) == len(request.Hosts)/2+1 {
+				graceExpired = time.After(createGracePeriod)
+			}
+		case <-graceExpired:
+			return created, nil
+		case <-n.lifetime.Done():
+			return nil, context.Cause(n.lifetime)
+		}
+	}
+	return created, nil
+}
+
+// callWithRetries repeats an idempotent call until it succeeds or fails permanently.
+func callWithRetries[Request, Response any](ctx context.Context, n *Node, method transport.Method[Request, Response],
+	host ids.HostID, request Request,
+) (Response, error) {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		result, err := method.Call(attemptCtx, n.config.Transport, host, request)
+		cancel()
+		if err == nil || errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrInvalidRequest) {
+			return result, err
+		}
+		select {
+		case <-ctx.Done():
+			return result, fmt.Errorf("%w (host %s: %s)", ctx.Err(), host, err.Error())
+		case <-n.lifetime.Done():
+			return result, context.Cause(n.lifetime)
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
+	if err := request.validateFields(); err != nil {
+		return struct{}{}, err
+	}
+	hostIndex := slices.Index(request.Hosts, n.host)
+	if hostIndex < 0 || n.config.Machines[request.Group.Kind] == nil {
+		return struct{}{}, fmt.Errorf("host %s is not in %v or has no state machine of kind %s: %w",
+			n.host, request.Hosts, request.Group.Kind, ErrInvalidRequest)
+	}
+	result, err := callOnLoop(ctx, n, func(respond func(error)) {
+		r := n.replicas[request.Group]
+		removed, isRemoved := n.tombstones[request.Group]
+		switch {
+		case n.rolledBack:
+			respond(ErrClosed)
+		case removed.Destroyed:
+			respond(ErrGroupNotFound)
+		case request.Campaign:
+			if r != nil {
+				r.runGuarded(r.startCampaign)
+			}
+			respond(nil)
+		case r != nil && r.storage.Config.Position.Index == initialIndex && !slices.Equal(r.storage.Config.listAllHosts(), request.Hosts):
+			respond(fmt.Errorf("group exists on hosts %v: %w", r.storage.Config.listAllHosts(), ErrInvalidRequest))
+		default:
+			if r == nil && !isRemoved {
+				initial := newInitialSnapshot(request.Hosts, request.Items)
+				for index, boot := range request.Boots {
+					initial.Config.Members[index].Boot = boot
+				}
+				n.installReplica(request.Group, initial.Config.Members[hostIndex].ID, &initial)
+			}
+			n.runAfterWrite(func() { respond(nil) })
+		}
+	})
+	return struct{}{}, errors.Join(err, result)
+}

@@ -1,0 +1,38 @@
+package multiraft
+
+import (
+	"errors"
+
+	"evac/internal/format/wire"
+)
+
+var (
+	// ErrGroupNotFound means that the group was destroyed.
+	ErrGroupNotFound = wire.NewError("multiraft.group-not-found", "group was destroyed")
+	// ErrGroupUnknown means that every host named by the hints and by Config.Locate answered, and
+	// none has a replica or a tombstone. It does not prove that the group does not exist.
+	ErrGroupUnknown = wire.NewError("multiraft.group-unknown", "no known host has the group")
+	// ErrRolledBack means that a peer has witnessed writes that the data directory lacks.
+	ErrRolledBack = wire.NewError("multiraft.rolled-back", "data directory was rolled back")
+	// ErrSuperseded is returned by SetMembers after a later call has named other hosts.
+	ErrSuperseded = wire.NewError("multiraft.superseded", "membership change was superseded")
+	// ErrHasQuorum is returned by ForceRecover for a group that is available.
+	ErrHasQuorum = wire.NewError("multiraft.has-quorum", "group has a quorum")
+	// ErrInvalidRequest means that an argument is malformed or exceeds a limit.
+	ErrInvalidRequest = wire.NewError("multiraft.invalid-request", "invalid request")
+	// ErrClosed means that the node has stopped.
+	ErrClosed = wire.NewError("multiraft.closed", "consensus node is closed")
+)
+
+// rejectionError wraps an error that a Machine returned.
+type rejectionError struct{ error }
+
+func (e rejectionError) Unwrap() error { return e.error }
+
+// IsRejected reports whether err was returned by the group's Machine. After any other error the
+// outcome of a proposal is unknown. A command that was delivered twice can be rejected because
+// its first delivery succeeded.
+func IsRejected(err error) bool {
+	_, ok := errors.AsType[rejectionError](err)
+	return ok
+}

@@ -1,0 +1,150 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	// unverifiedTimeout is the time that a member gets to verify itself before it is listed.
+	unverifiedTimeout = 2 * time.Second
+	// transferTimeout bounds the time for which a failed leader transfer delays proposals.
+	transferTimeout = 300 * time.Millisecond
+	// transferRetryDelay is the time for which a member is skipped after a failed transfer.
+	transferRetryDelay = time.Second
+)
+
+// leadership is the state of a leader in one term.
+type leadership struct {
+	term uint64
+	// inactiveSince holds the members that answered that they are not participating.
+	inactiveSince map[uint64]time.Time
+	// answered holds the members that have sent a Raft message since the last change in the liveness
+	// of any member. A match index may describe a replica that a restart has lost.
+	answered map[uint64]bool
+
+	target        membershipTarget
+	changePending bool
+	// probeSent limits the probes of prospective learners to one round per tick.
+	probeSent bool
+
+	// transferStart is zero unless a transfer to transferee is in progress.
+	transferStart    time.Time
+	transferee       uint64
+	transferFailures map[uint64]time.Time
+}
+
+func newLeadership(term uint64) *leadership {
+	return &leadership{
+		term: term, inactiveSince: map[uint64]time.Time{}, answered: map[uint64]bool{}, transferFailures: map[uint64]time.Time{},
+	}
+}
+
+// isTransferActive reports whether a transfer is in progress or may be retried.
+func (l *leadership) isTransferActive() bool {
+	return !l.transferStart.IsZero() || time.Since(l.transferFailures[l.transferee]) < transferRetryDelay
+}
+
+// hasAppliedOwnTerm reports whether the leader has applied every entry of earlier terms.
+func (r *replica) hasAppliedOwnTerm() bool { return r.storage.Applied.Term == r.leadership.term }
+
+func (r *replica) getMatchIndexes() map[uint64]uint64 {
+	indexes := make(map[uint64]uint64, len(r.storage.Config.Members))
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { indexes[id] = progress.Match })
+	return indexes
+}
+
+func (r *replica) markInactive(id uint64) {
+	if _, known := r.leadership.inactiveSince[id]; !known {
+		r.leadership.inactiveSince[id] = time.Now()
+		r.wakeReplica()
+		// The group may quiesce before the member is due to be listed as unverified.
+		time.AfterFunc(unverifiedTimeout, func() { r.node.postTask(r.markDirty) })
+	}
+}
+
+func (r *replica) isResponsive(m member) bool {
+	_, inactive := r.leadership.inactiveSince[m.ID]
+	return !inactive && !r.node.getHostStatus(m.Host).Suspect
+}
+
+func (r *replica) isUnverified(m member) bool {
+	since, inactive := r.leadership.inactiveSince[m.ID]
+	return inactive && time.Since(since) >= unverifiedTimeout && !r.node.getHostStatus(m.Host).Suspect
+}
+
+// chooseTransferee returns the voter that should lead instead of r, if there is one.
+func (r *replica) chooseTransferee() (member, bool) {
+	l := r.leadership
+	self, _ := r.storage.Config.findMember(r.id)
+	mustTransfer := self.isOutgoing() || r.node.isWriteStalled()
+	var requiredHost ids.HostID
+	if !mustTransfer && !r.node.leaving {
+		if requiredHost = r.getColocationHost(); requiredHost == 0 {
+			return member{}, false
+		}
+	}
+	matchIndexes := r.getMatchIndexes()
+	for _, m := range r.rankVoters() {
+		failureTime, hasFailed := l.transferFailures[m.ID]
+		switch {
+		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
+		case !mustTransfer && r.node.getHostStatus(m.Host).Leaving:
+		case requiredHost != 0 && (m.Host != requiredHost || hasFailed):
+		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
+			return m, true
+		}
+	}
+	return member{}, false
+}
+
+// getColocationHost returns the leader of the VM group if r is an idle disk or address group of
+// the same VM with another leader.
+func (r *replica) getColocationHost() ids.HostID {
+	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || r.awakeTicks < idleTicks ||
+		len(r.requests) > 0 || r.leadership.target.isActive() || r.storage.Config.isJoint() {
+		return 0
+	}
+	sibling := r.node.replicas[ids.VMID(r.group.Key).GetGroup(ids.KindVM)]
+	if sibling == nil || sibling.isLeader() {
+		return 0
+	}
+	return sibling.getLeaderHost()
+}
+
+// wakeSiblings lets the disk and address groups follow a new leader of their VM group.
+func (r *replica) wakeSiblings() {
+	if r.group.Kind != ids.KindVM || r.isLeader() {
+		return
+	}
+	for _, kind := range []ids.GroupKind{ids.KindDisk, ids.KindAddress} {
+		if sibling := r.node.replicas[ids.VMID(r.group.Key).GetGroup(kind)]; sibling != nil && sibling.isLeader() {
+			sibling.wakeReplica()
+		}
+	}
+}
+
+func (r *replica) transferLeadershipIfNeeded() {
+	l := r.leadership
+	if !l.transferStart.IsZero() {
+		if time.Since(l.transferStart) >= transferTimeout {
+			r.raw.TransferLeader(r.id) // Aborts the transfer.
+			l.transferStart, l.transferFailures[l.transferee] = time.Time{}, time.Now()
+			r.wakeReplica()
+			r.processRequests()
+		}
+		return
+	}
+	if l.changePending && !r.node.isWriteStalled() {
+		return
+	}
+	if transferee, found := r.chooseTransferee(); found && r.node.changeLimiter.Allow() {
+		l.transferStart, l.transferee = time.Now(), transferee.ID
+		r.wakeReplica()
+		r.raw.TransferLeader(transferee.ID)
+	}
+}

@@ -1,0 +1,154 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+// targetTimeout is the time for which a leader pursues a target that no caller waits for.
+const targetTimeout = time.Second
+
+// membershipTarget is the latest SetMembers call that a leader has seen.
+type membershipTarget struct {
+	hosts []ids.HostID
+	// callTime orders competing calls. adoptionTime is when the leader learned of hosts.
+	callTime, adoptionTime time.Time
+	expiryTime             time.Time
+}
+
+func (t membershipTarget) isActive() bool { return time.Now().Before(t.expiryTime) }
+
+// processSetMembers updates the leader's target and reports whether q was answered.
+func (r *replica) processSetMembers(q *request) bool {
+	target, now := &r.leadership.target, time.Now()
+	if !isSameHostSet(target.hosts, q.Hosts) {
+		if q.callTime.Before(target.callTime) || q.adoptedTerm == r.leadership.term {
+			q.respond(response{Done: true, Error: wire.ConvertError(ErrSuperseded)})
+			return true
+		}
+		*target = membershipTarget{hosts: q.Hosts}
+	}
+	if !target.isActive() {
+		target.adoptionTime = now
+	}
+	if q.callTime.After(target.callTime) {
+		target.callTime = q.callTime
+	}
+	q.adoptedTerm = r.leadership.term
+	target.expiryTime = now.Add(targetTimeout)
+	if !r.isTargetReached() {
+		return false
+	}
+	// The confirmed read proves that no other leader has changed the members meanwhile.
+	if !r.processRead(q) {
+		return false
+	}
+	target.expiryTime = time.Time{}
+	return true
+}
+
+func (r *replica) isTargetReached() bool {
+	config, hosts := r.storage.Config, r.leadership.target.hosts
+	return !r.leadership.changePending && len(config.Members) == len(hosts) && isSameHostSet(config.listAllHosts(), hosts) &&
+		!slices.ContainsFunc(config.Members, func(m member) bool { return m.Role != roleVoter || r.isUnverified(m) })
+}
+
+// advanceMembership proposes the next step: leave a joint configuration, change the learners, or
+// enter a joint configuration.
+func (r *replica) advanceMembership() {
+	l, config := r.leadership, r.storage.Config
+	if l.changePending || !l.transferStart.IsZero() || !r.hasAppliedOwnTerm() {
+		return
+	}
+	if config.isJoint() {
+		// An outgoing leader transfers its leadership instead, and its successor continues.
+		if self, _ := config.findMember(r.id); !self.isOutgoing() {
+			r.proposeConfiguration(config.leaveJoint())
+		}
+		return
+	}
+	if !l.target.isActive() || r.isTargetReached() {
+		return
+	}
+	selected := map[uint64]bool{}
+	var absentHosts []ids.HostID
+	for _, host := range l.target.hosts {
+		// Members are in the order of their addition, so a voter precedes its replacement.
+		index := slices.IndexFunc(config.Members, func(m member) bool { return m.Host == host && !r.isUnverified(m) })
+		if index >= 0 {
+			selected[config.Members[index].ID] = true
+		} else {
+			absentHosts = append(absentHosts, host)
+		}
+	}
+	if next := r.planLearners(selected, absentHosts); !slices.Equal(next.Members, config.Members) {
+		r.proposeConfiguration(next)
+	} else if len(absentHosts) == 0 {
+		r.enterJoint(selected)
+	}
+}
+
+// planLearners removes the learners that are not selected, and adds one for each absent host whose
+// current boot is known. It probes the other absent hosts.
+func (r *replica) planLearners(selected map[uint64]bool, absentHosts []ids.HostID) configuration {
+	l, next := r.leadership, r.storage.Config
+	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(m member) bool { return m.isLearner() && !selected[m.ID] })
+	var silentHosts []ids.HostID
+	for _, host := range absentHosts {
+		if p := r.node.getPeer(host); p.lastBatchTime.Before(l.target.adoptionTime) {
+			silentHosts = append(silentHosts, host)
+		} else {
+			next.Members = append(next.Members, member{ID: next.NextReplicaID, Host: host, Role: roleLearner, Boot: p.boot})
+			next.NextReplicaID++
+		}
+	}
+	if !l.probeSent {
+		for _, host := range silentHosts {
+			l.probeSent = true
+			r.sendEnvelope(member{Host: host}, kindProbe, nil)
+		}
+	}
+	return next
+}
+
+// enterJoint makes the selected members the voters once every learner among them has caught up.
+func (r *replica) enterJoint(selected map[uint64]bool) {
+	next, matchIndexes := r.storage.Config, r.getMatchIndexes()
+	// Under continuous proposals a learner may always trail the commit index slightly.
+	minIndex := max(next.Position.Index, r.storage.Commit-min(r.storage.Commit, retainedEntryCount))
+	isCurrent := func(m member) bool { return r.isResponsive(m) && matchIndexes[m.ID] >= minIndex }
+	next.Members = slices.Clone(next.Members)
+	for index, m := range next.Members {
+		switch {
+		case m.isLearner() && !isCurrent(m):
+			return
+		case m.isLearner():
+			next.Members[index].Role = roleIncoming
+		case !selected[m.ID]:
+			next.Members[index].Role = roleOutgoing
+		}
+	}
+	if next.hasQuorum(isCurrent) {
+		r.proposeConfiguration(next)
+	}
+}
+
+// proposeConfiguration may do nothing, in which case the next tick retries.
+func (r *replica) proposeConfiguration(next configuration) {
+	changes, err := r.storage.Config.computeChanges(next)
+	if err != nil {
+		r.node.logger.Error("planned an invalid configuration", "group", r.group, "error", err)
+		return
+	}
+	r.wakeReplica()
+	if r.node.changeLimiter.Allow() {
+		// Raft inspects only whether Changes is empty. Replicas recompute the changes from Context.
+		change := &pb.ConfChangeV2{Changes: changes[0].GetChanges(), Context: wire.Encode(next)}
+		r.leadership.changePending = r.raw.ProposeConfChange(change) == nil
+	}
+}

@@ -1,0 +1,118 @@
+package multiraft
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
+)
+
+// peer is what the event loop knows about another host.
+type peer struct {
+	// replicas are the local replicas that have the host as a member. The host is watched, and
+	// status is maintained, while there are any.
+	replicas     map[*replica]struct{}
+	releaseWatch func()
+	status       liveness.Status
+
+	// boot is the sender of the latest batch, which arrived at lastBatchTime.
+	boot          bootID
+	lastBatchTime time.Time
+	// Batches from previousBoot are dropped for staleBootTimeout after bootChangeTime.
+	previousBoot   bootID
+	bootChangeTime time.Time
+	// watermarks are the highest witnessed sequence numbers of the peer's boots.
+	watermarks []watermark
+	// confirmedBoots are the local host's earlier boots that the peer last reported.
+	confirmedBoots []bootID
+}
+
+func (n *Node) getPeer(host ids.HostID) *peer {
+	p := n.peers[host]
+	if p == nil {
+		p = &peer{}
+		n.peers[host] = p
+	}
+	return p
+}
+
+func (n *Node) getHostStatus(host ids.HostID) liveness.Status {
+	if p := n.peers[host]; p != nil && host != n.host {
+		return p.status
+	}
+	return liveness.Status{Leaving: host == n.host && n.leaving}
+}
+
+// setWatchedHosts makes r receive the liveness changes of exactly hosts.
+func (n *Node) setWatchedHosts(r *replica, hosts []ids.HostID) {
+	retained := map[ids.HostID]bool{}
+	for _, host := range hosts {
+		if host == n.host {
+			continue
+		}
+		retained[host] = true
+		p := n.getPeer(host)
+		if p.replicas == nil {
+			p.replicas, p.releaseWatch = map[*replica]struct{}{}, n.config.Liveness.Watch(host)
+			p.status = n.config.Liveness.GetStatus(host)
+		}
+		p.replicas[r] = struct{}{}
+	}
+	for _, host := range r.watchedHosts {
+		if p := n.peers[host]; host != n.host && !retained[host] {
+			if delete(p.replicas, r); len(p.replicas) == 0 {
+				p.releaseWatch()
+				p.replicas, p.releaseWatch, p.status = nil, nil, liveness.Status{}
+			}
+		}
+	}
+	r.watchedHosts = hosts
+}
+
+func (n *Node) releasePeers() {
+	for _, r := range n.replicas {
+		n.setWatchedHosts(r, nil)
+	}
+}
+
+func (n *Node) handleLivenessChange(host ids.HostID) {
+	status := n.config.Liveness.GetStatus(host)
+	if host == n.host {
+		if n.leaving != status.Leaving {
+			n.leaving = status.Leaving
+			for _, r := range n.replicas {
+				if r.isLeader() {
+					n.queueWake(r)
+				}
+			}
+		}
+		return
+	}
+	p := n.peers[host]
+	if p == nil || p.replicas == nil {
+		return
+	}
+	previous := p.status
+	p.status = status
+	// The first incarnation counts as a change, because the host may have restarted before it was heard.
+	if previous.Suspect == status.Suspect && previous.Leaving == status.Leaving && previous.Incarnation == status.Incarnation {
+		return
+	}
+	for r := range p.replicas {
+		// A follower depends only on its leader.
+		if r.isLeader() || r.getLeaderHost() == host || r.leaderID == 0 {
+			n.queueWake(r)
+		}
+	}
+}
+
+// handlePeerRestart is called for the first batch of a peer's boot.
+func (n *Node) handlePeerRestart(host ids.HostID, p *peer) {
+	for r := range p.replicas {
+		if p.previousBoot != 0 && r.isActive() && r.getLeaderHost() == host {
+			r.runGuarded(r.abandonLeader)
+		} else if r.leaderID == 0 || p.previousBoot != 0 && r.isLeader() {
+			n.queueWake(r)
+		}
+	}
+}

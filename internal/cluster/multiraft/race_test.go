@@ -1,0 +1,5 @@
+//go:build race
+
+package multiraft
+
+import _ "evac/internal/testing/racetest"

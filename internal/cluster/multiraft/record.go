@@ -1,0 +1,89 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+const recordKey = "record"
+
+// RecordType describes groups whose state is one record of type R, changed by commands of type C.
+type RecordType[R, C any] struct {
+	Kind ids.GroupKind
+	// Apply must be deterministic. Its changes are discarded if it returns an error.
+	Apply func(record *R, command C) error
+}
+
+type recordMachine[R, C any] struct{ apply func(*R, C) error }
+
+func (m recordMachine[R, C]) Apply(state *State, encodedCommand []byte) ([]byte, error) {
+	current := state.Get(recordKey)
+	record, err := wire.Decode[R](current)
+	if err != nil {
+		return nil, err
+	}
+	command, err := wire.Decode[C](encodedCommand)
+	if err != nil {
+		return current, err
+	}
+	if err := m.apply(&record, command); err != nil {
+		return current, err
+	}
+	updated := wire.Encode(record)
+	state.Put(recordKey, updated)
+	return updated, nil
+}
+
+func (recordMachine[R, C]) Query(state *State, _ []byte) ([]byte, error) {
+	return state.Get(recordKey), nil
+}
+
+// GetMachine returns the value for Config.Machines[t.Kind].
+func (t RecordType[R, C]) GetMachine() Machine { return recordMachine[R, C]{apply: t.Apply} }
+
+// Create creates the group with an initial record. See Node.CreateGroup.
+func (t RecordType[R, C]) Create(ctx context.Context, n *Node, id ids.VMID, hosts []ids.HostID, record R) error {
+	return n.CreateGroup(ctx, id.GetGroup(t.Kind), hosts, map[string][]byte{recordKey: wire.Encode(record)})
+}
+
+// Propose applies command and returns the resulting record. If IsRejected(err), it returns the
+// record that Apply rejected the command for. The command may be applied twice.
+func (t RecordType[R, C]) Propose(ctx context.Context, n *Node, id ids.VMID, command C) (R, error) {
+	result, err := n.Propose(ctx, id.GetGroup(t.Kind), wire.Encode(command))
+	return decodeResult[R](result, err)
+}
+
+// Read returns the record. It is linearizable.
+func (t RecordType[R, C]) Read(ctx context.Context, n *Node, id ids.VMID) (R, error) {
+	result, err := n.Query(ctx, id.GetGroup(t.Kind), nil)
+	return decodeResult[R](result, err)
+}
+
+// GetLocal returns the possibly stale record of the local replica, if there is one.
+func (t RecordType[R, C]) GetLocal(n *Node, id ids.VMID) (record R, info GroupInfo, found bool) {
+	n.ViewLocal(id.GetGroup(t.Kind), func(localInfo GroupInfo, state *State) {
+		var err error
+		record, err = t.DecodeState(state)
+		info, found = localInfo, err == nil
+	})
+	return record, info, found
+}
+
+// DecodeState returns the record in a State that ViewLocal supplied.
+func (t RecordType[R, C]) DecodeState(state *State) (R, error) {
+	return wire.Decode[R](state.Get(recordKey))
+}
+
+func decodeResult[R any](result []byte, requestErr error) (R, error) {
+	record, err := wire.Decode[R](result)
+	if requestErr != nil {
+		return record, requestErr
+	}
+	if err != nil {
+		return record, fmt.Errorf("result of group request: %w", err)
+	}
+	return record, nil
+}

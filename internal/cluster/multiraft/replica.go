@@ -1,0 +1,209 @@
+package multiraft
+
+import (
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+// replica is the local member of one group. Only the event loop accesses it.
+type replica struct {
+	node    *Node
+	group   ids.GroupID
+	id      uint64
+	storage replicaStorage
+	raw     *raft.RawNode
+
+	// verified is false while the replica waits for reports. A disabled replica hit a broken
+	// invariant and stays out until it is replaced or the host restarts. A removed replica is no
+	// longer in Node.replicas.
+	verified, disabled, removed bool
+	verification                *verification
+
+	// leaderID and leadership reflect the last processed Ready. leadership is nil on non-leaders.
+	leaderID   uint64
+	leadership *leadership
+	// unknownSenders holds the hosts of replicas that are newer than the local configuration.
+	unknownSenders map[uint64]ids.HostID
+	watchedHosts   []ids.HostID
+
+	wakeQueued bool
+	// awakeTicks counts the ticks since the last request or wake-up.
+	awakeTicks int
+	// campaignTicks is the number of ticks until the next early campaign, or 0 if none is scheduled.
+	campaignTicks, campaignCount int
+	// splitVoteTerm is the last term in which r may give up its candidacy for a new campaign.
+	splitVoteTerm uint64
+
+	requests  []*request
+	published *view
+}
+
+// startReplica instantiates a replica. A new replica cannot have existed in an earlier boot.
+func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool) *replica {
+	r := &replica{node: n, group: group, id: stored.ID, verified: isNew, storage: replicaStorage{
+		replicaRecord: stored.replicaRecord, tree: newItemTree(stored.items), compacted: stored.Applied, entries: stored.entries,
+	}}
+	n.replicas[group] = r
+	n.setWatchedHosts(r, stored.Config.listAllHosts())
+	r.runGuarded(func() {
+		var err error
+		r.raw, err = raft.NewRawNode(&raft.Config{
+			ID: r.id, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: &r.storage, Applied: stored.Applied.Index,
+			AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+			MaxSizePerMsg: maxBatchBytes, MaxCommittedSizePerReady: 16 * MaxCommandBytes,
+			MaxUncommittedEntriesSize: 16 * MaxCommandBytes, MaxInflightMsgs: 64,
+			Logger: libraryLogger{n.logger.With("group", group)},
+		})
+		if err != nil {
+			panic(err)
+		}
+		if n.config.Machines[group.Kind] == nil {
+			panic("no state machine is registered for the kind")
+		}
+		r.wakeReplica()
+		if !isNew {
+			r.beginVerification()
+			n.queueWake(r)
+		}
+	})
+	return r
+}
+
+// installReplica creates the replica id from a snapshot, replacing any local replica or tombstone.
+func (n *Node) installReplica(group ids.GroupID, id uint64, initial *snapshot) *replica {
+	old := n.replicas[group]
+	delete(n.tombstones, group)
+	stored := &storedReplica{replicaRecord: initial.newReplicaRecord(id), items: initial.Items}
+	n.pending.replaceReplica(group, stored.replicaRecord, stored.items)
+	self, _ := initial.Config.findMember(id)
+	r := n.startReplica(group, stored, self.Boot == n.durable.Boot)
+	if old != nil {
+		old.stopReplica()
+	}
+	return r
+}
+
+// removeReplica replaces r with a tombstone that holds config.
+func (r *replica) removeReplica(config configuration, destroyed bool) {
+	n := r.node
+	removed := tombstone{MinReplicaID: r.id + 1, Config: config, Destroyed: destroyed}
+	n.tombstones[r.group] = removed
+	n.pending.deleteReplica(r.group)
+	n.pending.setValue(encodeGroupKey(prefixTombstone, r.group), wire.Encode(removed))
+	delete(n.replicas, r.group)
+	n.hints.addHosts(r.group, config.listAllHosts())
+	n.views.replaceView(r.group, nil)
+	r.stopReplica()
+}
+
+func (r *replica) stopReplica() {
+	r.removed = true
+	delete(r.node.awake, r)
+	r.node.setWatchedHosts(r, nil)
+	r.redirectRequests()
+}
+
+func (r *replica) deactivateReplica() {
+	r.disabled, r.leadership, r.leaderID = true, nil, 0
+	r.redirectRequests()
+	r.wakeReplica()
+}
+
+// runGuarded runs action and marks r for processing. A panic disables only this replica.
+func (r *replica) runGuarded(action func()) {
+	if r.removed {
+		return
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.node.logger.Error("replica disabled", "group", r.group, "cause", cause, "stack", string(debug.Stack()))
+			r.node.stats.disabledCount.Add(1)
+			r.deactivateReplica()
+		}
+	}()
+	r.markDirty()
+	action()
+}
+
+func (r *replica) isActive() bool { return r.verified && !r.disabled && !r.removed }
+func (r *replica) isLeader() bool { return r.leadership != nil }
+func (r *replica) markDirty()     { r.node.dirty[r] = struct{}{} }
+
+func (r *replica) isVoter() bool {
+	self, found := r.storage.Config.findMember(r.id)
+	return found && self.isVoter()
+}
+
+func (r *replica) wakeReplica() {
+	if !r.removed {
+		r.awakeTicks = 0
+		r.node.awake[r] = struct{}{}
+		r.markDirty()
+	}
+}
+
+func (r *replica) getReplicaHost(id uint64) ids.HostID {
+	if m, found := r.storage.Config.findMember(id); found {
+		return m.Host
+	}
+	return r.unknownSenders[id]
+}
+
+func (r *replica) getLeaderHost() ids.HostID { return r.getReplicaHost(r.leaderID) }
+
+func (r *replica) sendEnvelope(to member, kind envelopeKind, payload []byte) {
+	r.node.queueEnvelope(to.Host, envelope{
+		Kind: kind, Group: r.group, From: r.id, To: to.ID, ConfigIndex: r.storage.Config.Position.Index, Payload: payload,
+	})
+}
+
+func (r *replica) sendRaftMessage(m *pb.Message) {
+	if isVoteRequest(m) && !r.canSupportCandidate(logPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		return
+	}
+	r.sendEnvelope(member{ID: m.GetTo(), Host: r.getReplicaHost(m.GetTo())}, kindRaft, encodeProto(m))
+}
+
+func isVoteRequest(m *pb.Message) bool {
+	return m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
+}
+
+// removalNotice repeats a report to hosts that lost their membership, at doubling intervals.
+type removalNotice struct {
+	group    ids.GroupID
+	hosts    []ids.HostID
+	dueTime  time.Time
+	interval time.Duration
+}
+
+const firstNoticeInterval, lastNoticeInterval = time.Second, 4 * time.Second
+
+func (n *Node) announceRemoval(group ids.GroupID, hosts []ids.HostID) {
+	n.runAfterWrite(func() {
+		n.notices = append(n.notices, removalNotice{group: group, hosts: hosts, interval: firstNoticeInterval})
+		n.sendDueNotices()
+	})
+}
+
+func (n *Node) sendDueNotices() {
+	now := time.Now()
+	for index := range n.notices {
+		notice := &n.notices[index]
+		if now.Before(notice.dueTime) {
+			continue
+		}
+		payload := wire.Encode(n.createReport(notice.group, 0))
+		for _, host := range notice.hosts {
+			n.queueEnvelope(host, envelope{Kind: kindReport, Group: notice.group, Payload: payload})
+		}
+		notice.dueTime, notice.interval = now.Add(notice.interval), 2*notice.interval
+	}
+	n.notices = slices.DeleteFunc(n.notices, func(notice removalNotice) bool { return notice.interval > lastNoticeInterval })
+}

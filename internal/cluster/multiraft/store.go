@@ -1,0 +1,306 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"evac/internal/base/durable"
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+// Keys of the store. GROUP is the kind (1 byte) and the key (8 bytes). Integers are big-endian,
+// and values are wire-encoded unless noted.
+//
+//	h                  hostRecord
+//	q                  sequence number of the last synced batch (8 bytes)
+//	w HOST             []watermark witnessed of that peer
+//	t GROUP            tombstone
+//	g GROUP a          replicaRecord
+//	g GROUP e INDEX    log entry (protobuf); deleted in the batch that applies it
+//	g GROUP s KEY      value of the state machine (raw)
+const (
+	storeVersion = 1
+
+	prefixHost       = 'h'
+	prefixSequence   = 'q'
+	prefixWatermarks = 'w'
+	prefixTombstone  = 't'
+	prefixGroup      = 'g'
+
+	suffixReplica = 'a'
+	suffixEntry   = 'e'
+	suffixState   = 's'
+
+	groupKeyLength = 10
+)
+
+type hostRecord struct {
+	Version int
+	Host    ids.HostID
+	// Boots holds the final sequence number of every boot except the last one.
+	Boots      []watermark
+	RolledBack bool
+}
+
+type replicaRecord struct {
+	ID                 uint64
+	Term, Vote, Commit uint64
+	Applied            logPosition
+	Config             configuration
+}
+
+type tombstone struct {
+	// MinReplicaID is the lowest ID that a later replica on this host may have.
+	MinReplicaID uint64
+	Config       configuration
+	Destroyed    bool
+}
+
+// storedReplica is the persistent part of a replica.
+type storedReplica struct {
+	replicaRecord
+	entries []*pb.Entry
+	items   []item
+}
+
+type storeContents struct {
+	sequence   uint64
+	watermarks map[ids.HostID][]watermark
+	tombstones map[ids.GroupID]tombstone
+	replicas   map[ids.GroupID]*storedReplica
+}
+
+func encodeGroupKey(prefix byte, group ids.GroupID, suffix ...byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{prefix, byte(group.Kind)}, group.Key), suffix...)
+}
+
+func encodeEntryKey(group ids.GroupID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeGroupKey(prefixGroup, group, suffixEntry), index)
+}
+
+func encodeStateKey(group ids.GroupID, key string) []byte {
+	return append(encodeGroupKey(prefixGroup, group, suffixState), key...)
+}
+
+// writeBatch accumulates the changes of one atomic write. The methods of an unindexed Pebble
+// batch return no errors.
+type writeBatch struct {
+	batch    pebble.Batch
+	mustSync bool
+	sequence uint64
+	// callbacks run on the event loop after this batch and all earlier ones are written.
+	callbacks []func()
+}
+
+func (w *writeBatch) setValue(key, value []byte) { _ = w.batch.Set(key, value, nil) }
+func (w *writeBatch) deleteKey(key []byte)       { _ = w.batch.Delete(key, nil) }
+
+func (w *writeBatch) deleteReplica(group ids.GroupID) {
+	_ = w.batch.DeleteRange(encodeGroupKey(prefixGroup, group), encodeGroupKey(prefixGroup, group, 0xff), nil)
+	w.mustSync = true
+}
+
+func (w *writeBatch) setReplicaRecord(group ids.GroupID, record replicaRecord) {
+	w.setValue(encodeGroupKey(prefixGroup, group, suffixReplica), wire.Encode(record))
+}
+
+// replaceReplica replaces everything that is stored for group.
+func (w *writeBatch) replaceReplica(group ids.GroupID, record replicaRecord, items []item) {
+	w.deleteReplica(group)
+	w.deleteKey(encodeGroupKey(prefixTombstone, group))
+	w.setReplicaRecord(group, record)
+	for _, element := range items {
+		w.setValue(encodeStateKey(group, element.Key), element.Value)
+	}
+}
+
+func (w *writeBatch) setHostRecord(record hostRecord) {
+	w.setValue([]byte{prefixHost}, wire.Encode(record))
+	w.mustSync = true
+}
+
+type store struct {
+	db   *pebble.DB
+	host hostRecord
+}
+
+// openStore opens the store in directory, and creates it with a new HostID if there is none.
+func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error) {
+	if fs == nil {
+		fs = vfs.Default
+	}
+	path := fs.PathJoin(directory, "raft")
+	if err := durable.CreateDirectory(fs, path); err != nil {
+		return nil, fmt.Errorf("create consensus store %s: %w", path, err)
+	}
+	// The store is read only at startup, so it needs almost no block cache.
+	options := &pebble.Options{
+		FS:                 fs,
+		CacheSize:          1 << 20,
+		MemTableSize:       1 << 20,
+		MaxOpenFiles:       64,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             libraryLogger{logger},
+	}
+	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
+	// Here the limit is always one, and the end of each compaction starts the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return nil, fmt.Errorf("open consensus store %s: %w", path, err)
+	}
+	s := &store{db: db}
+	if err := s.loadHostRecord(); err != nil {
+		return nil, errors.Join(fmt.Errorf("consensus store %s: %w", path, err), db.Close())
+	}
+	return s, nil
+}
+
+func (s *store) loadHostRecord() error {
+	value, closer, err := s.db.Get([]byte{prefixHost})
+	if errors.Is(err, pebble.ErrNotFound) {
+		s.host = hostRecord{Version: storeVersion, Host: ids.New[ids.HostID]()}
+		return s.saveHostRecord()
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if s.host, err = wire.Decode[hostRecord](value); err != nil {
+		return err
+	}
+	if s.host.Version != storeVersion {
+		return fmt.Errorf("format version is %d, expected %d", s.host.Version, storeVersion)
+	}
+	return nil
+}
+
+func (s *store) saveHostRecord() error {
+	var w writeBatch
+	w.setHostRecord(s.host)
+	return s.commitBatch(&w)
+}
+
+// commitBatch writes w. After an error the store must not be written again.
+func (s *store) commitBatch(w *writeBatch) (err error) {
+	defer func() {
+		// Pebble reports a failed commit through Logger.Fatalf, which panics.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("write to consensus store: %v", cause)
+		}
+	}()
+	if w.batch.Empty() {
+		return nil
+	}
+	return s.db.Apply(&w.batch, &pebble.WriteOptions{Sync: w.mustSync})
+}
+
+func (s *store) loadContents() (*storeContents, error) {
+	contents := &storeContents{
+		watermarks: map[ids.HostID][]watermark{},
+		tombstones: map[ids.GroupID]tombstone{},
+		replicas:   map[ids.GroupID]*storedReplica{},
+	}
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			err = contents.addRecord(iterator.Key(), value)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("consensus store key %x: %w", iterator.Key(), err), iterator.Close())
+		}
+	}
+	return contents, iterator.Close()
+}
+
+// addRecord decodes one key-value pair. Pairs must be added in key order.
+func (c *storeContents) addRecord(key, value []byte) (err error) {
+	var group ids.GroupID
+	if len(key) >= groupKeyLength {
+		group = ids.GroupID{Kind: ids.GroupKind(key[1]), Key: binary.BigEndian.Uint64(key[2:])}
+	}
+	switch {
+	case len(key) == 1 && key[0] == prefixHost:
+	case len(key) == 1 && key[0] == prefixSequence && len(value) == 8:
+		c.sequence = binary.BigEndian.Uint64(value)
+	case len(key) == 9 && key[0] == prefixWatermarks:
+		c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))], err = wire.Decode[[]watermark](value)
+	case len(key) == groupKeyLength && key[0] == prefixTombstone:
+		c.tombstones[group], err = wire.Decode[tombstone](value)
+	case len(key) > groupKeyLength && key[0] == prefixGroup:
+		err = c.addReplicaRecord(group, key[groupKeyLength:], value)
+	default:
+		err = errors.New("unknown record type")
+	}
+	return err
+}
+
+func (c *storeContents) addReplicaRecord(group ids.GroupID, suffix, value []byte) error {
+	stored := c.replicas[group]
+	switch {
+	case suffix[0] == suffixReplica:
+		record, err := wire.Decode[replicaRecord](value)
+		if err != nil {
+			return err
+		}
+		c.replicas[group] = &storedReplica{replicaRecord: record}
+		return record.Config.validateFields()
+	case stored != nil && suffix[0] == suffixState:
+		stored.items = append(stored.items, item{Key: string(suffix[1:]), Value: append([]byte{}, value...)})
+		return nil
+	case stored != nil && suffix[0] == suffixEntry:
+		entry := &pb.Entry{}
+		if err := proto.Unmarshal(value, entry); err != nil {
+			return err
+		}
+		if expected := stored.Applied.Index + uint64(len(stored.entries)) + 1; entry.GetIndex() != expected {
+			return fmt.Errorf("log entry has index %d, expected %d", entry.GetIndex(), expected)
+		}
+		stored.entries = append(stored.entries, entry)
+		return nil
+	}
+	return fmt.Errorf("group %s has no replica record or an unknown record type", group)
+}
+
+// LoadHostID returns the HostID that is stored in directory, and creates one if there is none.
+// The directory must not be open.
+func LoadHostID(fs vfs.FS, directory string) (ids.HostID, error) {
+	s, err := openStore(fs, directory, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return 0, err
+	}
+	return s.host.Host, s.db.Close()
+}
+
+// Bootstrap creates empty groups whose only voter is the host of directory, which must not be
+// open. It skips groups for which the host has a replica or a tombstone.
+func Bootstrap(fs vfs.FS, directory string, groups []ids.GroupID) (err error) {
+	s, err := openStore(fs, directory, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.db.Close()) }()
+	contents, err := s.loadContents()
+	if err != nil {
+		return err
+	}
+	var w writeBatch
+	initial := newInitialSnapshot([]ids.HostID{s.host.Host}, nil)
+	for _, group := range groups {
+		if _, removed := contents.tombstones[group]; !removed && contents.replicas[group] == nil {
+			w.replaceReplica(group, initial.newReplicaRecord(initial.Config.Members[0].ID), nil)
+		}
+	}
+	return s.commitBatch(&w)
+}

@@ -1,0 +1,86 @@
+// Package addressrecord is the state machine of an address group: which host may send from a VM's
+// address, and under which epoch. The epoch never decreases, and one epoch never has two owners.
+//
+// No replica vouches for a suspended record, so the route leases of an owner that seems to have failed
+// expire while its failure is being confirmed. Any later change ends the suspension.
+package addressrecord
+
+import (
+	"fmt"
+	"net/netip"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/format/wire"
+)
+
+// ErrStaleEpoch rejects a SetOwner that a committed one supersedes.
+var ErrStaleEpoch = wire.NewError("addressrecord.stale_epoch", "stale address epoch")
+
+// ErrStaleRevision rejects a Suspend or Resume of a record that has changed.
+var ErrStaleRevision = wire.NewError("addressrecord.stale_revision", "stale address revision")
+
+// Record is the state of one address group.
+type Record struct {
+	Address netip.Addr
+	// Owner is zero while the VM runs nowhere.
+	Owner     ids.HostID
+	Epoch     ids.Epoch
+	Suspended bool `cbor:",omitempty"`
+	// Revision increases by one with every change.
+	Revision uint64 `cbor:",omitempty"`
+}
+
+type operation uint8
+
+// The values are part of the disk format.
+const (
+	operationSetOwner operation = iota
+	operationSuspend
+	operationResume
+)
+
+// Command is a change to a Record. SetOwner, Suspend and Resume construct commands.
+type Command struct {
+	Operation operation `cbor:",omitempty"`
+	Owner     ids.HostID
+	Epoch     ids.Epoch
+	Revision  uint64 `cbor:",omitempty"`
+}
+
+// Type is the record type of address groups.
+var Type = multiraft.RecordType[Record, Command]{Kind: ids.KindAddress, Apply: applyCommand}
+
+// SetOwner returns an idempotent command that records owner under epoch. Under the record's
+// current epoch, it can only repeat the owner or clear it (owner 0).
+func SetOwner(owner ids.HostID, epoch ids.Epoch) Command { return Command{Owner: owner, Epoch: epoch} }
+
+// Suspend stops the renewal of the route of the record with the given revision.
+func Suspend(revision uint64) Command {
+	return Command{Operation: operationSuspend, Revision: revision}
+}
+
+// Resume ends the suspension of the record with the given revision.
+func Resume(revision uint64) Command { return Command{Operation: operationResume, Revision: revision} }
+
+func applyCommand(record *Record, command Command) error {
+	next := *record
+	switch {
+	case command.Operation != operationSetOwner:
+		if command.Revision != record.Revision {
+			return fmt.Errorf("address %s: revision %d is not the current revision %d: %w", record.Address, command.Revision, record.Revision, ErrStaleRevision)
+		}
+		next.Suspended = command.Operation == operationSuspend
+	case command.Epoch == record.Epoch && command.Owner == record.Owner:
+	case command.Epoch < record.Epoch, command.Epoch == record.Epoch && command.Owner != 0:
+		return fmt.Errorf("address %s: owner %s at epoch %d cannot replace owner %s at epoch %d: %w",
+			record.Address, command.Owner, command.Epoch, record.Owner, record.Epoch, ErrStaleEpoch)
+	default:
+		next.Owner, next.Epoch, next.Suspended = command.Owner, command.Epoch, false
+	}
+	if next != *record {
+		next.Revision++
+		*record = next
+	}
+	return nil
+}

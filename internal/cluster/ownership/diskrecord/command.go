@@ -1,0 +1,224 @@
+package diskrecord
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/format/wire"
+)
+
+// Errors with which Apply rejects a command.
+var (
+	ErrStaleEpoch      = wire.NewError("disk.stale_epoch", "stale disk epoch")
+	ErrVersionMismatch = wire.NewError("disk.version_mismatch", "disk record version mismatch")
+	ErrDeleted         = wire.NewError("disk.deleted", "disk is deleted")
+	ErrInvalidCommand  = wire.NewError("disk.invalid_command", "invalid disk command")
+)
+
+// Type is the record type of disk groups.
+var Type = multiraft.RecordType[Record, Command]{Kind: ids.KindDisk, Apply: Apply}
+
+// Operation selects the effect of a Command.
+type Operation uint8
+
+// The values are part of the disk and wire formats.
+const (
+	operationAttach Operation = iota + 2
+	operationAddReplicas
+	operationRemoveReplicas
+	operationPromoteReplica
+	operationClearFormerHosts
+	operationSetLost
+	operationMarkDeleted
+	operationMoveRebuild
+)
+
+// Command is a change to a Record. The functions of this package construct it.
+type Command struct {
+	Operation    Operation
+	Owner        ids.HostID `cbor:",omitempty"`
+	Epoch        ids.Epoch  `cbor:",omitempty"`
+	AttachID     uint64     `cbor:",omitempty"`
+	AttachCount  uint64     `cbor:",omitempty"`
+	Expected     Version
+	Hosts        []ids.HostID `cbor:",omitempty"`
+	Acknowledged Stamp
+	Lost         bool `cbor:",omitempty"`
+}
+
+// Attach records the owner of epoch and registers the device attachID as the only writer. It is
+// rejected with ErrStaleEpoch if the record has a higher epoch, or the same epoch with another owner,
+// and with ErrVersionMismatch unless epoch has had attachCount attachments.
+func Attach(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64) Command {
+	return Command{Operation: operationAttach, Owner: owner, Epoch: epoch, AttachID: attachID, AttachCount: attachCount}
+}
+
+// AddReplicas adds a rebuilding replica on each of hosts.
+func AddReplicas(expected Version, hosts ...ids.HostID) Command {
+	return Command{Operation: operationAddReplicas, Expected: expected, Hosts: hosts}
+}
+
+// RemoveReplicas removes the replicas on hosts and raises Record.Acknowledged to acknowledged.
+// It is rejected with ErrInvalidCommand if no complete replica would remain.
+func RemoveReplicas(expected Version, acknowledged Stamp, hosts ...ids.HostID) Command {
+	return Command{Operation: operationRemoveReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
+}
+
+// MoveRebuild replaces the rebuilding replica on from by a new one on to, at the same position.
+func MoveRebuild(expected Version, from, to ids.HostID) Command {
+	return Command{Operation: operationMoveRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
+}
+
+// PromoteReplica marks the replica on host as complete.
+func PromoteReplica(expected Version, host ids.HostID) Command {
+	return Command{Operation: operationPromoteReplica, Expected: expected, Hosts: []ids.HostID{host}}
+}
+
+// ClearFormerHosts permits the former hosts to delete their files.
+func ClearFormerHosts(expected Version) Command {
+	return Command{Operation: operationClearFormerHosts, Expected: expected}
+}
+
+// SetLost sets Record.Lost.
+func SetLost(expected Version, lost bool) Command {
+	return Command{Operation: operationSetLost, Expected: expected, Lost: lost}
+}
+
+// MarkDeleted sets Record.Deleted, after which every other command is rejected.
+func MarkDeleted() Command { return Command{Operation: operationMarkDeleted} }
+
+// Apply applies command to record, which is unchanged if the result is an error.
+func Apply(record *Record, command Command) error {
+	updated := *record
+	updated.Replicas = slices.Clone(record.Replicas)
+	updated.FormerHosts = slices.Clone(record.FormerHosts)
+	if err := updated.applyCommand(command); err != nil {
+		return err
+	}
+	*record = updated
+	return nil
+}
+
+func (r *Record) applyCommand(command Command) error {
+	switch {
+	case command.Operation == operationMarkDeleted:
+		if !r.Deleted {
+			r.Deleted = true
+			r.SetVersion++
+		}
+		return nil
+	case r.Deleted:
+		return ErrDeleted
+	case command.Operation == operationAttach:
+		return r.attachDevice(command)
+	case command.Expected != r.GetVersion():
+		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)
+	}
+	r.SetVersion++
+	switch command.Operation {
+	case operationAddReplicas:
+		return r.addReplicas(command.Hosts)
+	case operationRemoveReplicas:
+		return r.removeReplicas(command.Hosts, command.Acknowledged)
+	case operationPromoteReplica:
+		return r.promoteReplicas(command.Hosts)
+	case operationMoveRebuild:
+		return r.moveRebuild(command.Hosts)
+	case operationClearFormerHosts:
+		r.FormerHosts = nil
+	case operationSetLost:
+		r.Lost = command.Lost
+	default:
+		return fmt.Errorf("unknown operation %d: %w", command.Operation, ErrInvalidCommand)
+	}
+	return nil
+}
+
+func (r *Record) setOwner(owner ids.HostID, epoch ids.Epoch) error {
+	switch {
+	case epoch > r.Epoch:
+		r.Owner, r.Epoch, r.AttachCount, r.AttachID = owner, epoch, 0, 0
+	case epoch < r.Epoch || owner != r.Owner:
+		return fmt.Errorf("owner %s with epoch %d does not supersede owner %s with epoch %d: %w",
+			owner, epoch, r.Owner, r.Epoch, ErrStaleEpoch)
+	}
+	return nil
+}
+
+func (r *Record) attachDevice(command Command) error {
+	if err := r.setOwner(command.Owner, command.Epoch); err != nil {
+		return err
+	}
+	switch {
+	case command.AttachID == 0:
+		return fmt.Errorf("attach ID is 0: %w", ErrInvalidCommand)
+	case command.AttachID == r.AttachID:
+		return nil
+	case command.AttachCount != r.AttachCount:
+		return fmt.Errorf("expected attach count %d, record has %d: %w", command.AttachCount, r.AttachCount, ErrVersionMismatch)
+	case r.AttachCount >= MaxAttachCount:
+		return fmt.Errorf("epoch %d has reached the limit of %d attachments: %w", r.Epoch, MaxAttachCount, ErrStaleEpoch)
+	}
+	r.AttachCount++
+	r.AttachID = command.AttachID
+	return nil
+}
+
+func (r *Record) addReplicas(hosts []ids.HostID) error {
+	if count := len(r.Replicas) + len(hosts); count > MaxReplicaCount {
+		return fmt.Errorf("replica count %d exceeds %d: %w", count, MaxReplicaCount, ErrInvalidCommand)
+	}
+	for _, host := range hosts {
+		if host == 0 || r.HasReplica(host) {
+			return fmt.Errorf("host %s is zero or already holds a replica: %w", host, ErrInvalidCommand)
+		}
+		r.Replicas = append(r.Replicas, Replica{Host: host, JoinVersion: r.SetVersion})
+	}
+	r.FormerHosts = slices.DeleteFunc(r.FormerHosts, r.HasReplica)
+	return nil
+}
+
+func (r *Record) removeReplicas(hosts []ids.HostID, acknowledged Stamp) error {
+	for _, host := range hosts {
+		if !r.HasReplica(host) {
+			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
+		}
+		r.Replicas = slices.DeleteFunc(r.Replicas, func(replica Replica) bool { return replica.Host == host })
+		r.FormerHosts = append(r.FormerHosts, host)
+	}
+	if len(r.ListCompleteHosts()) == 0 {
+		return fmt.Errorf("removal of hosts %v leaves no complete replica: %w", hosts, ErrInvalidCommand)
+	}
+	r.FormerHosts = r.FormerHosts[max(0, len(r.FormerHosts)-maxFormerHostCount):]
+	if r.Acknowledged.IsBefore(acknowledged) {
+		r.Acknowledged = acknowledged
+	}
+	return nil
+}
+
+func (r *Record) moveRebuild(hosts []ids.HostID) error {
+	index := slices.IndexFunc(r.Replicas, func(replica Replica) bool { return len(hosts) == 2 && replica.Host == hosts[0] && !replica.Complete })
+	if index < 0 {
+		return fmt.Errorf("hosts %v are not a rebuilding replica and its replacement: %w", hosts, ErrInvalidCommand)
+	}
+	if err := r.addReplicas(hosts[1:]); err != nil {
+		return err
+	}
+	last := len(r.Replicas) - 1
+	r.Replicas[index] = r.Replicas[last]
+	r.Replicas = r.Replicas[:last]
+	return nil
+}
+
+func (r *Record) promoteReplicas(hosts []ids.HostID) error {
+	for _, host := range hosts {
+		index := slices.Index(r.ListHosts(), host)
+		if index < 0 {
+			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
+		}
+		r.Replicas[index].Complete = true
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package diskrecord is the state machine of a disk's Raft group: the owner, its epoch and the
+// replica set. Block data does not pass through the group.
+//
+// Invariants:
+//   - Epoch never decreases, and one epoch has one owner.
+//   - Every change to the replica set is a compare-and-swap on Version and increments SetVersion.
+//   - The set always contains a complete replica, even if its host no longer exists.
+//   - A command that is applied twice has no further effect.
+package diskrecord
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+)
+
+// Limits of one record.
+const (
+	// TargetReplicaCount is the number of replicas of a disk at full strength.
+	TargetReplicaCount = 3
+	// MaxReplicaCount bounds the set while replicas are being replaced.
+	MaxReplicaCount = 12
+	// MaxAttachCount bounds the attachments under one epoch.
+	MaxAttachCount = 1<<16 - 1
+
+	maxFormerHostCount = 8
+)
+
+// Replica is one member of the replica set. Every member receives every write.
+type Replica struct {
+	Host ids.HostID
+	// Complete is false while the replica is copying the blocks written before it was added.
+	Complete bool
+	// JoinVersion is the SetVersion that added the replica.
+	JoinVersion uint64
+}
+
+// Stamp identifies one batch of writes. Stamps increase in the order of writing.
+type Stamp struct {
+	_        struct{} `cbor:",toarray"`
+	Epoch    ids.Epoch
+	Sequence uint64
+}
+
+// Version orders the states of a record. Replicas use it as the fencing token.
+type Version struct {
+	_           struct{} `cbor:",toarray"`
+	Epoch       ids.Epoch
+	AttachCount uint64
+	SetVersion  uint64
+}
+
+// Record is the state of a disk group.
+type Record struct {
+	SizeBytes int64
+	Owner     ids.HostID
+	Epoch     ids.Epoch
+	// AttachCount is the number of devices that have attached under Epoch, and AttachID
+	// identifies the latest one. Only that device may write.
+	AttachCount uint64
+	AttachID    uint64
+	SetVersion  uint64
+	// Replicas is in the order of addition. A moved rebuild keeps its position.
+	Replicas []Replica
+	// FormerHosts held a replica that was removed. They keep its files for a delta resync.
+	FormerHosts []ids.HostID
+	// Acknowledged is a lower bound on the last acknowledged write. A replica with less
+	// progress has been rolled back.
+	Acknowledged Stamp
+	// Lost reports that no complete replica is left. It is cleared if one returns intact.
+	Lost bool
+	// Deleted reports that the replicas are being deleted. It is never cleared.
+	Deleted bool
+}
+
+// NewRecord returns the record of an empty disk with a complete replica on each of hosts.
+func NewRecord(sizeBytes int64, hosts []ids.HostID) Record {
+	record := Record{SizeBytes: sizeBytes, SetVersion: 1}
+	for _, host := range hosts {
+		record.Replicas = append(record.Replicas, Replica{Host: host, Complete: true, JoinVersion: 1})
+	}
+	return record
+}
+
+// GetVersion returns the value that set changes compare against.
+func (r Record) GetVersion() Version {
+	return Version{Epoch: r.Epoch, AttachCount: r.AttachCount, SetVersion: r.SetVersion}
+}
+
+// GetReplica returns the member of the set on host.
+func (r Record) GetReplica(host ids.HostID) (Replica, bool) {
+	for _, replica := range r.Replicas {
+		if replica.Host == host {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// HasReplica reports whether host holds a complete or rebuilding replica.
+func (r Record) HasReplica(host ids.HostID) bool {
+	_, ok := r.GetReplica(host)
+	return ok
+}
+
+// ListHosts returns the hosts of all replicas, rebuilding ones included.
+func (r Record) ListHosts() []ids.HostID {
+	hosts := make([]ids.HostID, len(r.Replicas))
+	for index, replica := range r.Replicas {
+		hosts[index] = replica.Host
+	}
+	return hosts
+}
+
+// ListCompleteHosts returns the hosts of the complete replicas.
+func (r Record) ListCompleteHosts() []ids.HostID {
+	return slices.DeleteFunc(r.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := r.GetReplica(host)
+		return !replica.Complete
+	})
+}
+
+// Compare returns -1, 0 or 1 if s is less than, equal to or greater than other.
+func (s Stamp) Compare(other Stamp) int {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Sequence, other.Sequence))
+}
+
+// IsBefore reports whether s is less than other.
+func (s Stamp) IsBefore(other Stamp) bool { return s.Compare(other) < 0 }
+
+// IsZero reports whether s is the stamp of a block that was never written.
+func (s Stamp) IsZero() bool { return s == Stamp{} }
+
+func (s Stamp) String() string { return fmt.Sprintf("%d.%x", s.Epoch, s.Sequence) }
+
+// CompareWriter is like Compare but ignores SetVersion.
+func (v Version) CompareWriter(other Version) int {
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.AttachCount, other.AttachCount))
+}
+
+// Compare returns -1, 0 or 1 if v is less than, equal to or greater than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(v.CompareWriter(other), cmp.Compare(v.SetVersion, other.SetVersion))
+}
+
+func (v Version) String() string {
+	return fmt.Sprintf("(epoch %d, attach count %d, set version %d)", v.Epoch, v.AttachCount, v.SetVersion)
+}

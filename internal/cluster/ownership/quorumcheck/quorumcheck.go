@@ -1,0 +1,68 @@
+// Package quorumcheck decides whether a host has failed by asking the voters of a group, so that
+// one badly connected host cannot restart healthy VMs. The answer only triggers work; epochs keep
+// the system safe if it is wrong.
+package quorumcheck
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	confirmationTimeout = time.Second
+	// pollInterval is how often each voter is asked again. Their timeouts expire up to one heartbeat
+	// interval apart.
+	pollInterval = 100 * time.Millisecond
+)
+
+var silenceMethod = transport.Method[ids.HostID, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
+
+// Serve answers from monitor. A host that is not being watched has no silence.
+func Serve(t *transport.Transport, monitor *liveness.Monitor) {
+	silenceMethod.Handle(t, func(_ context.Context, _, host ids.HostID) (time.Duration, error) {
+		return monitor.GetStatus(host).Silence, nil
+	})
+}
+
+// ConfirmSilence reports whether, within confirmationTimeout, the latest answers of a majority of the
+// group's voters show no contact with host for minSilence. A voter that does not answer delays no other.
+func ConfirmSilence(ctx context.Context, t *transport.Transport, group multiraft.GroupInfo, host ids.HostID, minSilence time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	var (
+		mu          sync.Mutex
+		polls       sync.WaitGroup
+		confirming  = map[ids.HostID]bool{}
+		isConfirmed bool
+	)
+	for _, voter := range group.Voters {
+		if voter == host {
+			continue
+		}
+		polls.Go(func() {
+			for ctx.Err() == nil {
+				silence, err := silenceMethod.Call(ctx, t, voter, host)
+				mu.Lock()
+				if delete(confirming, voter); err == nil && silence >= minSilence {
+					confirming[voter] = true
+				}
+				if len(confirming) > len(group.Voters)/2 {
+					isConfirmed = true
+					cancel()
+				}
+				mu.Unlock()
+				_ = workqueue.Sleep(ctx, pollInterval)
+			}
+		})
+	}
+	polls.Wait()
+	return isConfirmed
+}

@@ -1,0 +1,130 @@
+package vmrecord
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+type operation uint8
+
+// The values are part of the disk format.
+const (
+	operationAssign operation = iota + 1
+	operationBoot
+	operationDecline
+	operationRelease
+	operationEvict
+	operationBeginMigration
+	operationCommitMigration
+	operationAbortMigration
+	operationFinishPostcopy
+	operationReportWait
+	operationSetIntent
+	operationUpdateSpec
+	operationSetStandbyHolder
+	operationReportRecovery
+	operationClaimDisk
+)
+
+// Command is a change to a Record. The functions of this file construct commands.
+type Command struct {
+	Operation operation
+	// Time is the proposer's clock. It labels events and decides nothing that safety depends on.
+	Time time.Time
+	// Epoch is the epoch that the proposer expects to be current.
+	Epoch          ids.Epoch     `cbor:",omitempty"`
+	MigrationEpoch ids.Epoch     `cbor:",omitempty"`
+	Revision       uint64        `cbor:",omitempty"`
+	Owner          Owner         `cbor:",omitzero"`
+	BootID         ids.BootID    `cbor:",omitempty"`
+	Postcopy       bool          `cbor:",omitempty"`
+	Cause          Cause         `cbor:",omitempty"`
+	EventType      EventType     `cbor:",omitempty"`
+	Message        string        `cbor:",omitempty"`
+	Intent         Intent        `cbor:",omitempty"`
+	Spec           *Spec         `cbor:",omitempty"`
+	FenceAge       time.Duration `cbor:",omitempty"`
+}
+
+// Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
+func Assign(epoch ids.Epoch, owner Owner, fenceAge time.Duration) Command {
+	return Command{Operation: operationAssign, Time: time.Now(), Epoch: epoch, Owner: owner, FenceAge: fenceAge}
+}
+
+// Boot permits one boot under epoch. If the record is Unfenced, the owner must have waited out
+// the route leases first.
+func Boot(epoch ids.Epoch, bootID ids.BootID) Command {
+	return Command{Operation: operationBoot, Time: time.Now(), Epoch: epoch, BootID: bootID}
+}
+
+// Decline ends epoch unless it has booted. No guest can then boot under it.
+func Decline(epoch ids.Epoch) Command {
+	return Command{Operation: operationDecline, Time: time.Now(), Epoch: epoch}
+}
+
+// Release ends epoch. Only its owner may propose it, after its guest has ended.
+func Release(epoch ids.Epoch, cause Cause, message string) Command {
+	return Command{Operation: operationRelease, Time: time.Now(), Epoch: epoch, Cause: cause, Message: message}
+}
+
+// Evict ends epoch without the cooperation of its owner, whose guest may still run.
+func Evict(epoch ids.Epoch, cause Cause) Command {
+	return Command{Operation: operationEvict, Time: time.Now(), Epoch: epoch, Cause: cause}
+}
+
+// BeginMigration allocates migrationEpoch, which must exceed LastEpoch, to target. It aborts an
+// earlier migration.
+func BeginMigration(epoch, migrationEpoch ids.Epoch, target Owner) Command {
+	return Command{Operation: operationBeginMigration, Time: time.Now(), Epoch: epoch, MigrationEpoch: migrationEpoch, Owner: target}
+}
+
+// CommitMigration makes the target the owner. Only the target may propose it, after the source
+// has parked the guest.
+func CommitMigration(migrationEpoch ids.Epoch, target Owner, postcopy bool) Command {
+	return Command{Operation: operationCommitMigration, Time: time.Now(), MigrationEpoch: migrationEpoch, Owner: target, Postcopy: postcopy}
+}
+
+// AbortMigration succeeds if epoch is still current. The migration can then never commit, even if
+// its BeginMigration has yet to be applied.
+func AbortMigration(epoch, migrationEpoch ids.Epoch, reason string) Command {
+	return Command{Operation: operationAbortMigration, Time: time.Now(), Epoch: epoch, MigrationEpoch: migrationEpoch, Message: reason}
+}
+
+// FinishPostcopy records that the owner of epoch has every page.
+func FinishPostcopy(epoch ids.Epoch) Command {
+	return Command{Operation: operationFinishPostcopy, Time: time.Now(), Epoch: epoch}
+}
+
+// ReportWait records why the VM cannot start or cannot leave its host.
+func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
+	return Command{Operation: operationReportWait, Time: time.Now(), Epoch: epoch, EventType: eventType, Message: reason}
+}
+
+// SetIntent changes the intent of the record with the given revision. Deletion is final.
+func SetIntent(revision uint64, intent Intent) Command {
+	return Command{Operation: operationSetIntent, Time: time.Now(), Revision: revision, Intent: intent}
+}
+
+// UpdateSpec replaces the spec of the record with the given revision by one with equal resources.
+func UpdateSpec(revision uint64, spec Spec) Command {
+	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec}
+}
+
+// SetStandbyHolder records where the owner of epoch keeps standby pages.
+func SetStandbyHolder(epoch ids.Epoch, holder ids.HostID) Command {
+	return Command{Operation: operationSetStandbyHolder, Time: time.Now(), Epoch: epoch, Owner: Owner{Host: holder}}
+}
+
+// ReportRecovery follows a forced rebuild of the group, which may have lost entries. It evicts
+// the owner and continues at newEpoch, which must exceed every epoch that was ever allocated.
+func ReportRecovery(newEpoch ids.Epoch) Command {
+	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch}
+}
+
+// ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the
+// proposer may attach the disk. A repetition succeeds, so two proposers can get the same epoch; of
+// their devices, the later attachment fences the earlier.
+func ClaimDisk(epoch ids.Epoch) Command {
+	return Command{Operation: operationClaimDisk, Time: time.Now(), Epoch: epoch}
+}

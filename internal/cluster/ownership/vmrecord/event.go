@@ -1,0 +1,81 @@
+package vmrecord
+
+import (
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+// maxEventCount bounds Record.Events. The catalog keeps a longer history.
+const maxEventCount = 12
+
+// RecoveryWarning is the message of EventRecovered. No survivor can prove that it was current.
+const RecoveryWarning = "rebuilt from a minority of its hosts; disk writes and changes that only the lost hosts stored are gone"
+
+// EventType is the type field of the API's Event.
+type EventType string
+
+// The event types.
+const (
+	EventCreated          EventType = "created"
+	EventStarted          EventType = "started"
+	EventRestarted        EventType = "restarted"
+	EventMigrated         EventType = "migrated"
+	EventMigrationAborted EventType = "migration_aborted"
+	EventEvicted          EventType = "evicted"
+	EventStopped          EventType = "stopped"
+	EventDeleted          EventType = "deleted"
+	EventCapacityNeeded   EventType = "capacity_needed"
+	EventDiskLost         EventType = "disk_lost"
+	EventRecovered        EventType = "recovered"
+	EventHostRevoked      EventType = "host_revoked"
+	EventHostDraining     EventType = "host_draining"
+	EventHostReleased     EventType = "host_released"
+)
+
+// EventTypes lists every EventType.
+var EventTypes = []EventType{
+	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
+	EventCapacityNeeded, EventDiskLost, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
+}
+
+// Cause says why a VM lost its memory. It is empty for a requested stop.
+type Cause string
+
+// The causes.
+const (
+	CauseHostFailure     Cause = "host_failure"
+	CauseAgentRestart    Cause = "agent_restart"
+	CauseMissedDeadline  Cause = "missed_deadline"
+	CauseGuestExit       Cause = "guest_exit"
+	CausePostcopyFailure Cause = "postcopy_failure"
+	CauseStartFailure    Cause = "start_failure"
+	CauseDiskFailure     Cause = "disk_failure"
+	CauseRecovery        Cause = "recovery"
+	// CauseCreateRefused marks the capacity_needed event of a VM that was not created.
+	CauseCreateRefused Cause = "create_refused"
+)
+
+// Event is a durable report of a change.
+type Event struct {
+	// Sequence numbers the events of one VM from 1. It is zero for host events.
+	Sequence     uint64 `cbor:",omitempty"`
+	Time         time.Time
+	Type         EventType
+	Host         string     `cbor:",omitempty"`
+	PreviousHost string     `cbor:",omitempty"`
+	Cause        Cause      `cbor:",omitempty"`
+	Message      string     `cbor:",omitempty"`
+	Epoch        ids.Epoch  `cbor:",omitempty"`
+	BootID       ids.BootID `cbor:",omitempty"`
+}
+
+// appendEvent completes event from the record's current state.
+func (r *Record) appendEvent(now time.Time, event Event) {
+	event.Sequence = 1
+	if count := len(r.Events); count > 0 {
+		event.Sequence += r.Events[count-1].Sequence
+	}
+	event.Time, event.Host, event.Epoch, event.BootID = now, r.Owner.Name, r.Epoch, r.BootID
+	r.Events = append(r.Events[max(0, len(r.Events)+1-maxEventCount):], event)
+}

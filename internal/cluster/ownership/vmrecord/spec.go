@@ -1,0 +1,97 @@
+package vmrecord
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+
+	"evac/internal/format/wire"
+)
+
+// Limits of a Spec. The maximum sizes are those of a memory.Region and of a disk replica.
+const (
+	MinMemoryBytes = 1 << 20
+	MaxMemoryBytes = 1 << 40
+	MaxDiskBytes   = 8 << 40
+	maxMapEntries  = 64
+	maxKeyLength   = 128
+	maxValueLength = 1024
+)
+
+// ErrInvalidSpec is the class of the errors of Spec.Validate.
+var ErrInvalidSpec = wire.NewError("invalid_spec", "invalid VM spec")
+
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// Spec is the operator's description of a VM.
+type Spec struct {
+	Name              string
+	MemoryBytes       int64
+	DiskBytes         int64
+	Priority          int32             `cbor:",omitempty"`
+	Labels            map[string]string `cbor:",omitempty"`
+	AntiAffinityGroup string            `cbor:",omitempty"`
+	Driver            string
+	DriverOptions     map[string]string `cbor:",omitempty"`
+}
+
+// ValidateName checks the name of a VM, host, zone or anti-affinity group.
+func ValidateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %.80q must have 1 to 63 letters, digits, '.', '_' or '-' and start with a letter or digit", field, name)
+	}
+	return nil
+}
+
+// Validate checks everything but the driver and its options, which the driver checks.
+func (s Spec) Validate() error {
+	if err := s.findViolation(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSpec, err)
+	}
+	return nil
+}
+
+func (s Spec) findViolation() error {
+	if err := ValidateName("name", s.Name); err != nil {
+		return err
+	}
+	if s.MemoryBytes < MinMemoryBytes || s.MemoryBytes > MaxMemoryBytes {
+		return fmt.Errorf("memory of %d bytes is not between 1 MiB and 1 TiB", s.MemoryBytes)
+	}
+	if s.DiskBytes <= 0 || s.DiskBytes > MaxDiskBytes {
+		return fmt.Errorf("disk of %d bytes is not between 4 KiB and 8 TiB", s.DiskBytes)
+	}
+	if s.AntiAffinityGroup != "" {
+		if err := ValidateName("anti-affinity group", s.AntiAffinityGroup); err != nil {
+			return err
+		}
+	}
+	if err := validateMap("labels", s.Labels); err != nil {
+		return err
+	}
+	return validateMap("driver options", s.DriverOptions)
+}
+
+func validateMap(field string, entries map[string]string) error {
+	if len(entries) > maxMapEntries {
+		return fmt.Errorf("%d %s exceed the limit of %d", len(entries), field, maxMapEntries)
+	}
+	for key, value := range entries {
+		if key == "" || len(key) > maxKeyLength || len(value) > maxValueLength {
+			return fmt.Errorf("%s: key %.40q needs 1 to %d bytes and a value of at most %d bytes", field, key, maxKeyLength, maxValueLength)
+		}
+	}
+	return nil
+}
+
+// HasEqualResources reports whether the fields that cannot change after creation are equal.
+func (s Spec) HasEqualResources(other Spec) bool {
+	return s.Name == other.Name && s.MemoryBytes == other.MemoryBytes && s.DiskBytes == other.DiskBytes &&
+		s.Driver == other.Driver && maps.Equal(s.DriverOptions, other.DriverOptions)
+}
+
+// Equal reports whether all fields are equal.
+func (s Spec) Equal(other Spec) bool {
+	return s.HasEqualResources(other) && s.Priority == other.Priority &&
+		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
+}

@@ -1,0 +1,210 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/units"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+const (
+	// maxReservationPasses bounds how often the fleet is asked when concurrent requests take the
+	// room that a pass saw.
+	maxReservationPasses = 3
+	// maxConditionalAttempts is how often a search gives way to concurrent ones. They all see the
+	// same best host, so without that they would all take it.
+	maxConditionalAttempts = 24
+	// evacuationGracePeriod is how long a new VM waits for evacuees to obtain their reservations.
+	evacuationGracePeriod = 2 * time.Second
+	// noticeZonePenalty inflates the score of hosts in a zone with hosts under notice, because
+	// revocations come in waves per zone.
+	noticeZonePenalty     = 1.15
+	lowerPriorityDiscount = 16
+)
+
+// ReserveMemory reserves room for demand on a host other than the excluded ones, and returns it.
+func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
+	if !demand.Displaced {
+		if err := p.waitForEvacuees(ctx); err != nil {
+			return vmrecord.Owner{}, err
+		}
+	}
+	search := memorySearch{placer: p, demand: demand, noticeZones: p.getNoticeZones()}
+	for range maxReservationPasses {
+		search.asked, search.contended = nil, false
+		for _, sample := range splitSamples(p.listShuffledHosts(demand.VM, excluded)) {
+			if owner, ok := search.reserveBest(ctx, search.fetchCandidates(ctx, sample), true); ok {
+				return owner, nil
+			}
+		}
+		if owner, ok := search.reserveBest(ctx, search.asked, false); ok {
+			return owner, nil
+		}
+		if !search.contended {
+			break
+		}
+	}
+	if ctx.Err() != nil {
+		return vmrecord.Owner{}, context.Cause(ctx)
+	}
+	return vmrecord.Owner{}, search.explainRefusal()
+}
+
+// ReserveMemoryIfSuitable is ReserveMemoryOn, but does not make anti-affinity yield.
+func (p *Placer) ReserveMemoryIfSuitable(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
+	if demand.AntiAffinityGroup != "" {
+		member, _ := p.Members.GetMember(host)
+		loads := p.FetchLoads(ctx, []membership.Member{member}, func(Candidate) bool { return true })
+		if len(loads) == 0 || loads[0].Load.Memory.AntiAffinityGroups[demand.AntiAffinityGroup] {
+			return vmrecord.Owner{}, fmt.Errorf("%w: host %s may run a VM of anti-affinity group %s", ErrNoCapacity, member.Name, demand.AntiAffinityGroup)
+		}
+	}
+	return p.ReserveMemoryOn(ctx, host, demand)
+}
+
+// ReserveMemoryOn creates or renews a reservation on host.
+func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
+	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand})
+	return response.Owner, err
+}
+
+func (p *Placer) requestReservation(ctx context.Context, host ids.HostID, request reserveRequest) (reserveResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return reserveMethod.Call(ctx, p.Transport, host, request)
+}
+
+// CancelReservation frees a reservation before it expires, if host can be reached.
+func (p *Placer) CancelReservation(ctx context.Context, host ids.HostID, vm ids.VMID) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	_, _ = cancelMethod.Call(ctx, p.Transport, host, vm)
+}
+
+func (p *Placer) listLeavingHosts() []membership.Member {
+	return slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool { return !member.Leaving })
+}
+
+func (p *Placer) getNoticeZones() map[string]bool {
+	zones := map[string]bool{}
+	for _, member := range p.listLeavingHosts() {
+		zones[member.Zone] = true
+	}
+	return zones
+}
+
+// waitForEvacuees keeps new VMs from taking room that a running evacuation needs. Evacuees
+// reserve their room at the notice, so it only has to wait while some have none.
+func (p *Placer) waitForEvacuees(ctx context.Context) error {
+	for start := time.Now(); ; {
+		var unplacedBytes int64
+		for _, host := range p.FetchLoads(ctx, p.listLeavingHosts(), func(Candidate) bool { return true }) {
+			unplacedBytes += host.Load.UnplacedBytes
+		}
+		if unplacedBytes == 0 {
+			return nil
+		}
+		if time.Since(start) > evacuationGracePeriod {
+			return fmt.Errorf("%w: memory: a running evacuation still needs room for %s; add hosts", ErrNoCapacity, units.FormatBytes(unplacedBytes))
+		}
+		if err := workqueue.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+type memorySearch struct {
+	placer      *Placer
+	demand      Demand
+	noticeZones map[string]bool
+	// asked holds the hosts that answered in this pass.
+	asked []Candidate
+	// contended is true if a host that had shown room in this pass did not grant it.
+	contended bool
+}
+
+func (s *memorySearch) fetchCandidates(ctx context.Context, sample []membership.Member) []Candidate {
+	candidates := s.placer.FetchLoads(ctx, sample, s.canHost)
+	s.asked = append(s.asked, candidates...)
+	return candidates
+}
+
+func (s *memorySearch) canHost(candidate Candidate) bool {
+	return candidate.Load.Memory.checkDemand(s.demand) == nil
+}
+
+// reserveBest tries the candidates that do (honorAntiAffinity) or do not satisfy anti-affinity.
+func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, honorAntiAffinity bool) (vmrecord.Owner, bool) {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
+		return !s.canHost(candidate) || candidate.Load.Memory.AntiAffinityGroups[s.demand.AntiAffinityGroup] == honorAntiAffinity
+	})
+	for attempt := 0; len(candidates) > 0 && ctx.Err() == nil; attempt++ {
+		slices.SortFunc(candidates, func(a, b Candidate) int {
+			return cmp.Or(cmp.Compare(s.computeScore(a), s.computeScore(b)), cmp.Compare(hashPair(uint64(s.demand.VM), a.ID), hashPair(uint64(s.demand.VM), b.ID)))
+		})
+		best, request := &candidates[0], reserveRequest{Demand: s.demand}
+		if attempt < maxConditionalAttempts && len(candidates) > 1 {
+			request.SeenUsedBytes = &best.Load.Memory.UsedBytes
+		}
+		switch response, err := s.placer.requestReservation(ctx, best.ID, request); {
+		case err != nil:
+			s.contended, candidates = true, candidates[1:]
+		case response.NewerLoad != nil:
+			best.Load.Memory = *response.NewerLoad
+		default:
+			return response.Owner, true
+		}
+	}
+	return vmrecord.Owner{}, false
+}
+
+// computeScore returns the seconds until a full copy would have moved the VM off the host. VMs of a
+// lower priority leave after it, so they count for little, and important VMs spread out.
+func (s *memorySearch) computeScore(candidate Candidate) float64 {
+	score := float64(s.demand.MemoryBytes)
+	for priority, byteCount := range candidate.Load.Memory.BytesByPriority {
+		if priority < s.demand.Priority {
+			byteCount /= lowerPriorityDiscount
+		}
+		score += float64(byteCount)
+	}
+	score /= float64(max(candidate.LinkBytesPerSecond, 1))
+	if s.noticeZones[candidate.Zone] {
+		score *= noticeZonePenalty
+	}
+	return score
+}
+
+func (s *memorySearch) explainRefusal() error {
+	var largestBytes int64
+	openCount, conflictCount := 0, 0
+	for _, candidate := range s.asked {
+		load := candidate.Load.Memory
+		if load.ClosedReason != "" {
+			continue
+		}
+		openCount++
+		if available := load.GetAvailableBytes(s.demand.Displaced); available >= s.demand.MemoryBytes && load.AntiAffinityGroups[s.demand.AntiAffinityGroup] {
+			conflictCount++
+		} else {
+			largestBytes = max(largestBytes, available)
+		}
+	}
+	if conflictCount > 0 {
+		return fmt.Errorf("%w: hosts: each of the %d with enough memory runs a VM of anti-affinity group %s; add hosts",
+			ErrNoCapacity, conflictCount, s.demand.AntiAffinityGroup)
+	}
+	qualifier := " beside the evacuation reserve"
+	if s.demand.Displaced {
+		qualifier = ""
+	}
+	return fmt.Errorf("%w: memory: %s needed, but none of %d usable hosts has more than %s free%s; add hosts or stop VMs",
+		ErrNoCapacity, units.FormatBytes(s.demand.MemoryBytes), openCount, units.FormatBytes(largestBytes), qualifier)
+}

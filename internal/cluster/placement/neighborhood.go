@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+)
+
+// neighborhoodSize is the number of hosts that are asked first for the owner, the disk replicas and
+// the standby copy of one VM. A host then shares VMs with at most twice as many others, whatever the
+// size of the fleet, which bounds its heartbeats and its connections.
+const neighborhoodSize = 48
+
+// ShuffleHosts puts hosts in random order, those in the neighborhood of vm first. members is the
+// result of membership.Directory.ListMembers.
+func ShuffleHosts(hosts, members []membership.Member, vm ids.VMID) {
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	neighbors, neighborCount := findNeighborhood(members, vm), 0
+	for index, host := range hosts {
+		if neighbors[host.ID] {
+			hosts[index], hosts[neighborCount] = hosts[neighborCount], host
+			neighborCount++
+		}
+	}
+}
+
+// findNeighborhood spaces the agents of each zone evenly on a ring, in order of ID, and returns those
+// on an arc that vm selects. Every agent is thus equally likely, every zone has its share, and a
+// change of the fleet moves the arc by few hosts.
+func findNeighborhood(members []membership.Member, vm ids.VMID) map[ids.HostID]bool {
+	zoneSizes, agentCount := map[string]int{}, 0
+	for _, member := range members {
+		if member.Role == membership.RoleAgent {
+			zoneSizes[member.Zone]++
+			agentCount++
+		}
+	}
+	arcStart, arcLength := float64(hashPair(uint64(vm), 0))/math.MaxUint64, neighborhoodSize/float64(agentCount)
+	neighbors, zoneRanks := make(map[ids.HostID]bool, neighborhoodSize), map[string]int{}
+	for _, member := range members {
+		if member.Role != membership.RoleAgent {
+			continue
+		}
+		position := float64(zoneRanks[member.Zone]) / float64(zoneSizes[member.Zone])
+		zoneRanks[member.Zone]++
+		if _, offset := math.Modf(1 + position - arcStart); offset < arcLength {
+			neighbors[member.ID] = true
+		}
+	}
+	return neighbors
+}

@@ -1,0 +1,144 @@
+// Package placement admits VMs to hosts and chooses hosts for VMs, disk replicas and Raft members.
+//
+// There is no central scheduler. Whoever needs a host samples a few, asks them for their load and
+// requests a reservation from the best; each host's Ledger decides. The first samples come from
+// the VM's neighborhood. A request is refused only after every usable host has been asked.
+package placement
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	// sampleSize is how many hosts are compared first. Each further round is four times larger.
+	sampleSize = 8
+	// requestTimeout bounds a request to one host.
+	requestTimeout = time.Second
+	// stragglerTimeout bounds the wait for the rest of a sample once an acceptable host has
+	// answered, so that a crashed host in the sample costs little.
+	stragglerTimeout = 40 * time.Millisecond
+)
+
+// Load is what a host reports about itself.
+type Load struct {
+	Memory             MemoryLoad
+	DiskBytes          int64
+	DiskUsedBytes      int64
+	LinkBytesPerSecond int64
+	// UnplacedBytes is the memory of VMs that must leave the host and have no reservation.
+	UnplacedBytes int64 `cbor:",omitempty"`
+}
+
+type reserveRequest struct {
+	Demand Demand
+	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
+	SeenUsedBytes *int64 `cbor:",omitempty"`
+}
+
+type reserveResponse struct {
+	Owner vmrecord.Owner
+	// NewerLoad is set instead of a reservation if the condition failed.
+	NewerLoad *MemoryLoad `cbor:",omitempty"`
+}
+
+var (
+	loadMethod    = transport.Method[struct{}, Load]{Name: "placement.load", Class: linksched.ClassControl}
+	reserveMethod = transport.Method[reserveRequest, reserveResponse]{Name: "placement.reserve", Class: linksched.ClassControl}
+	cancelMethod  = transport.Method[ids.VMID, struct{}]{Name: "placement.cancel", Class: linksched.ClassControl}
+)
+
+// Serve answers other hosts' placers from ledger and getLoad.
+func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad func() Load) {
+	loadMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (Load, error) { return getLoad(), nil })
+	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
+		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)
+		return reserveResponse{Owner: local, NewerLoad: newerLoad}, err
+	})
+	cancelMethod.Handle(t, func(_ context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
+		ledger.Cancel(vm)
+		return struct{}{}, nil
+	})
+}
+
+// Placer chooses hosts. It has no state of its own.
+type Placer struct {
+	Transport *transport.Transport
+	Members   membership.Directory
+}
+
+// Candidate is a host that answered a request for its load.
+type Candidate struct {
+	membership.Member
+	Load Load
+}
+
+// IsUsable reports whether gossip shows member as an agent that accepts new work.
+func IsUsable(member membership.Member) bool {
+	return member.Role == membership.RoleAgent && member.Alive && !member.Leaving && !member.Cordoned
+}
+
+// listUsableHosts returns the usable hosts that include accepts.
+func (p *Placer) listUsableHosts(include func(membership.Member) bool) []membership.Member {
+	var hosts []membership.Member
+	for _, member := range p.Members.ListMembers() {
+		if IsUsable(member) && include(member) {
+			hosts = append(hosts, member)
+		}
+	}
+	return hosts
+}
+
+// listShuffledHosts returns the usable hosts that are not excluded, in the order of ShuffleHosts.
+func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []membership.Member {
+	hosts := p.listUsableHosts(func(member membership.Member) bool { return !slices.Contains(excluded, member.ID) })
+	ShuffleHosts(hosts, p.Members.ListMembers(), vm)
+	return hosts
+}
+
+// FetchLoads asks hosts in parallel and returns those that answer in time. It stops waiting soon
+// after isAcceptable has returned true.
+func (p *Placer) FetchLoads(ctx context.Context, hosts []membership.Member, isAcceptable func(Candidate) bool) []Candidate {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var (
+		mu         sync.Mutex
+		candidates []Candidate
+		straggler  *time.Timer
+		group      sync.WaitGroup
+	)
+	for _, host := range hosts {
+		group.Go(func() {
+			load, err := loadMethod.Call(ctx, p.Transport, host.ID, struct{}{})
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			candidate := Candidate{Member: host, Load: load}
+			candidates = append(candidates, candidate)
+			if straggler == nil && isAcceptable(candidate) {
+				straggler = time.AfterFunc(stragglerTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	return candidates
+}
+
+// splitSamples divides hosts into rounds of growing size. A small fleet is one round.
+func splitSamples(hosts []membership.Member) [][]membership.Member {
+	var rounds [][]membership.Member
+	for size := sampleSize; len(hosts) > 2*size; size *= 4 {
+		rounds, hosts = append(rounds, hosts[:size]), hosts[size:]
+	}
+	return append(rounds, hosts)
+}

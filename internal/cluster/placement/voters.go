@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+)
+
+// VoterRequest describes the voters that a group should have.
+type VoterRequest struct {
+	// Key spreads the choices of different groups over the fleet.
+	Key   uint64
+	Count int
+	// Required hosts are taken first, in order.
+	Required []ids.HostID
+	// Current holds the healthy voters. They stay eligible whatever gossip says about them.
+	Current []ids.HostID
+	// Sticky prefers Current to other hosts of an equally used zone. Without it the choice
+	// depends only on Key and the fleet.
+	Sticky bool
+	// Excluded hosts are known to be failed or leaving.
+	Excluded []ids.HostID
+}
+
+// ChooseVoters returns up to request.Count hosts, spread over zones. Each host that is neither
+// required nor current has just answered a request.
+func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.HostID {
+	request.Excluded = slices.Clone(request.Excluded)
+	isKnown := func(host ids.HostID) bool {
+		return slices.Contains(request.Required, host) || slices.Contains(request.Current, host)
+	}
+	for {
+		voters := p.selectVoters(request)
+		var unconfirmed []membership.Member
+		for _, voter := range voters {
+			if member, ok := p.Members.GetMember(voter); ok && !isKnown(voter) {
+				unconfirmed = append(unconfirmed, member)
+			}
+		}
+		answers := p.FetchLoads(ctx, unconfirmed, func(Candidate) bool { return false })
+		excludedCount := len(request.Excluded)
+		for _, member := range unconfirmed {
+			if !slices.ContainsFunc(answers, func(answer Candidate) bool { return answer.ID == member.ID && answer.Load.Memory.ClosedReason == "" }) {
+				request.Excluded = append(request.Excluded, member.ID)
+			}
+		}
+		if len(request.Excluded) == excludedCount {
+			return voters
+		}
+	}
+}
+
+func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
+	voters := slices.Clone(request.Required[:min(len(request.Required), request.Count)])
+	if len(voters) == request.Count {
+		return voters
+	}
+	zoneCounts := map[string]int{}
+	for _, voter := range voters {
+		member, _ := p.Members.GetMember(voter)
+		zoneCounts[member.Zone]++
+	}
+	isEligible := func(member membership.Member) bool {
+		return !slices.Contains(voters, member.ID) && !slices.Contains(request.Excluded, member.ID)
+	}
+	candidates := p.listUsableHosts(func(member membership.Member) bool {
+		return isEligible(member) && !slices.Contains(request.Current, member.ID)
+	})
+	for _, host := range request.Current {
+		member, _ := p.Members.GetMember(host)
+		if member.ID = host; isEligible(member) {
+			candidates = append(candidates, member)
+		}
+	}
+	getPreference := func(member membership.Member) int {
+		switch {
+		case request.Sticky && slices.Contains(request.Current, member.ID):
+			return 0
+		case member.OnDemand:
+			return 1
+		}
+		return 2
+	}
+	for len(voters) < request.Count && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
+			return cmp.Or(
+				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
+				cmp.Compare(getPreference(a), getPreference(b)),
+				cmp.Compare(hashPair(request.Key, a.ID), hashPair(request.Key, b.ID)))
+		})
+		voters = append(voters, best.ID)
+		zoneCounts[best.Zone]++
+		candidates = slices.DeleteFunc(candidates, func(member membership.Member) bool { return member.ID == best.ID })
+	}
+	return voters
+}
+
+// hashPair orders hosts for rendezvous hashing.
+func hashPair(key uint64, host ids.HostID) uint64 {
+	var buffer [8]byte
+	binary.LittleEndian.PutUint64(buffer[:], uint64(host))
+	return xxh3.HashSeed(buffer[:], key)
+}

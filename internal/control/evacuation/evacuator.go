@@ -1,0 +1,335 @@
+// Package evacuation empties one host before its deadline.
+//
+// The host plans for itself: BuildPlan is a pure function, which the Evacuator runs again every
+// few milliseconds with the measured link rate and the VMs' current sizes. VMs move one after the
+// other, because sharing the link lets all of them dirty their pages for longer. The next one
+// starts just early enough to keep the link busy, or when the earlier ones cannot fill it.
+//
+// A transfer starts with a claim on its target's link (ingress.go), so that two sources do not
+// share one target while others are idle. A pre-copy changes its target if that is leaving or
+// receives too slowly (review.go).
+package evacuation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/supervisor"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const planInterval = 20 * time.Millisecond
+
+// Config holds the evacuator's dependencies.
+type Config struct {
+	Supervisor *supervisor.Supervisor
+	Placer     *placement.Placer
+	Groups     *multiraft.Node
+	Liveness   *liveness.Monitor
+	Transport  *transport.Transport
+	Link       *linksched.Scheduler
+	// WakeSignal has a buffer of one. The supervisor notifies it of changes.
+	WakeSignal chan struct{}
+	Logger     *slog.Logger
+}
+
+// Evacuator is idle until SetNotice is called.
+type Evacuator struct {
+	Config
+	ctx          context.Context
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
+	reservations *reservations
+	ingress      ingressClaims
+	reports      *workqueue.Queue[migration.Key]
+
+	mu       sync.Mutex
+	leaving  bool
+	deadline time.Time
+	// started holds the instances whose migration this evacuator is running.
+	started   map[migration.Key]bool
+	shortages map[migration.Key]string
+	// retargetCounts counts the changes of target that slow transfers have caused.
+	retargetCounts map[migration.Key]int
+
+	// Only the run goroutine uses the rest.
+	// isLinkUnclaimed is set if the last pass found spare link time and no saved VM to give it to.
+	isLinkUnclaimed bool
+	nextRank        int
+	lastLoadTime    time.Time
+	lastStartTime   time.Time
+	windowStart     time.Time
+	windowSentBytes int64
+	leadMeter       rateMeter
+}
+
+// Start returns an idle evacuator.
+func Start(config Config) *Evacuator {
+	e := &Evacuator{Config: config, started: map[migration.Key]bool{}, shortages: map[migration.Key]string{}, retargetCounts: map[migration.Key]int{}}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.reservations = &reservations{
+		evacuator: e, wake: make(chan struct{}, 1),
+		held: map[ids.VMID]reservation{}, avoided: map[ids.HostID]time.Time{},
+	}
+	e.reports = workqueue.New(e.Logger, e.commitShortage)
+	claimMethod.Handle(e.Transport, e.handleClaim)
+	e.group.Go(e.run)
+	e.group.Go(func() { e.reservations.run(e.ctx) })
+	return e
+}
+
+// Close aborts the migrations that have not reached their cutover.
+func (e *Evacuator) Close() {
+	e.cancel()
+	e.group.Wait()
+	e.reports.Close()
+}
+
+// SetNotice starts or ends the evacuation. A zero deadline is a drain.
+func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
+	e.mu.Lock()
+	e.leaving, e.deadline = leaving, deadline
+	clear(e.retargetCounts)
+	e.mu.Unlock()
+	e.Supervisor.SetDeadline(getTransferDeadline(deadline))
+	e.Wake()
+}
+
+// Wake makes the evacuator plan again at once.
+func (e *Evacuator) Wake() { workqueue.Notify(e.WakeSignal) }
+
+// GetUnplacedBytes returns the memory of the VMs that have to leave and have no room elsewhere.
+func (e *Evacuator) GetUnplacedBytes() int64 { return e.reservations.getUnplacedBytes() }
+
+// ProjectEvacuation returns the plan that would be followed with timeToDeadline left.
+func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Plan {
+	linkRate := e.Link.GetAverageRate()
+	var transfers []Transfer
+	var loads []pendingLoad
+	for _, instance := range instances {
+		transfer := Transfer{VM: instance.Key.VM, Priority: instance.Record.Spec.Priority}
+		switch outgoing := instance.Outgoing; {
+		case outgoing == nil || outgoing.Phase == supervisor.PhasePreparing || outgoing.Queued:
+			transfer.Bytes = estimateTransferBytes(instance, linkRate)
+			if instance.Incoming != nil {
+				transfer.Bytes = max(transfer.Bytes, instance.Incoming.SentBytes+instance.Incoming.RemainingBytes)
+			}
+		case outgoing.Phase >= supervisor.PhaseCutover:
+			// Past the cutover the VM is lost unless the transfer ends.
+			transfer.Bytes, transfer.Priority = outgoing.RemainingBytes, math.MaxInt32
+		default:
+			transfer.Bytes = outgoing.RemainingBytes - outgoing.DelegatedBytes
+		}
+		transfer.Started = instance.Outgoing != nil && !isQueued(instance)
+		transfers, loads = append(transfers, transfer), append(loads, getPendingLoad(instance))
+	}
+	addReclaimedBytes(transfers, loads, linkRate)
+	plan := BuildPlan(transfers, linkRate, timeToDeadline)
+	plan.Duration = max(plan.Duration, estimateLoadBound(instances, linkRate))
+	return plan
+}
+
+func getTransferDeadline(deadline time.Time) time.Time {
+	if deadline.IsZero() {
+		return deadline
+	}
+	return deadline.Add(-StopMargin)
+}
+
+func (e *Evacuator) run() {
+	for {
+		var tick <-chan time.Time
+		if e.advanceEvacuation() {
+			tick = time.After(planInterval)
+		}
+		select {
+		case <-tick:
+		case <-e.WakeSignal:
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+// advanceEvacuation reports whether work remains.
+func (e *Evacuator) advanceEvacuation() bool {
+	e.mu.Lock()
+	leaving, deadline := e.leaving, e.deadline
+	e.mu.Unlock()
+	if !leaving {
+		e.reservations.setWaiting(nil, nil)
+		return e.cancelQueued()
+	}
+	timeToDeadline := time.Duration(math.MaxInt64)
+	if !deadline.IsZero() {
+		timeToDeadline = time.Until(deadline)
+	}
+	if timeToDeadline <= StopMargin {
+		e.reservations.setWaiting(nil, nil)
+		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, "the host's deadline came before the migration ended")
+		return false
+	}
+	instances := e.Supervisor.ListInstances()
+	plan := e.ProjectEvacuation(instances, timeToDeadline)
+	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
+	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
+	e.reviewTransfers(instances, plan, timeToDeadline)
+	saved = sortArrivingLast(sortLoadedFirst(e.startLoads(saved, plan, deadline)))
+	e.reviewLeadTransfer(instances, plan)
+	// A VM that is not expected to fit gets only the link time that no other VM can use.
+	e.isLinkUnclaimed = e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan)
+	if e.isLinkUnclaimed && !slices.ContainsFunc(instances, isTransferring) {
+		e.startNext(instances, atRisk, deadline, plan)
+	}
+	return len(instances) > 0
+}
+
+// selectWaiting returns the instances of transfers that could start now, in order.
+func (e *Evacuator) selectWaiting(instances []supervisor.InstanceStatus, transfers []Transfer) (waiting []supervisor.InstanceStatus) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, transfer := range transfers {
+		for _, instance := range instances {
+			if instance.Key.VM == transfer.VM && !transfer.Started && (canStart(instance) && !e.started[instance.Key] || isQueued(instance)) {
+				waiting = append(waiting, instance)
+			}
+		}
+	}
+	return waiting
+}
+
+// canStart lets a VM move onward during its post-copy, unless it has standby pages to delegate.
+func canStart(instance supervisor.InstanceStatus) bool {
+	return instance.Movable && (instance.Incoming == nil || instance.Standby.CurrentBytes == 0)
+}
+
+// sortArrivingLast gives VMs in post-copy, whose cutover has to wait, the link time that is left.
+func sortArrivingLast(waiting []supervisor.InstanceStatus) []supervisor.InstanceStatus {
+	var complete, arriving []supervisor.InstanceStatus
+	for _, instance := range waiting {
+		if instance.Incoming == nil {
+			complete = append(complete, instance)
+		} else {
+			arriving = append(arriving, instance)
+		}
+	}
+	return append(complete, arriving...)
+}
+
+// listRecords omits queued instances, whose targets have allocated their memory.
+func listRecords(instances []supervisor.InstanceStatus) (records []vmrecord.Record) {
+	for _, instance := range instances {
+		if !isQueued(instance) {
+			records = append(records, instance.Record)
+		}
+	}
+	return records
+}
+
+func isTransferring(instance supervisor.InstanceStatus) bool {
+	return instance.Outgoing != nil && instance.Outgoing.Phase < supervisor.PhaseForwarding && !instance.Outgoing.Queued
+}
+
+// startNext starts the first of waiting that has a target which is not receiving from this host
+// already, or else the first that has a target.
+func (e *Evacuator) startNext(instances, waiting []supervisor.InstanceStatus, deadline time.Time, plan Plan) bool {
+	var request supervisor.MigrationRequest
+	var selected supervisor.InstanceStatus
+	for _, instance := range waiting {
+		target, ok := e.getTarget(instance)
+		if !ok {
+			continue
+		}
+		isFirst := request.Target.Host == 0
+		isTargetFree := !slices.ContainsFunc(instances, func(other supervisor.InstanceStatus) bool {
+			return isTransferring(other) && other.Outgoing.Target == target
+		})
+		if isFirst || (isTargetFree && instance.Record.Spec.Priority == selected.Record.Spec.Priority) {
+			request.Key, request.Target, request.Queued, selected = instance.Key, target, isQueued(instance), instance
+		}
+		if isTargetFree {
+			break
+		}
+	}
+	if request.Target.Host == 0 {
+		return false
+	}
+	if len(waiting) > 1 || len(plan.AtRisk) > 0 || !e.isPredecessorUnfinished(instances) {
+		e.nextRank++
+	}
+	request.Deadline, request.Rank = getTransferDeadline(deadline), e.nextRank
+	e.lastStartTime = time.Now()
+	if request.Queued {
+		return e.Supervisor.DequeueMigration(request.Key, request.Rank) == nil
+	}
+	e.startMigration(request, func() vmrecord.Owner { return e.claimTarget(selected, request.Target, plan) })
+	return true
+}
+
+// startMigration first calls selectTarget, unless it is nil. That may move the reservation.
+func (e *Evacuator) startMigration(request supervisor.MigrationRequest, selectTarget func() vmrecord.Owner) {
+	e.reservations.takeReservation(request.Key.VM)
+	e.mu.Lock()
+	e.started[request.Key] = true
+	e.mu.Unlock()
+	e.group.Go(func() {
+		if selectTarget != nil {
+			request.Target = selectTarget()
+		}
+		e.runMigration(request)
+	})
+}
+
+var errPreempted = errors.New("the link is needed for VMs that can still be saved")
+
+func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
+	if _, err := e.Supervisor.Migrate(e.ctx, request); err != nil && !errors.Is(err, errPreempted) {
+		e.reservations.avoidTarget(request.Target.Host)
+	}
+	e.mu.Lock()
+	delete(e.started, request.Key)
+	delete(e.shortages, request.Key)
+	e.mu.Unlock()
+	e.Wake()
+}
+
+// reportShortage records, once per instance, that a VM has nowhere to go.
+func (e *Evacuator) reportShortage(record vmrecord.Record, reason error) {
+	key := migration.Key{VM: record.ID, Epoch: record.Epoch}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, reported := e.shortages[key]; reported || !errors.Is(reason, placement.ErrNoCapacity) {
+		return
+	}
+	e.Logger.Warn("no target for VM", "vm", record.Spec.Name, "error", reason)
+	e.shortages[key] = fmt.Sprintf("cannot leave host %s: %v", record.Owner.Name, reason)
+	e.reports.Add(key)
+}
+
+func (e *Evacuator) commitShortage(ctx context.Context, key migration.Key) error {
+	e.mu.Lock()
+	reason, ok := e.shortages[key]
+	e.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	_, err := vmrecord.Type.Propose(ctx, e.Groups, key.VM, vmrecord.ReportWait(key.Epoch, vmrecord.EventCapacityNeeded, reason))
+	if multiraft.IsRejected(err) || errors.Is(err, multiraft.ErrGroupNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package evacuation
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,191 @@
+package evacuation
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/supervisor"
+)
+
+const (
+	renewInterval = placement.ReservationTTL / 4
+	// searchRetryDelay is the pause after a pass in which some VM found no room.
+	searchRetryDelay = 300 * time.Millisecond
+	// avoidanceTime is how long a target is not chosen again after a migration to it failed.
+	avoidanceTime = 3 * time.Second
+)
+
+type reservation struct {
+	target    vmrecord.Owner
+	renewTime time.Time
+}
+
+// reservations holds room on other hosts for every VM that waits for its turn, from the notice
+// on. New VMs therefore cannot take that room, and a shortage shows at once.
+type reservations struct {
+	evacuator *Evacuator
+	wake      chan struct{}
+
+	mu sync.Mutex
+	// waiting holds the VMs that need a reservation, most urgent first.
+	waiting []vmrecord.Record
+	held    map[ids.VMID]reservation
+	avoided map[ids.HostID]time.Time
+}
+
+// setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
+func (r *reservations) setWaiting(saved, atRisk []vmrecord.Record) {
+	// Only the next VM is urgent. The rest go largest first within a priority, which packs best.
+	if len(saved) > 1 {
+		slices.SortStableFunc(saved[1:], func(a, b vmrecord.Record) int {
+			return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(b.Spec.MemoryBytes, a.Spec.MemoryBytes))
+		})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	changed := len(r.waiting) != len(saved)+len(atRisk)
+	r.waiting = slices.Concat(saved, atRisk)
+	if changed {
+		workqueue.Notify(r.wake)
+	}
+}
+
+// getTarget returns the host that holds room for vm.
+func (r *reservations) getTarget(vm ids.VMID) (vmrecord.Owner, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	held, ok := r.held[vm]
+	return held.target, ok
+}
+
+// takeReservation hands the reservation of vm to its migration.
+func (r *reservations) takeReservation(vm ids.VMID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.held, vm)
+	r.waiting = slices.DeleteFunc(slices.Clone(r.waiting), func(record vmrecord.Record) bool { return record.ID == vm })
+}
+
+// avoidTarget forgets the reservations on host and looks for room elsewhere.
+func (r *reservations) avoidTarget(host ids.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.avoided[host] = time.Now().Add(avoidanceTime)
+	maps.DeleteFunc(r.held, func(_ ids.VMID, held reservation) bool { return held.target.Host == host })
+	workqueue.Notify(r.wake)
+}
+
+func (r *reservations) getUnplacedBytes() (byteCount int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, record := range r.waiting {
+		if _, ok := r.held[record.ID]; !ok {
+			byteCount += record.Spec.MemoryBytes
+		}
+	}
+	return byteCount
+}
+
+func (r *reservations) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		r.cancelUnneeded(ctx)
+		r.mu.Lock()
+		waiting := r.waiting
+		r.mu.Unlock()
+		var renewals sync.WaitGroup
+		for _, record := range waiting {
+			renewals.Go(func() { r.renewReservation(ctx, record) })
+		}
+		r.reserveOnHolders(ctx, waiting)
+		for _, record := range waiting {
+			r.findRoom(ctx, record)
+		}
+		renewals.Wait()
+		var retry <-chan time.Time
+		if len(waiting) > 0 {
+			retry = time.After(searchRetryDelay)
+		}
+		select {
+		case <-r.wake:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *reservations) isWaitingLocked(vm ids.VMID) bool {
+	return slices.ContainsFunc(r.waiting, func(record vmrecord.Record) bool { return record.ID == vm })
+}
+
+func (r *reservations) cancelUnneeded(ctx context.Context) {
+	var cancellations sync.WaitGroup
+	r.mu.Lock()
+	for vm, held := range r.held {
+		if !r.isWaitingLocked(vm) {
+			delete(r.held, vm)
+			cancellations.Go(func() { r.evacuator.Placer.CancelReservation(ctx, held.target.Host, vm) })
+		}
+	}
+	r.mu.Unlock()
+	cancellations.Wait()
+}
+
+func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Record) {
+	r.mu.Lock()
+	held, ok := r.held[record.ID]
+	r.mu.Unlock()
+	if member, _ := r.evacuator.Placer.Members.GetMember(held.target.Host); !ok || (time.Since(held.renewTime) < renewInterval && placement.IsUsable(member)) {
+		return
+	}
+	target, err := r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, supervisor.GetDemand(record, true))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.held[record.ID] != held {
+		return
+	}
+	if err != nil {
+		delete(r.held, record.ID)
+		workqueue.Notify(r.wake)
+		return
+	}
+	r.held[record.ID] = reservation{target: target, renewTime: time.Now()}
+}
+
+// listExcluded returns the hosts that must not become the target of record's VM.
+func (r *reservations) listExcluded(record vmrecord.Record) []ids.HostID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.avoided, func(_ ids.HostID, expiry time.Time) bool { return time.Now().After(expiry) })
+	return append(slices.Collect(maps.Keys(r.avoided)), record.Owner.Host)
+}
+
+func (r *reservations) findRoom(ctx context.Context, record vmrecord.Record) {
+	r.mu.Lock()
+	_, isHeld := r.held[record.ID]
+	isNeeded := !isHeld && r.isWaitingLocked(record.ID)
+	r.mu.Unlock()
+	if !isNeeded {
+		return
+	}
+	target, err := r.evacuator.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, true), r.listExcluded(record)...)
+	if err != nil {
+		r.evacuator.reportShortage(record, err)
+		return
+	}
+	r.addReservation(record.ID, target)
+}
+
+func (r *reservations) addReservation(vm ids.VMID, target vmrecord.Owner) {
+	r.mu.Lock()
+	r.held[vm] = reservation{target: target, renewTime: time.Now()}
+	r.mu.Unlock()
+	r.evacuator.Wake()
+}

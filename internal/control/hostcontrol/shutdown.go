@@ -1,0 +1,181 @@
+package hostcontrol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/control/evacuation"
+)
+
+const (
+	// minStayingHostCount is the number of other hosts that a disk needs to keep two copies.
+	minStayingHostCount = 2
+	// maxPeerQueryCount bounds the hosts that are asked whether they stay.
+	maxPeerQueryCount   = 8
+	shutdownCallTimeout = time.Second
+	// admissionRetryDelay is the mean delay between two attempts of waitUntilAdmitted.
+	admissionRetryDelay = 400 * time.Millisecond
+	shutdownLogInterval = 5 * time.Second
+)
+
+// DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
+// unnoticed: no guest runs here, no group has a voter here, and no disk waits for this host before
+// it acknowledges a write. The disk controllers release a replica only when two other copies are
+// complete. This does not wait for the third copy: the host keeps its files, and needs only the
+// changed blocks when it returns.
+//
+// timeout acts like a notice: guests that have not left by then are stopped, so that they restart
+// elsewhere without waiting for failure detection. The error then says what remained.
+func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration) error {
+	if len(c.listOtherAgents()) == 0 {
+		c.Logger.Warn("no other agent is known, so nothing can leave this host")
+		return nil
+	}
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	c.waitUntilAdmitted(ctx, timeout/2)
+	c.Disks.ExpectReturn()
+	c.ApplyChange(Change{exitDeadline: deadline})
+	releasedDisks, lastLog, lateGuestCount := map[ids.VMID]bool{}, time.Now(), 0
+	for {
+		guestCount := len(c.Supervisor.ListInstances())
+		if time.Until(deadline) > evacuation.StopMargin {
+			lateGuestCount = guestCount
+		}
+		voterCount, diskCount := c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
+		if guestCount+voterCount+diskCount == 0 && lateGuestCount > 0 {
+			return fmt.Errorf("%d guests had not left within the drain timeout of %v; those that were stopped restart elsewhere", lateGuestCount, timeout)
+		} else if guestCount+voterCount+diskCount == 0 {
+			return nil
+		}
+		if time.Since(lastLog) >= shutdownLogInterval {
+			lastLog = time.Now()
+			c.Logger.Info("draining before exit", "guests", guestCount, "voters", voterCount, "disk_replicas", diskCount, "time_left", time.Until(deadline).Round(time.Second))
+		}
+		if err := workqueue.Sleep(ctx, releasePollInterval); err != nil {
+			return fmt.Errorf("the drain ended with %d guests, %d Raft voters and %d disk replicas on this host: %w", guestCount, voterCount, diskCount, err)
+		}
+	}
+}
+
+func (c *Controller) listOtherAgents() []membership.Member {
+	return slices.DeleteFunc(slices.Clone(c.Members.ListMembers()), func(member membership.Member) bool {
+		return member.Role != membership.RoleAgent || member.ID == c.Transport.GetHost()
+	})
+}
+
+// waitUntilAdmitted delays the drain while it would leave disks with one copy, which is the case
+// when another of three hosts is restarting. A host sets isRequestingExit before it asks the others,
+// so two hosts never both count each other as staying. The random delay breaks ties.
+func (c *Controller) waitUntilAdmitted(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for attempt := 0; !c.GetState().IsLeaving(); attempt++ {
+		c.isRequestingExit.Store(true)
+		if requiredCount := c.countRequiredAgents(); c.countStayingAgents(ctx) >= requiredCount && c.hasRedundancy(requiredCount) {
+			return
+		}
+		c.isRequestingExit.Store(false)
+		if attempt == 0 {
+			c.Logger.Info("delaying the drain until enough other agents stay and hold complete disk copies", "required", c.countRequiredAgents(), "timeout", timeout)
+		}
+		if workqueue.Sleep(ctx, rand.N(2*admissionRetryDelay)) != nil {
+			return
+		}
+	}
+}
+
+// countRequiredAgents is less than minStayingHostCount only if the cluster never had that many other
+// hosts for the local disks, or if the host holds no disk.
+func (c *Controller) countRequiredAgents() int {
+	requiredCount := 1
+	for _, disk := range c.Disks.GetUsage().Replicas {
+		record, _, _ := diskrecord.Type.GetLocal(c.Groups, disk)
+		requiredCount = max(requiredCount, len(record.Replicas)+len(record.FormerHosts)-1)
+	}
+	return min(requiredCount, minStayingHostCount)
+}
+
+// hasRedundancy reports whether every local disk and group already has requiredCount members on other
+// hosts. It is not enough that a restarted host answers: until the leaders have added it again, they
+// take the cluster for a smaller one and would settle for one copy.
+func (c *Controller) hasRedundancy(requiredCount int) bool {
+	local := c.Transport.GetHost()
+	isShort := func(hosts []ids.HostID) bool {
+		return slices.Contains(hosts, local) && requiredCount > len(slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
+			status := c.Liveness.GetStatus(host)
+			return host == local || status.Leaving || status.Suspect
+		}))
+	}
+	return !slices.ContainsFunc(c.Groups.ListLocalGroups(), func(info multiraft.GroupInfo) bool {
+		if info.Group.Kind == ids.KindDisk {
+			if record, _, _ := diskrecord.Type.GetLocal(c.Groups, ids.VMID(info.Group.Key)); !record.Deleted && isShort(record.ListCompleteHosts()) {
+				return true
+			}
+		}
+		return isShort(info.Voters)
+	})
+}
+
+func (c *Controller) countStayingAgents(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
+	defer cancel()
+	agents := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool { return member.Leaving })
+	var stayingCount atomic.Int32
+	var calls sync.WaitGroup
+	for _, index := range rand.Perm(len(agents))[:min(len(agents), maxPeerQueryCount)] {
+		calls.Go(func() {
+			status, err := StatusMethod.Call(ctx, c.Transport, agents[index].ID, StatusRequest{})
+			if err == nil && !status.RequestingExit && !status.Draining && !status.Revoked && stayingCount.Add(1) >= minStayingHostCount {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return int(stayingCount.Load())
+}
+
+func (c *Controller) countVoters() (voterCount int) {
+	for _, info := range c.Groups.ListLocalGroups() {
+		if info.IsLeader || slices.Contains(slices.Concat(info.Voters, info.OutgoingVoters), c.Transport.GetHost()) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// countRecordedReplicas counts the local replicas that their disks' records may still name, and adds
+// the others to released.
+func (c *Controller) countRecordedReplicas(ctx context.Context, released map[ids.VMID]bool) (replicaCount int) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
+	defer cancel()
+	disks := slices.DeleteFunc(c.Disks.GetUsage().Replicas, func(disk ids.VMID) bool { return released[disk] })
+	isReleased := make([]bool, len(disks))
+	var reads sync.WaitGroup
+	for index, disk := range disks {
+		reads.Go(func() {
+			record, err := diskrecord.Type.Read(ctx, c.Groups, disk)
+			isReleased[index] = errors.Is(err, multiraft.ErrGroupNotFound) ||
+				err == nil && (record.Deleted || !record.HasReplica(c.Transport.GetHost()))
+		})
+	}
+	reads.Wait()
+	for index, disk := range disks {
+		if released[disk] = isReleased[index]; !isReleased[index] {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}

@@ -1,0 +1,153 @@
+package hostcontrol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/durable"
+	"evac/internal/control/notice"
+)
+
+const (
+	stateFileName     = "host-state.json"
+	stateFileVersion  = 1
+	maxStateFileBytes = 4096
+)
+
+// Change is a request to alter a host's state. Its fields apply in order.
+type Change struct {
+	// Uncordon ends a cordon, a drain, and a notice whose deadline has passed.
+	Uncordon bool
+	// WithdrawNotice ends the notices that Revoke gave.
+	WithdrawNotice bool
+	Cordon         bool
+	Drain          bool
+	// Revoke gives a notice of Notice. Of several deadlines the earliest stands.
+	Revoke bool
+	Notice time.Duration
+
+	// Cloud replaces what the cloud said before. It leaves the operator's changes alone.
+	Cloud *notice.Notice `cbor:"-"`
+	// exitDeadline starts the drain of a shutdown.
+	exitDeadline time.Time
+}
+
+// State is a host's operational state.
+type State struct {
+	Cordoned bool
+	Draining bool
+	// Deadline is zero unless the host is under notice.
+	Deadline time.Time
+}
+
+// IsLeaving reports whether everything has to move off the host.
+func (s State) IsLeaving() bool { return s.Draining || !s.Deadline.IsZero() }
+
+func (s State) getClosedReason() string {
+	switch {
+	case !s.Deadline.IsZero():
+		return "under notice"
+	case s.Draining:
+		return "draining"
+	case s.Cordoned:
+		return "cordoned"
+	}
+	return ""
+}
+
+// stateInputs keeps the sources of a State apart, so that each can withdraw only its own part. The
+// exported fields are the state file.
+type stateInputs struct {
+	Version          int       `json:"version"`
+	Cordoned         bool      `json:"cordoned"`
+	Draining         bool      `json:"draining"`
+	InjectedDeadline time.Time `json:"injected_deadline,omitzero"`
+	CloudDeadline    time.Time `json:"cloud_deadline,omitzero"`
+
+	// The cloud repeats these after a restart.
+	isCordonedByCloud, isDrainedByCloud bool
+	exitDeadline                        time.Time
+}
+
+// selectEarlier treats the zero time as no deadline.
+func selectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}
+
+func (s stateInputs) getState() State {
+	return State{
+		Cordoned: s.Cordoned || s.isCordonedByCloud,
+		Draining: s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
+		Deadline: selectEarlier(s.InjectedDeadline, s.CloudDeadline),
+	}
+}
+
+func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
+	if change.Uncordon {
+		s = s.dropPastDeadlines(now)
+		s.Cordoned, s.Draining, s.isCordonedByCloud, s.isDrainedByCloud = false, false, false, false
+	}
+	if change.WithdrawNotice {
+		s.InjectedDeadline = time.Time{}
+	}
+	s.Cordoned, s.Draining = s.Cordoned || change.Cordon, s.Draining || change.Drain
+	if change.Revoke {
+		s.InjectedDeadline = selectEarlier(s.InjectedDeadline, now.Add(change.Notice))
+	}
+	if cloud := change.Cloud; cloud != nil {
+		if !cloud.IsEstimate {
+			s.CloudDeadline = time.Time{}
+		}
+		s.isCordonedByCloud, s.isDrainedByCloud, s.CloudDeadline = cloud.Cordon, cloud.Drain, selectEarlier(s.CloudDeadline, cloud.Deadline)
+	}
+	s.exitDeadline = selectEarlier(s.exitDeadline, change.exitDeadline)
+	return s
+}
+
+func (s stateInputs) dropPastDeadlines(now time.Time) stateInputs {
+	for _, deadline := range []*time.Time{&s.InjectedDeadline, &s.CloudDeadline} {
+		if now.After(*deadline) {
+			*deadline = time.Time{}
+		}
+	}
+	return s
+}
+
+// loadInputs drops deadlines that have passed: a host that starts after one has outlived it.
+func loadInputs(files vfs.FS, directory string, now time.Time) (stateInputs, error) {
+	path := files.PathJoin(directory, stateFileName)
+	file, err := files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return stateInputs{}, nil
+	} else if err != nil {
+		return stateInputs{}, err
+	}
+	defer file.Close()
+	var inputs stateInputs
+	if err := json.NewDecoder(io.LimitReader(file, maxStateFileBytes)).Decode(&inputs); err != nil {
+		return stateInputs{}, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if inputs.Version != stateFileVersion {
+		return stateInputs{}, fmt.Errorf("%s has version %d, expected %d", path, inputs.Version, stateFileVersion)
+	}
+	return inputs.dropPastDeadlines(now), nil
+}
+
+// saveInputs replaces the state file atomically and durably.
+func saveInputs(files vfs.FS, directory string, inputs stateInputs) error {
+	inputs.Version = stateFileVersion
+	data, err := json.Marshal(inputs)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(files, files.PathJoin(directory, stateFileName), append(data, '\n'))
+}

@@ -1,0 +1,65 @@
+package hostcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/control/notice"
+)
+
+var startTime = time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC)
+
+func addSeconds(seconds time.Duration) time.Time { return startTime.Add(seconds * time.Second) }
+
+func applyChanges(changes ...Change) (inputs stateInputs) {
+	for _, change := range changes {
+		inputs = inputs.applyChange(change, startTime)
+	}
+	return inputs
+}
+
+func TestEachSourceWithdrawsOnlyItsOwnState(t *testing.T) {
+	injected, cloud := Change{Revoke: true, Notice: time.Minute}, Change{Cloud: &notice.Notice{Deadline: addSeconds(30)}}
+	withdrawn, shutdown := Change{Cloud: &notice.Notice{}}, Change{exitDeadline: addSeconds(600)}
+	for name, test := range map[string]struct {
+		changes  []Change
+		expected State
+	}{
+		"earliest deadline stands":    {[]Change{injected, cloud, {Revoke: true, Notice: time.Hour}}, State{Deadline: addSeconds(30)}},
+		"cloud withdraws":             {[]Change{injected, {Cordon: true}, cloud, withdrawn}, State{Cordoned: true, Deadline: addSeconds(60)}},
+		"operator withdraws":          {[]Change{injected, cloud, {WithdrawNotice: true, Uncordon: true}}, State{Deadline: addSeconds(30)}},
+		"cloud reschedules":           {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90)}}}, State{Deadline: addSeconds(90)}},
+		"estimate does not extend":    {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90), IsEstimate: true}}}, State{Deadline: addSeconds(30)}},
+		"uncordon ends a cloud drain": {[]Change{{Cloud: &notice.Notice{Drain: true}}, {Uncordon: true}}, State{}},
+		"shutdown cannot be undone":   {[]Change{shutdown, {Uncordon: true}, withdrawn}, State{Draining: true}},
+	} {
+		if state := applyChanges(test.changes...).getState(); state != test.expected {
+			t.Errorf("%s: state is %+v, expected %+v", name, state, test.expected)
+		}
+	}
+}
+
+func TestStateSurvivesPowerLoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   Change
+		restart  time.Time
+		expected State
+	}{
+		"cordon and drain": {Change{Cordon: true, Drain: true}, addSeconds(9999), State{Cordoned: true, Draining: true}},
+		"injected notice":  {Change{Revoke: true, Notice: time.Minute}, addSeconds(10), State{Deadline: addSeconds(60)}},
+		"cloud notice":     {Change{Cloud: &notice.Notice{Deadline: addSeconds(30)}}, addSeconds(10), State{Deadline: addSeconds(30)}},
+		"past deadline":    {Change{Cordon: true, Revoke: true, Notice: time.Minute}, addSeconds(61), State{Cordoned: true}},
+		"shutdown":         {Change{exitDeadline: addSeconds(600)}, addSeconds(10), State{}},
+	} {
+		files := vfs.NewCrashableMem()
+		if err := saveInputs(files, "/", applyChanges(test.change)); err != nil {
+			t.Fatal(err)
+		}
+		inputs, err := loadInputs(files.CrashClone(vfs.CrashCloneCfg{}), "/", test.restart)
+		if state := inputs.getState(); err != nil || state != test.expected {
+			t.Errorf("%s: state is %+v with error %v, expected %+v", name, state, err, test.expected)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package hostcontrol
+
+import (
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/evacuation"
+	"evac/internal/control/supervisor"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// StatusMethod returns the status of the called host.
+var StatusMethod = transport.Method[StatusRequest, Status]{Name: "host.status", Class: linksched.ClassControl}
+
+// StatusRequest selects the optional parts of a Status.
+type StatusRequest struct {
+	WithDetail bool
+	// Notice, if positive, asks for a projection of a notice that is given now.
+	Notice time.Duration
+}
+
+// Status is a host's report about itself. It has durations instead of times, because clocks differ.
+type Status struct {
+	Load                        placement.Load
+	Cordoned, Draining, Revoked bool          `cbor:",omitempty"`
+	TimeToDeadline              time.Duration `cbor:",omitempty"`
+	// RequestingExit is set while a shutdown decides whether to start its drain, and afterwards.
+	RequestingExit bool `cbor:",omitempty"`
+
+	VMCount, DiskReplicaCount, RaftReplicaCount, RaftLeaderCount int
+
+	TransferBytes        int64
+	ProjectedTime, Slack time.Duration
+	// VMsEvacuated and Released stay true until the host stops leaving.
+	VMsEvacuated, Released bool        `cbor:",omitempty"`
+	Migrations             []Migration `cbor:",omitempty"`
+	// VMsAtRisk is set if the request has a notice.
+	VMsAtRisk []string `cbor:",omitempty"`
+	Detail    *Detail  `cbor:",omitempty"`
+}
+
+// Migration is a migration from or to the host.
+type Migration struct {
+	VM string
+	supervisor.MigrationStatus
+}
+
+// Instance is a guest process.
+type Instance struct {
+	VM          string
+	Epoch       ids.Epoch
+	PID         int
+	MemoryBytes int64
+	Running     bool
+}
+
+// Detail holds a host's inventory and its counters since the agent started.
+type Detail struct {
+	Instances           []Instance
+	DiskReplicas        []string
+	StandbyCopies       []string
+	SentBytes           [linksched.ClassCount]int64
+	CrossZoneBytes      int64
+	StaleWritesRejected int64
+	RaftMessagesSent    int64
+	CommitLatencyCounts multiraft.LatencyCounts
+	ElectionCount       int64
+}
+
+// GetLoad returns what placement needs to know about the host.
+func (c *Controller) GetLoad() placement.Load {
+	usage := c.Disks.GetUsage()
+	return placement.Load{
+		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
+		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(),
+	}
+}
+
+// GetStatus returns the host's current status.
+func (c *Controller) GetStatus(request StatusRequest) Status {
+	// The state is read first: a host that was leaving then has admitted no instance since.
+	state := c.GetState()
+	instances, replicas, raft := c.Supervisor.ListInstances(), c.Disks.GetUsage().Replicas, c.Groups.GetStats()
+	status := Status{
+		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
+		VMCount: len(instances), DiskReplicaCount: len(replicas),
+		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount,
+		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
+	}
+	status.Released = status.VMsEvacuated && raft.ReplicaCount == 0 && len(replicas) == 0
+	notice := c.ExpectedNotice
+	if status.Revoked {
+		status.TimeToDeadline = time.Until(state.Deadline)
+		notice = status.TimeToDeadline
+	}
+	if request.Notice > 0 && (!status.Revoked || request.Notice < notice) {
+		notice = request.Notice
+	}
+	plan := c.Evacuator.ProjectEvacuation(instances, notice)
+	status.TransferBytes, status.ProjectedTime, status.Slack = plan.Bytes, plan.Duration, notice-plan.Duration
+	for _, instance := range instances {
+		name := instance.Record.Spec.Name
+		for _, migration := range []*supervisor.MigrationStatus{instance.Incoming, instance.Outgoing} {
+			if migration != nil {
+				status.Migrations = append(status.Migrations, Migration{VM: name, MigrationStatus: *migration})
+			}
+		}
+		if request.Notice > 0 && slices.ContainsFunc(plan.AtRisk, func(transfer evacuation.Transfer) bool { return transfer.VM == instance.Key.VM }) {
+			status.VMsAtRisk = append(status.VMsAtRisk, name)
+		}
+	}
+	if request.WithDetail {
+		status.Detail = c.buildDetail(instances)
+	}
+	return status
+}
+
+func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail {
+	usage, raft, link := c.Disks.GetUsage(), c.Groups.GetStats(), c.Transport.GetScheduler()
+	detail := &Detail{StaleWritesRejected: usage.StaleWritesRejected, RaftMessagesSent: raft.MessagesSent}
+	detail.CommitLatencyCounts, detail.ElectionCount = raft.CommitLatencyCounts, raft.ElectionCount
+	for _, instance := range instances {
+		spec := instance.Record.Spec
+		detail.Instances = append(detail.Instances, Instance{
+			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running,
+		})
+	}
+	detail.StandbyCopies = c.Standby.ListHeldCopies()
+	for _, disk := range usage.Replicas {
+		name := disk.String()
+		if record, _, ok := vmrecord.Type.GetLocal(c.Groups, disk); ok {
+			name = record.Spec.Name
+		}
+		detail.DiskReplicas = append(detail.DiskReplicas, name)
+	}
+	for class := range linksched.Class(linksched.ClassCount) {
+		detail.SentBytes[class] = link.GetSentBytes(class)
+	}
+	local, _ := c.Members.GetMember(c.Transport.GetHost())
+	for host, byteCount := range link.GetSentBytesByPeer() {
+		if peer, _ := c.Members.GetMember(host); peer.Zone != "" && peer.Zone != local.Zone {
+			detail.CrossZoneBytes += byteCount
+		}
+	}
+	return detail
+}

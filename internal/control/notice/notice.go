@@ -1,0 +1,209 @@
+// Package notice polls a cloud's instance metadata service for revocation notices.
+//
+// A poll returns the whole current state, so a repeated notice changes nothing and a withdrawn one
+// is the zero Notice. A failed poll keeps the previous state: an outage of the service never
+// withdraws a notice. Requests ignore proxy settings and follow no redirects.
+package notice
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"evac/internal/base/workqueue"
+)
+
+// The values of Config.Source.
+const (
+	SourceAWS   = "aws"
+	SourceGCP   = "gcp"
+	SourceAzure = "azure"
+)
+
+// Action is the response to a signal that has no deadline.
+type Action string
+
+// The actions, in the order of their effect.
+const (
+	ActionIgnore Action = "ignore"
+	ActionCordon Action = "cordon"
+	ActionDrain  Action = "drain"
+)
+
+const (
+	// CloudEndpoint is the address of the metadata service on all three clouds. Watch never
+	// supplies it by itself.
+	CloudEndpoint = "http://169.254.169.254"
+	// DefaultPollInterval is what Azure advises. AWS advises 5 s, which could cost 4% of a notice.
+	DefaultPollInterval = time.Second
+	// DefaultGCPNotice is the time between a preemption and the power-off.
+	DefaultGCPNotice = 30 * time.Second
+
+	requestTimeout   = 2 * time.Second
+	maxResponseBytes = 1 << 20
+	// maxClockOffset exceeds the error of a Date header, which has whole seconds.
+	maxClockOffset = 2 * time.Second
+	// minUsefulNotice is the shortest remaining time that is treated as a deadline.
+	minUsefulNotice    = time.Second
+	failureLogInterval = time.Minute
+)
+
+// Notice is what a cloud currently says about the host. The zero value says nothing.
+type Notice struct {
+	Cordon bool
+	// Drain asks for an evacuation without a deadline.
+	Drain bool
+	// Deadline is on the local clock, or zero.
+	Deadline time.Time
+	// IsEstimate is true if Deadline counts from the first observation, so that a deadline from
+	// before a restart of the agent is more accurate.
+	IsEstimate bool
+}
+
+// Config configures Watch.
+type Config struct {
+	Source string
+	// Endpoint is the base URL of the metadata service.
+	Endpoint     string
+	PollInterval time.Duration
+	// RebalanceAction answers an AWS rebalance recommendation.
+	RebalanceAction Action
+	// GCPNotice is the time that a preempted GCP instance has left, which GCP does not report.
+	GCPNotice time.Duration
+}
+
+// Validate names the first invalid field.
+func (c Config) Validate() error {
+	if c.Source != SourceAWS && c.Source != SourceGCP && c.Source != SourceAzure {
+		return fmt.Errorf("notice source %q is not aws, gcp or azure", c.Source)
+	}
+	if endpoint, err := url.Parse(c.Endpoint); err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return fmt.Errorf("notice endpoint %q is not a URL such as http://127.0.0.1:8169", c.Endpoint)
+	}
+	if c.RebalanceAction != ActionIgnore && c.RebalanceAction != ActionCordon && c.RebalanceAction != ActionDrain {
+		return fmt.Errorf("rebalance action %q is not ignore, cordon or drain", c.RebalanceAction)
+	}
+	if c.PollInterval <= 0 || c.GCPNotice <= 0 {
+		return fmt.Errorf("poll interval %v and GCP notice %v must be positive", c.PollInterval, c.GCPNotice)
+	}
+	return nil
+}
+
+// observation is the result of one poll. Equal observations are the same notice.
+type observation struct {
+	action Action
+	// deadlineSeconds is a Unix time on the cloud's clock, or 0.
+	deadlineSeconds int64
+	// estimatedNotice is set if the cloud reports a revocation without a time.
+	estimatedNotice time.Duration
+}
+
+// convertToNotice turns a deadline that has already passed into a drain. The host evidently still
+// runs, and a deadline would make it stop guests that might yet be migrated.
+func (o observation) convertToNotice(now time.Time, clockOffset time.Duration) Notice {
+	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain}
+	if o.estimatedNotice > 0 {
+		notice.Deadline, notice.IsEstimate = now.Add(o.estimatedNotice), true
+	} else if o.deadlineSeconds != 0 {
+		if remaining := time.Unix(o.deadlineSeconds, 0).Sub(now.Add(clockOffset)); remaining >= minUsefulNotice {
+			notice.Deadline = now.Add(remaining)
+		} else {
+			notice.Drain = true
+		}
+	}
+	return notice
+}
+
+type source interface {
+	pollSource(ctx context.Context) (observation, error)
+}
+
+// Watch calls apply with the result of the first successful poll and with every change, until ctx
+// ends. config must be valid.
+func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(Notice)) {
+	client := &metadataClient{endpoint: strings.TrimSuffix(config.Endpoint, "/"), transport: &http.Transport{}}
+	defer client.transport.CloseIdleConnections()
+	var cloud source
+	switch config.Source {
+	case SourceAWS:
+		cloud = &awsSource{client: client, rebalanceAction: config.RebalanceAction}
+	case SourceGCP:
+		// The flag may have been set right after the previous poll.
+		cloud = &gcpSource{client: client, notice: max(config.GCPNotice-config.PollInterval, minUsefulNotice)}
+	default:
+		cloud = &azureSource{client: client}
+	}
+	logger = logger.With("source", config.Source, "endpoint", config.Endpoint)
+	var applied *observation
+	var lastFailureLog time.Time
+	for {
+		current, err := cloud.pollSource(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil && time.Since(lastFailureLog) >= failureLogInterval:
+			lastFailureLog = time.Now()
+			logger.Warn("cannot read revocation notices; check --notice-source and --notice-endpoint", "error", err)
+		case err == nil && (applied == nil || current != *applied):
+			applied = &current
+			notice := current.convertToNotice(time.Now(), client.clockOffset)
+			logger.Info("cloud notice state", "cordon", notice.Cordon, "drain", notice.Drain, "deadline", notice.Deadline)
+			apply(notice)
+		}
+		if workqueue.Sleep(ctx, config.PollInterval) != nil {
+			return
+		}
+	}
+}
+
+type metadataClient struct {
+	endpoint  string
+	transport *http.Transport
+	// clockOffset is the service's clock minus the local one, or 0 if that is within maxClockOffset.
+	clockOffset time.Duration
+}
+
+type metadataRequest struct {
+	method, path            string
+	headerName, headerValue string
+	timeout                 time.Duration
+}
+
+// statusError is a response other than 200 OK.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
+
+// fetchMetadata returns the body of a 200 response.
+func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(request.timeout, requestTimeout))
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.endpoint+request.path, nil)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set(request.headerName, request.headerValue)
+	response, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", request.method, request.path, err)
+	}
+	defer response.Body.Close()
+	c.clockOffset = 0
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && time.Until(date).Abs() > maxClockOffset {
+		// The header is truncated to seconds. Rounding it up errs toward an earlier deadline.
+		c.clockOffset = time.Until(date) + time.Second
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = statusError(response.StatusCode)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", request.method, request.path, err)
+	}
+	return body, nil
+}

@@ -1,0 +1,222 @@
+package notice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"evac/internal/control/notice/noticemock"
+)
+
+const testTimeout = 30 * time.Second
+
+// fixture is a watcher of a mock on loopback.
+type fixture struct {
+	*testing.T
+	mock    noticemock.Server
+	notices chan Notice
+}
+
+func startFixture(t *testing.T, source string, rebalanceAction Action) *fixture {
+	f := &fixture{T: t, notices: make(chan Notice, 100)}
+	server := httptest.NewServer(&f.mock)
+	config := Config{Source: source, Endpoint: server.URL, PollInterval: time.Millisecond, RebalanceAction: rebalanceAction, GCPNotice: 2 * time.Minute}
+	if err := config.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var watcher sync.WaitGroup
+	watcher.Go(func() { Watch(ctx, config, slog.New(slog.DiscardHandler), func(notice Notice) { f.notices <- notice }) })
+	t.Cleanup(func() {
+		cancel()
+		watcher.Wait()
+		server.Close()
+	})
+	f.expectNotice(Notice{})
+	return f
+}
+
+func (f *fixture) receiveNotice() Notice {
+	f.Helper()
+	select {
+	case notice := <-f.notices:
+		return notice
+	case <-time.After(testTimeout):
+		f.Fatalf("no notice within %v", testTimeout)
+		return Notice{}
+	}
+}
+
+func (f *fixture) expectNotice(expected Notice) {
+	f.Helper()
+	if notice := f.receiveNotice(); notice != expected {
+		f.Fatalf("notice is %+v, expected %+v", notice, expected)
+	}
+}
+
+func (f *fixture) expectDeadline(expected time.Time) {
+	f.Helper()
+	if notice := f.receiveNotice(); notice.Drain || notice.Deadline.Sub(expected).Abs() > testTimeout {
+		f.Fatalf("notice is %+v, expected the deadline %v", notice, expected)
+	}
+}
+
+// expectNoChange waits for several further polls.
+func (f *fixture) expectNoChange() {
+	f.Helper()
+	f.mock.Update(func(state *noticemock.State) { state.RequestCount = 0 })
+	for requestCount, start := 0, time.Now(); requestCount < 10; time.Sleep(time.Millisecond) {
+		if time.Since(start) > testTimeout {
+			f.Fatal("polling has stopped")
+		}
+		f.mock.Update(func(state *noticemock.State) { requestCount = state.RequestCount })
+	}
+	if len(f.notices) > 0 {
+		f.Fatalf("unexpected notice %+v", <-f.notices)
+	}
+}
+
+func (f *fixture) setDeadline(deadline time.Time) {
+	f.mock.Update(func(state *noticemock.State) { state.Deadline = deadline })
+}
+
+func TestNoticeIsAppliedOnceSurvivesOutageAndIsWithdrawn(t *testing.T) {
+	for _, source := range []string{SourceAWS, SourceGCP, SourceAzure} {
+		t.Run(source, func(t *testing.T) {
+			f := startFixture(t, source, ActionCordon)
+			f.expectNoChange()
+			deadline := time.Now().Add(2 * time.Minute)
+			f.setDeadline(deadline)
+			f.expectDeadline(deadline)
+			f.expectNoChange()
+			for _, status := range []int{http.StatusServiceUnavailable, http.StatusFound, 0} {
+				f.mock.Update(func(state *noticemock.State) { state.FailureStatus, state.AWSToken = status, "" })
+				f.expectNoChange()
+			}
+			f.setDeadline(time.Time{})
+			f.expectNotice(Notice{})
+		})
+	}
+}
+
+func TestLateNoticeDrainsWithoutDeadline(t *testing.T) {
+	for _, source := range []string{SourceAWS, SourceAzure} {
+		f := startFixture(t, source, ActionCordon)
+		f.setDeadline(time.Now().Add(-time.Minute))
+		f.expectNotice(Notice{Drain: true})
+	}
+}
+
+func TestDeadlineFollowsReschedulingAndIgnoresClockOffset(t *testing.T) {
+	for _, source := range []string{SourceAWS, SourceAzure} {
+		f := startFixture(t, source, ActionCordon)
+		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+			deadline := time.Now().Add(2*time.Hour + offset/2)
+			f.mock.Update(func(state *noticemock.State) { state.ClockOffset, state.Deadline = offset, deadline.Add(offset) })
+			f.expectDeadline(deadline)
+		}
+	}
+}
+
+func TestRebalanceRecommendationFollowsAction(t *testing.T) {
+	for action, expected := range map[Action]Notice{ActionIgnore: {}, ActionCordon: {Cordon: true}, ActionDrain: {Drain: true}} {
+		f := startFixture(t, SourceAWS, action)
+		f.mock.Update(func(state *noticemock.State) { state.Rebalance = true })
+		if action != ActionIgnore {
+			f.expectNotice(expected)
+		}
+		f.expectNoChange()
+		deadline := time.Now().Add(2 * time.Minute)
+		f.setDeadline(deadline)
+		f.expectDeadline(deadline)
+	}
+}
+
+func TestAzureRequestAfterAnErrorHasTheShortTimeout(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch requestCount.Add(1) {
+		case 1:
+			fmt.Fprint(writer, `{"Events":[]}`)
+		case 2:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			<-request.Context().Done()
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), azureFirstRequestTimeout/2)
+	defer cancel()
+	source := &azureSource{client: &metadataClient{endpoint: server.URL, transport: &http.Transport{}}, vmName: "vm"}
+	for index := range 3 {
+		if _, err := source.pollSource(ctx); (err == nil) != (index == 0) || ctx.Err() != nil {
+			t.Fatalf("poll %d returned %v, and the test's context has error %v", index, err, ctx.Err())
+		}
+	}
+}
+
+func TestGCPDeadlineAllowsForThePollInterval(t *testing.T) {
+	var mock noticemock.Server
+	mock.Update(func(state *noticemock.State) { state.Deadline = time.Now().Add(time.Hour) })
+	server := httptest.NewServer(&mock)
+	defer server.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := Config{Source: SourceGCP, Endpoint: server.URL, PollInterval: 10 * time.Second, GCPNotice: time.Hour}
+	Watch(ctx, config, slog.New(slog.DiscardHandler), func(notice Notice) {
+		if remaining, limit := time.Until(notice.Deadline), config.GCPNotice-config.PollInterval; remaining <= 0 || remaining > limit {
+			t.Errorf("the deadline is in %v, expected at most %v", remaining, limit)
+		}
+		cancel()
+	})
+}
+
+func TestParseAzureEvents(t *testing.T) {
+	const early, late = "Mon, 4 Jan 2027 10:00:00 GMT", "Mon, 11 Jan 2027 10:00:00 GMT"
+	earlySeconds := time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC).Unix()
+	formatEvent := func(eventType, resource, notBefore string, seconds int) string {
+		return fmt.Sprintf(`{"EventType":%q,"Resources":["x",%q],"NotBefore":%q,"DurationInSeconds":%d}`, eventType, resource, notBefore, seconds)
+	}
+	for events, expected := range map[string]observation{
+		formatEvent("Preempt", "set_10", early, -1):  {},
+		formatEvent("Terminate", "_Set_1", early, 0): {deadlineSeconds: earlySeconds},
+		formatEvent("Reboot", "set_1", "", -1):       {action: ActionDrain},
+		formatEvent("Freeze", "set_1", early, 2):     {},
+		formatEvent("Freeze", "set_1", early, 9):     {action: ActionDrain},
+		formatEvent("Freeze", "set_1", early, -1):    {action: ActionDrain},
+
+		formatEvent("Redeploy", "set_1", late, -1) + "," + formatEvent("Preempt", "set_1", early, -1): {deadlineSeconds: earlySeconds},
+	} {
+		if result, err := parseAzureEvents([]byte(`{"Events":[`+events+`]}`), "set_1"); err != nil || result != expected {
+			t.Errorf("events %s give %+v and error %v, expected %+v", events, result, err, expected)
+		}
+	}
+	if _, err := parseAzureEvents([]byte(`{"error":"throttled"}`), "set_1"); err == nil {
+		t.Error("a document without Events withdrew the notice")
+	}
+}
+
+func TestValidateRejectsEmptyEndpoint(t *testing.T) {
+	if err := (Config{Source: SourceAWS, PollInterval: time.Second, RebalanceAction: ActionCordon, GCPNotice: time.Second}).Validate(); err == nil {
+		t.Error("a configuration without an endpoint is valid")
+	}
+}
+
+func FuzzParseResponses(f *testing.F) {
+	f.Add([]byte(`{"action":"stop","time":"2027-01-04T10:00:00Z"}`))
+	f.Add([]byte(`{"Events":[{"EventType":"Preempt","Resources":["vm"],"NotBefore":"Mon, 4 Jan 2027 10:00:00 GMT"}]}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if notice := parseAWSInterruption(body).convertToNotice(time.Now(), 0); !notice.Drain && notice.Deadline.IsZero() {
+			t.Errorf("AWS interruption %q starts no evacuation", body)
+		}
+		if result, err := parseAzureEvents(body, "vm"); err != nil && result != (observation{}) {
+			t.Errorf("Azure events %q give both %+v and error %v", body, result, err)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package reconciler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+)
+
+// diskRepairDelay is how long a missing voter waits for disk repair to choose a host. A VM's
+// groups belong on the hosts of its replicas, so an earlier choice would be replaced again.
+const diskRepairDelay = 500 * time.Millisecond
+
+var (
+	errShortOfVoters      = errors.New("no usable host can replace a voter")
+	errReplacementDelayed = errors.New("the replacement of a voter under notice is not due yet")
+)
+
+var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
+
+func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
+	request, info, err := r.buildVoterRequest(ctx, vm)
+	if err == nil && info.IsLeader && len(request.Required) < placement.DiskReplicaCount {
+		if err = workqueue.Sleep(ctx, diskRepairDelay); err == nil {
+			request, info, err = r.buildVoterRequest(ctx, vm)
+		}
+	}
+	if err != nil || !info.IsLeader {
+		return err
+	}
+	if !r.isReplacementDue(vm, request, info) {
+		return errReplacementDelayed
+	}
+	voters, shortage := r.chooseVoters(ctx, request, info)
+	// The VM group goes last: this host reconciles the other two only while it leads that one.
+	var changes sync.WaitGroup
+	var errs [2]error
+	for index, kind := range vmGroupKinds[1:] {
+		changes.Go(func() { errs[index] = r.setVoters(ctx, vm.GetGroup(kind), voters) })
+	}
+	// It does not wait longer than diskRepairDelay for them, though, because they may lack a quorum.
+	finished := make(chan struct{})
+	go func() {
+		changes.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(diskRepairDelay):
+	}
+	err = r.setVoters(ctx, info.Group, voters)
+	<-finished
+	return errors.Join(errs[0], errs[1], err, shortage)
+}
+
+// isReplacementDue returns false only for a group whose one problem is a single voter under notice,
+// and only early in that notice. Every other group is repaired at once.
+func (r *Reconciler) isReplacementDue(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) bool {
+	if len(info.Voters) != r.GroupSize || !hasVoters(info, info.Voters) || len(request.Current) != r.GroupSize-1 {
+		return true
+	}
+	isDue := true
+	for _, host := range info.Voters {
+		status := r.Liveness.GetStatus(host)
+		if status.Suspect {
+			return true
+		}
+		isDue = isDue && status.GetReplacementDelay(uint64(vm)) <= 0
+	}
+	return isDue
+}
+
+// buildVoterRequest returns a zero GroupInfo if there is nothing for this host to do.
+func (r *Reconciler) buildVoterRequest(ctx context.Context, vm ids.VMID) (placement.VoterRequest, multiraft.GroupInfo, error) {
+	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
+	if !info.IsLeader || (record.Intent == vmrecord.IntentDeleted && !record.HasOwner()) {
+		return placement.VoterRequest{}, multiraft.GroupInfo{}, nil
+	}
+	request := r.classifyVoters(info)
+	request.Count, request.Sticky = r.GroupSize, true
+	// A disk group without a quorum must not keep the other two from being repaired.
+	disk, _ := r.getDisk(ctx, vm)
+	replicas := slices.Clone(disk.Replicas)
+	slices.SortStableFunc(replicas, func(a, b diskrecord.Replica) int { return cmp.Compare(rankReplica(a), rankReplica(b)) })
+	for _, replica := range replicas {
+		if r.isHealthy(replica.Host) {
+			request.Required = append(request.Required, replica.Host)
+		} else {
+			request.Excluded = append(request.Excluded, replica.Host)
+		}
+	}
+	return request, info, ctx.Err()
+}
+
+func rankReplica(replica diskrecord.Replica) int {
+	if replica.Complete {
+		return 0
+	}
+	return 1
+}
+
+// getDisk prefers the local replica of the disk group, which is usually current and costs nothing.
+func (r *Reconciler) getDisk(ctx context.Context, vm ids.VMID) (diskrecord.Record, error) {
+	if disk, info, ok := diskrecord.Type.GetLocal(r.Groups, vm); ok && info.Leader != 0 {
+		return disk, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	return diskrecord.Type.Read(ctx, r.Groups, vm)
+}
+
+func (r *Reconciler) isHealthy(host ids.HostID) bool {
+	status := r.Liveness.GetStatus(host)
+	if status.Incarnation != 0 || status.Failed {
+		return !status.Failed && !status.Leaving
+	}
+	member, _ := r.Placer.Members.GetMember(host)
+	return !member.Leaving
+}
+
+func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterRequest {
+	request := placement.VoterRequest{Key: info.Group.Key}
+	for _, host := range slices.Concat(info.Voters, info.Learners) {
+		if r.isHealthy(host) {
+			request.Current = append(request.Current, host)
+		} else {
+			request.Excluded = append(request.Excluded, host)
+		}
+	}
+	return request
+}
+
+// chooseVoters returns errShortOfVoters, together with the best choice, if an unhealthy voter
+// could not be replaced.
+func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
+	voters := r.Placer.ChooseVoters(ctx, request)
+	if len(voters) == 0 || ctx.Err() != nil {
+		return info.Voters, errShortOfVoters
+	}
+	if len(voters) >= min(len(info.Voters), request.Count) {
+		return voters, nil
+	}
+	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
+	// for one of them beside an even number of healthy voters. A leaving one will not return.
+	healthyCount := len(voters)
+	for _, host := range info.Voters {
+		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, healthyCount|1) {
+			voters = append(voters, host)
+		}
+	}
+	return voters, errShortOfVoters
+}
+
+func hasVoters(info multiraft.GroupInfo, voters []ids.HostID) bool {
+	return len(info.Learners)+len(info.OutgoingVoters)+len(info.Unverified) == 0 && len(info.Voters) == len(voters) &&
+		!slices.ContainsFunc(voters, func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })
+}
+
+func (r *Reconciler) setVoters(ctx context.Context, group ids.GroupID, voters []ids.HostID) error {
+	// A replica that is neither settled nor led may be unverified, which only its leader reports.
+	if info, ok := r.Groups.GetLocalInfo(group); ok && hasVoters(info, voters) && (info.Settled || info.Leader != 0) {
+		return nil
+	}
+	return r.Groups.SetMembers(ctx, group, voters)
+}

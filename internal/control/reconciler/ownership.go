@@ -1,0 +1,183 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/supervisor"
+)
+
+const (
+	syncTimeout = time.Second
+	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
+	restartBackoff    = 250 * time.Millisecond
+	maxRestartBackoff = 30 * time.Second
+)
+
+func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error {
+	record, info, _ := vmrecord.Type.GetLocal(r.Groups, vm)
+	if !info.IsLeader {
+		return nil
+	}
+	if record.HasOwner() {
+		return r.superviseOwner(ctx, record, info)
+	}
+	if record.Intent == vmrecord.IntentDeleted {
+		if err := r.Catalog.PublishRecord(ctx, record); err != nil && !multiraft.IsRejected(err) {
+			return err
+		}
+		return r.Provisioner.DestroyVM(ctx, record.Spec.Name, vm)
+	}
+	// The former owner loses its address now rather than when a new owner is found.
+	fenceTimes, released := make(chan time.Time, 1), make(chan error, 1)
+	go func() {
+		fenceTime, err := r.releaseAddress(ctx, record)
+		fenceTimes <- fenceTime
+		released <- err
+	}()
+	var err error
+	if record.Intent == vmrecord.IntentRunning {
+		err = r.placeVM(ctx, record, fenceTimes)
+	}
+	return errors.Join(err, <-released)
+}
+
+// ignoreRejection drops the error of a command whose record has changed. The change itself
+// triggers the next step.
+func ignoreRejection(err error) error {
+	if multiraft.IsRejected(err) {
+		return nil
+	}
+	return err
+}
+
+func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vmrecord.Command) error {
+	_, err := vmrecord.Type.Propose(ctx, r.Groups, vm, command)
+	return ignoreRejection(err)
+}
+
+func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
+	status := r.Liveness.GetStatus(record.Owner.Host)
+	var quorumTime time.Time
+	if status.Suspect || status.Failed {
+		var err error
+		if quorumTime, err = r.confirmQuorum(ctx, record.ID, status.Silence); err != nil {
+			return err
+		}
+	}
+	if status.Failed {
+		// Voters that were cut off themselves have lost a healthy owner too. They get time to hear
+		// from it once they are connected again. After a crash that time has passed already.
+		if err := workqueue.Sleep(ctx, liveness.SuspectTimeout-time.Since(quorumTime)); err != nil || !r.Liveness.GetStatus(record.Owner.Host).Failed {
+			return err
+		}
+		cause := vmrecord.CauseHostFailure
+		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
+			cause = vmrecord.CauseMissedDeadline
+		}
+		return r.evictFailedOwner(ctx, record, info, cause)
+	}
+	isSynced := false
+	r.withState(record.ID, func(state *vmState) {
+		isSynced = state.syncedRecord.Revision == record.Revision && slices.Equal(state.syncedVoters, info.Voters)
+	})
+	// Only the owner's own answer proves a restart: the monitor's incarnation may be the older one.
+	if isSynced && (status.Incarnation == 0 || status.Incarnation == record.Owner.Incarnation) {
+		return nil
+	}
+	syncCtx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	err := supervisor.SyncHost(syncCtx, r.Transport, record.Owner.Host, record, info.Voters)
+	if errors.Is(err, supervisor.ErrOtherIncarnation) {
+		return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseAgentRestart))
+	}
+	if err == nil {
+		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
+	}
+	return err
+}
+
+// confirmQuorum returns the first time, within the owner's silence, at which this host reached a
+// majority of the VM group as its leader.
+func (r *Reconciler) confirmQuorum(ctx context.Context, vm ids.VMID, silence time.Duration) (quorumTime time.Time, err error) {
+	r.withState(vm, func(state *vmState) { quorumTime = state.quorumTime })
+	if time.Since(quorumTime) < silence {
+		return quorumTime, nil
+	}
+	if _, err := r.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM)); err != nil {
+		return quorumTime, err
+	}
+	quorumTime = time.Now()
+	r.withState(vm, func(state *vmState) { state.quorumTime = quorumTime })
+	return quorumTime, nil
+}
+
+func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {
+	if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, liveness.FailureTimeout) {
+		return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
+	}
+	r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)
+	return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, cause))
+}
+
+// placeVM returns an error while the VM has to wait, so that the queue tries again. fenceTimes
+// receives the result of releaseAddress.
+func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceTimes <-chan time.Time) error {
+	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
+		const reason = "every current copy of the disk is gone; bring back a host that held one"
+		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
+	}
+	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
+		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)
+	}
+	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
+	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced))
+	if errors.Is(err, placement.ErrNoCapacity) {
+		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
+	}
+	if err != nil {
+		return err
+	}
+	var fenceAge time.Duration
+	if record.Unfenced {
+		fenceAge = waitForFenceAge(ctx, fenceTimes)
+	}
+	if _, err = vmrecord.Type.Propose(ctx, r.Groups, record.ID, vmrecord.Assign(record.Epoch, owner, fenceAge)); multiraft.IsRejected(err) {
+		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
+	}
+	return ignoreRejection(err)
+}
+
+// reportWait proposes only a new reason, because even a commit without effect triggers the next step.
+func (r *Reconciler) reportWait(ctx context.Context, record vmrecord.Record, eventType vmrecord.EventType, reason string) error {
+	if record.WaitReason == reason {
+		return nil
+	}
+	return r.proposeCommand(ctx, record.ID, vmrecord.ReportWait(record.Epoch, eventType, reason))
+}
+
+// computeRestartDelay returns the rest of the backoff. The first failure has none, and neither has
+// an eviction from the future, which a clock difference between hosts can produce.
+func computeRestartDelay(record vmrecord.Record, now time.Time) time.Duration {
+	if record.FailureCount < 2 {
+		return 0
+	}
+	backoff := min(restartBackoff<<min(record.FailureCount-2, 16), maxRestartBackoff)
+	for _, event := range slices.Backward(record.Events) {
+		if elapsed := now.Sub(event.Time); event.Type == vmrecord.EventEvicted && elapsed > -maxRestartBackoff {
+			return max(backoff-elapsed, 0)
+		}
+	}
+	return 0
+}

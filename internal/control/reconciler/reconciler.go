@@ -1,0 +1,255 @@
+// Package reconciler repairs drift between a VM's record and the world.
+//
+// The leader of each VM group reconciles that VM, in three independent queues so that slow work
+// never delays a failover: ownership (failure detection, placement, telling the owner), members
+// (the voters of the VM's three groups) and publication (the catalog's summary). The leader of
+// each catalog shard does the same for the shard, and the replicas of an address group suspend and
+// resume its route. Every step is a compare-and-swap or is
+// idempotent, so two hosts that both believe that they lead do no harm.
+//
+// Work is triggered by changes to records, liveness and gossip, and every supervisor.SyncInterval.
+package reconciler
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/provision"
+	"evac/internal/control/supervisor"
+	"evac/internal/network/transport"
+)
+
+const (
+	// stepTimeout bounds one call of a queue's handler.
+	stepTimeout = 5 * time.Second
+	// fleetChangeDelay batches the gossip changes of a wave or of a fleet that is starting.
+	fleetChangeDelay = 250 * time.Millisecond
+)
+
+// Config holds the reconciler's dependencies.
+type Config struct {
+	Transport   *transport.Transport
+	Groups      *multiraft.Node
+	Liveness    *liveness.Monitor
+	Placer      *placement.Placer
+	Catalog     *catalog.Client
+	Provisioner *provision.Provisioner
+	// GroupSize is the number of voters of each VM, disk and address group.
+	GroupSize int
+	Logger    *slog.Logger
+}
+
+// vmState is what a host remembers about a VM of whose VM or address group it has a replica.
+type vmState struct {
+	// watches holds the function that ends the liveness watch of each host.
+	watches map[ids.HostID]func()
+	// syncedRecord and syncedVoters were last sent to the owner.
+	syncedRecord vmrecord.Record
+	syncedVoters []ids.HostID
+	// published is the encoding of the summary that was last sent to the catalog.
+	published string
+	// publishedRevision is that of the record in published. A follower assumes that its leader is current.
+	publishedRevision uint64
+	// publishDeadline is when a postponed summary is due, or zero.
+	publishDeadline time.Time
+	// needsAudit requests a comparison of published with the catalog.
+	needsAudit bool
+	// quorumTime caches the result of confirmQuorum.
+	quorumTime time.Time
+	suspension suspension
+}
+
+// Reconciler runs until it is closed.
+type Reconciler struct {
+	Config
+	cancel        context.CancelFunc
+	group         sync.WaitGroup
+	unsubscribers []func()
+	fleetChanged  chan struct{}
+
+	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
+	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
+	witnessQueue                                                           *workqueue.Queue[ids.HostID]
+
+	mu  sync.Mutex
+	vms map[ids.VMID]*vmState
+	// shardWatches has the watches on the members of each shard that this host leads.
+	shardWatches [catalog.ShardCount]map[ids.HostID]func()
+	// pendingSince holds when this host first saw each catalog entry that is being created.
+	pendingSince [catalog.ShardCount]map[ids.VMID]time.Time
+	// witnesses holds the hosts that are in witnessQueue or have answered.
+	witnesses map[ids.HostID]bool
+}
+
+// Start reconciles every local group now, and then as things change.
+func Start(config Config) *Reconciler {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &Reconciler{
+		Config: config, cancel: cancel, fleetChanged: make(chan struct{}, 1),
+		vms: map[ids.VMID]*vmState{}, witnesses: map[ids.HostID]bool{},
+	}
+	r.watchQueue = newQueue(r, "watch", r.updateWatches)
+	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
+	r.suspensionQueue = newQueue(r, "suspension", r.reconcileSuspension)
+	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
+	r.publishQueue = newQueue(r, "publish", r.publishSummary)
+	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
+	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
+	r.witnessQueue = newQueue(r, "witness", r.queryWitness)
+	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
+		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
+	}
+	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
+	provision.RepublishMethod.Handle(r.Transport, r.handleRepublish)
+	r.group.Go(func() { r.runTimers(ctx) })
+	return r
+}
+
+func newQueue[Key comparable](r *Reconciler, name string, handle func(context.Context, Key) error) *workqueue.Queue[Key] {
+	return workqueue.New(r.Logger.With("queue", name), func(ctx context.Context, key Key) error {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return handle(ctx, key)
+	})
+}
+
+// Close waits for the running steps.
+func (r *Reconciler) Close() {
+	for _, unsubscribe := range r.unsubscribers {
+		unsubscribe()
+	}
+	r.cancel()
+	r.group.Wait()
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.witnessQueue} {
+		queue.Close()
+	}
+}
+
+// NoteFleetChange tells the reconciler that gossip has news. It does not block.
+func (r *Reconciler) NoteFleetChange() { workqueue.Notify(r.fleetChanged) }
+
+func (r *Reconciler) runTimers(ctx context.Context) {
+	resync := time.NewTicker(supervisor.SyncInterval)
+	defer resync.Stop()
+	for {
+		r.enqueueWitnesses()
+		for _, info := range r.Groups.ListLocalGroups() {
+			if info.Group.Kind != ids.KindDisk {
+				r.enqueueGroup(info.Group)
+			}
+		}
+		select {
+		case <-resync.C:
+			r.mu.Lock()
+			for _, state := range r.vms {
+				state.syncedVoters, state.needsAudit = nil, true
+			}
+			r.mu.Unlock()
+			r.resolveOrphans(ctx)
+		case <-r.fleetChanged:
+			_ = workqueue.Sleep(ctx, fleetChangeDelay)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Reconciler) enqueueGroup(group ids.GroupID) {
+	if group.Kind == ids.KindCatalog {
+		r.shardQueue.Add(catalog.Shard(group.Key))
+		r.cleanupQueue.Add(catalog.Shard(group.Key))
+		return
+	}
+	r.watchQueue.Add(ids.VMID(group.Key))
+}
+
+// enqueueHost reconciles what depends on a host whose liveness has changed.
+func (r *Reconciler) enqueueHost(host ids.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for vm, state := range r.vms {
+		if state.watches[host] != nil {
+			r.watchQueue.Add(vm)
+		}
+	}
+	for shard, watches := range r.shardWatches {
+		if watches[host] != nil {
+			r.shardQueue.Add(catalog.Shard(shard))
+		}
+	}
+}
+
+// updateWatches keeps every voter watching the hosts that it may be asked about, and passes the VM
+// on to the other queues if this host leads its group.
+func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
+	record, info, exists := vmrecord.Type.GetLocal(r.Groups, vm)
+	address, _, hasAddress := addressrecord.Type.GetLocal(r.Groups, vm)
+	hosts := []ids.HostID{record.Owner.Host, record.PageSource.Host, address.Owner}
+	if info.IsLeader {
+		hosts = slices.Concat(hosts, info.Voters, info.OutgoingVoters, info.Learners)
+	}
+	r.mu.Lock()
+	state := r.vms[vm]
+	if state == nil {
+		state = &vmState{}
+		r.vms[vm] = state
+	}
+	if !exists && !hasAddress {
+		delete(r.vms, vm)
+	}
+	state.suspension.observeAddress(address, time.Now())
+	if !info.IsLeader {
+		state.syncedVoters, state.published, state.quorumTime = nil, "", time.Time{}
+		state.publishedRevision, state.publishDeadline = record.Revision, time.Time{}
+	}
+	state.watches = r.replaceWatches(state.watches, hosts)
+	r.mu.Unlock()
+	if address.Suspended || r.Liveness.GetStatus(address.Owner).Suspect {
+		r.suspensionQueue.Add(vm)
+	}
+	if info.IsLeader {
+		r.ownershipQueue.Add(vm)
+		r.memberQueue.Add(vm)
+		r.publishQueue.Add(vm)
+	}
+	return nil
+}
+
+// replaceWatches keeps the watches of hosts that stay, so that their silence keeps counting.
+func (r *Reconciler) replaceWatches(watches map[ids.HostID]func(), hosts []ids.HostID) map[ids.HostID]func() {
+	if watches == nil {
+		watches = map[ids.HostID]func(){}
+	}
+	for _, host := range hosts {
+		if host != 0 && watches[host] == nil {
+			watches[host] = r.Liveness.Watch(host)
+		}
+	}
+	for host, release := range watches {
+		if !slices.Contains(hosts, host) {
+			release()
+			delete(watches, host)
+		}
+	}
+	return watches
+}
+
+// withState calls access under the mutex, unless the VM's replica has been removed.
+func (r *Reconciler) withState(vm ids.VMID, access func(*vmState)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state, ok := r.vms[vm]; ok {
+		access(state)
+	}
+}

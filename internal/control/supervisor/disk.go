@@ -1,0 +1,53 @@
+package supervisor
+
+import (
+	"context"
+
+	"evac/internal/disk/blockstore"
+)
+
+// lazyDisk is the disk of a guest that starts before its instance may attach the disk, as a
+// migration target does. I/O waits until then.
+type lazyDisk struct {
+	attached chan struct{}
+	device   *blockstore.Device
+	closed   bool
+}
+
+func newLazyDisk() *lazyDisk { return &lazyDisk{attached: make(chan struct{})} }
+
+// setDevice is called at most once. It precedes close, which only the run goroutine calls.
+func (d *lazyDisk) setDevice(device *blockstore.Device) {
+	d.device = device
+	close(d.attached)
+}
+
+func (d *lazyDisk) close() {
+	if d.device != nil && !d.closed {
+		d.closed = true
+		d.device.Close()
+	}
+}
+
+func (d *lazyDisk) waitUntilAttached(ctx context.Context) error {
+	select {
+	case <-d.attached:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (d *lazyDisk) ReadAt(ctx context.Context, data []byte, offset int64) error {
+	if err := d.waitUntilAttached(ctx); err != nil {
+		return err
+	}
+	return d.device.ReadAt(ctx, data, offset)
+}
+
+func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if err := d.waitUntilAttached(ctx); err != nil {
+		return err
+	}
+	return d.device.WriteAt(ctx, data, offset)
+}

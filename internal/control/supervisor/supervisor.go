@@ -1,0 +1,200 @@
+// Package supervisor runs the guests of one host and hands them over to other hosts.
+//
+// An instance is one guest process under one epoch. It gets to run in exactly one of two ways:
+// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. Safety rests on these
+// rules:
+//   - A source that has parked its guest resumes it only after a committed AbortMigration.
+//   - A target that has proposed the commit frees its copy only after a definite rejection.
+//   - Release is proposed only after the guest process has ended.
+//   - An instance stays registered until its guest has ended, so an owner without a registered
+//     instance for the current epoch may release that epoch.
+//
+// Stopping an instance that has lost ownership only frees resources. Disk replicas and gateways
+// fence it whether or not it learns of the loss.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/failpoint"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/blockstore"
+	"evac/internal/format/wire"
+	"evac/internal/memory"
+	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
+	"evac/internal/memory/streammigration"
+	"evac/internal/network/transport"
+	"evac/internal/vm/driver"
+)
+
+// The classes of errors that other hosts test for.
+var (
+	ErrNoInstance       = wire.NewError("no_instance", "the host does not run the VM")
+	ErrOtherIncarnation = wire.NewError("other_incarnation", "the agent has restarted")
+	ErrBusy             = wire.NewError("instance_busy", "the VM is starting or already migrating")
+	ErrAborted          = wire.NewError("migration_aborted", "the migration was aborted")
+)
+
+// Port is a guest's attachment to the overlay; see overlay.Port.
+type Port interface {
+	SendPackets(packets [][]byte)
+	Deliver(deliver func(packets [][]byte))
+	Hold()
+	Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error
+	Stale() <-chan struct{}
+	Close()
+}
+
+// Config holds the supervisor's dependencies.
+type Config struct {
+	Local      vmrecord.Owner
+	Transport  *transport.Transport
+	Groups     *multiraft.Node
+	Liveness   *liveness.Monitor
+	Ledger     *placement.Ledger
+	Disks      *blockstore.Store
+	Migrations *migration.Engine
+	Standby    *standby.Manager
+	Drivers    map[string]driver.Driver
+	NewRegion  func(name string, sizeBytes int64) (*memory.Region, error)
+	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
+	// TakeoverDelay is how long route leases can outlast a commit in the address group.
+	TakeoverDelay time.Duration
+	Failpoints    *failpoint.Set
+	// OnChange is called when an instance appears, becomes movable or ends. It must not block.
+	OnChange func()
+	// OnMigrationEnd, unless it is nil, receives the outcome of each outgoing migration.
+	OnMigrationEnd func(MigrationResult, error)
+	Logger         *slog.Logger
+}
+
+// Supervisor is safe for concurrent use.
+type Supervisor struct {
+	Config
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	group   sync.WaitGroup
+	streams *streammigration.Engine
+
+	// mu guards instances, and is held from the admission of an instance to its registration. A
+	// host whose ledger is closed and that has no instances therefore stays empty.
+	mu        sync.Mutex
+	instances map[migration.Key]*instance
+}
+
+var errShutdown = errors.New("the agent is shutting down")
+
+// Start registers the supervisor's methods with the transport.
+func Start(config Config) *Supervisor {
+	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	syncMethod.Handle(s.Transport, s.handleSync)
+	prepareMethod.Handle(s.Transport, s.handlePrepare)
+	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
+	findLeaderMethod.Handle(s.Transport, s.handleFindLeader)
+	preemptMethod.Handle(s.Transport, s.handlePreempt)
+	abandonMethod.Handle(s.Transport, s.handleAbandon)
+	ConsoleMethod.Handle(s.Transport, s.handleConsole)
+	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)
+	s.group.Go(s.auditOwnership)
+	return s
+}
+
+// Close kills every guest without releasing its epoch, as a crash would.
+func (s *Supervisor) Close() {
+	s.mu.Lock()
+	s.cancel(errShutdown)
+	s.mu.Unlock()
+	s.group.Wait()
+}
+
+// addInstance registers an instance for epoch and runs it in the background. If the host has no
+// room, it returns an error and registers nothing.
+func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, incoming *incomingMigration) (*instance, error) {
+	key := migration.Key{VM: record.ID, Epoch: epoch}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return nil, errShutdown
+	}
+	if existing, ok := s.instances[key]; ok {
+		return existing, nil
+	}
+	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, record.BootID != 0 && (incoming != nil || record.RestartCause != "")))
+	if err != nil {
+		return nil, err
+	}
+	added := newInstance(s, key, record, incoming)
+	s.instances[key] = added
+	s.group.Go(func() { added.run(releaseMemory) })
+	s.OnChange()
+	return added, nil
+}
+
+// GetDemand returns what the VM of record needs from a host.
+func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
+	return placement.Demand{
+		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
+		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced,
+	}
+}
+
+func (s *Supervisor) removeInstance(key migration.Key) {
+	s.mu.Lock()
+	delete(s.instances, key)
+	s.mu.Unlock()
+	s.OnChange()
+}
+
+func (s *Supervisor) getInstance(key migration.Key) (*instance, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if found, ok := s.instances[key]; ok {
+		return found, nil
+	}
+	return nil, fmt.Errorf("host %s, VM %s, epoch %d: %w", s.Local.Name, key.VM, key.Epoch, ErrNoInstance)
+}
+
+func (s *Supervisor) listInstances() []*instance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.instances))
+}
+
+// ListInstances returns a snapshot of every instance.
+func (s *Supervisor) ListInstances() []InstanceStatus {
+	instances := s.listInstances()
+	statuses := make([]InstanceStatus, len(instances))
+	for index, listed := range instances {
+		statuses[index] = listed.getStatus()
+	}
+	return statuses
+}
+
+// StopInstances ends every guest and releases its epoch with cause, so that the VMs restart
+// elsewhere without waiting for failure detection or route leases.
+func (s *Supervisor) StopInstances(cause vmrecord.Cause, message string) {
+	for _, listed := range s.listInstances() {
+		listed.stop(&stopReason{cause: cause, message: message})
+	}
+}
+
+// proposeUntilDecided returns when command has been applied or rejected, or ctx has ended.
+func (s *Supervisor) proposeUntilDecided(ctx context.Context, vm ids.VMID, command vmrecord.Command) (vmrecord.Record, error) {
+	return retryUntilDecided(ctx, func(ctx context.Context) (vmrecord.Record, error) {
+		return vmrecord.Type.Propose(ctx, s.Groups, vm, command)
+	})
+}

@@ -1,0 +1,81 @@
+package supervisor
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
+	"evac/internal/vm/driver"
+)
+
+// memorySender is a migration.Sender, or a streammigration.Sender for a guest whose monitor moves
+// its own memory.
+type memorySender interface {
+	Precopy(ctx context.Context) error
+	Finalize(ctx context.Context, deviceState []byte) error
+	WaitUntilComplete(ctx context.Context) error
+	SetDeadline(deadline time.Time)
+	SetRank(rank int)
+	GetProgress() migration.Progress
+	Close()
+}
+
+// memoryReceiver is the counterpart of memorySender.
+type memoryReceiver interface {
+	WaitUntilPrecopyEnding(ctx context.Context) error
+	WaitUntilResumable(ctx context.Context) (migration.Handoff, error)
+	WaitUntilComplete(ctx context.Context) error
+	GetProgress() migration.Progress
+}
+
+// isStreamed reports whether the guest's monitor moves its memory. It has no standby pages then.
+func (i *instance) isStreamed() bool {
+	_, ok := i.guest.(driver.StreamMigrator)
+	return ok
+}
+
+// openSender returns the sender, and a function that closes it with what it depends on.
+func (i *instance) openSender(key migration.Key, outgoing *outgoingMigration) (memorySender, func()) {
+	options := migration.SenderOptions{Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank}
+	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
+		sender := i.streams.NewSender(key, outgoing.Target.Host, migrator, i.region.GetProfile().NonZeroBytes, options)
+		return sender, sender.Close
+	}
+	delegation := i.standbyCopy.DelegatePages()
+	options.DelegatedPages = delegation.GetPages()
+	sender := i.Migrations.NewSender(key, outgoing.Target.Host, i.region, options)
+	delegation.StartLoad(key, outgoing.Target.Host, sender)
+	return sender, func() {
+		sender.Close()
+		delegation.Close()
+	}
+}
+
+// openReceiver is the counterpart of openSender. The load is nil for a streamed guest.
+func (i *instance) openReceiver() (memoryReceiver, *standby.Load, func()) {
+	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
+		receiver := i.streams.Receive(i.key, migrator.GetIncomingStream())
+		return receiver, nil, receiver.Close
+	}
+	receiver := i.Migrations.Receive(i.key, i.region)
+	load := i.Standby.AcceptLoad(i.key, i.region, receiver)
+	return receiver, load, func() {
+		load.Close()
+		receiver.Close()
+	}
+}
+
+// attachStreamedMemory starts the tracking that the planner's estimates need. The monitor's own
+// userfaultfd occupies the mapping until the stream is complete.
+func (i *instance) attachStreamedMemory(receiver memoryReceiver) error {
+	err := receiver.WaitUntilComplete(i.ctx)
+	if err == nil {
+		err = i.region.AttachPopulated(i.guest.GetMapping())
+	}
+	if err != nil {
+		return &stopReason{cause: vmrecord.CauseGuestExit, message: err.Error()}
+	}
+	return nil
+}

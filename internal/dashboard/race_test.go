@@ -1,5 +1,0 @@
-//go:build race
-
-package dashboard
-
-import _ "evac/internal/racetest"

@@ -1,0 +1,267 @@
+package blockstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/format/wire"
+)
+
+const (
+	// The delay between passes over a degraded disk doubles between these bounds, and is reset by
+	// every change of the record.
+	minControllerDelay = 100 * time.Millisecond
+	maxControllerDelay = 3 * time.Second
+	// lossTimeout is the silence of all complete replicas after which a disk is reported lost.
+	lossTimeout = 30 * time.Second
+	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
+	maxDelayedCopyTime = time.Second
+)
+
+// controller maintains the replica set of one disk while the local host leads its group. Its
+// commands are compare-and-swaps, so a deposed controller does no harm.
+type controller struct {
+	store   *Store
+	disk    ids.VMID
+	wake    workqueue.Signal
+	watches watchSet
+
+	// published is the last record that was sent to the owner and the replicas.
+	published diskrecord.Record
+	// inspected holds the incarnation of each replica's host at its last successful inspection.
+	inspected map[ids.HostID]ids.Incarnation
+	// backoffs delays the repeated addition of a host.
+	backoffs map[ids.HostID]backoff
+	// rebalance delays the next search for a better placement.
+	rebalance backoff
+	// relocationTime is when the last search for a free link began.
+	relocationTime time.Time
+}
+
+func newController(s *Store, disk ids.VMID) *controller {
+	return &controller{
+		store: s, disk: disk, wake: workqueue.NewSignal(),
+		inspected: make(map[ids.HostID]ids.Incarnation), backoffs: make(map[ids.HostID]backoff),
+	}
+}
+
+func (c *controller) run() {
+	s := c.store
+	defer c.watches.setHosts(s.config.Liveness, nil)
+	retryDelay := minControllerDelay
+	for {
+		record, info, exists := diskrecord.Type.GetLocal(s.config.Groups, c.disk)
+		if !exists || !info.IsLeader {
+			if c.unregister() {
+				return
+			}
+			continue
+		}
+		c.watches.setHosts(s.config.Liveness, append(record.ListHosts(), record.FormerHosts...))
+		if c.publishRecord(record) {
+			retryDelay, c.rebalance = minControllerDelay, backoff{}
+		}
+		delay := c.getReplacementDelay(record)
+		if delay == 0 && !record.Deleted {
+			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
+				c.startRelocation(record, info.Voters)
+				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
+			} else {
+				delay = c.improvePlacement(s.ctx, record, info)
+			}
+		}
+		if !c.wake.Wait(s.ctx, delay) {
+			return
+		}
+	}
+}
+
+// unregister removes the controller from its store, unless the group has changed again.
+func (c *controller) unregister() bool {
+	c.store.mu.Lock()
+	defer c.store.mu.Unlock()
+	select {
+	case <-c.wake:
+		return false
+	default:
+		delete(c.store.controllers, c.disk)
+		return true
+	}
+}
+
+// publishRecord sends a changed record to the hosts that it concerns, which need not be members
+// of the group. The message only shortens their delays.
+func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
+	if record.SetVersion == c.published.SetVersion {
+		return false
+	}
+	hosts := slices.Concat(record.ListHosts(), record.FormerHosts, c.published.ListHosts(), c.published.FormerHosts, []ids.HostID{record.Owner})
+	payload := wire.Encode(recordMessage{Disk: c.disk, Record: record})
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
+		if host != 0 && host != c.store.host && !c.store.isFailed(host) {
+			c.store.config.Transport.Send(host, recordMessageName, payload)
+		}
+	}
+	c.published = record
+	return true
+}
+
+// getReplacementDelay is zero unless the disk is small, and its only problem is one complete replica
+// on a host whose notice has just begun. The two other replicas then satisfy every write. A large disk
+// never waits, because link time that it leaves unused is missing if a second wave follows.
+func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.Duration) {
+	s, hosts := c.store, record.ListCompleteHosts()
+	if len(record.Replicas) != diskrecord.TargetReplicaCount || len(hosts) != len(record.Replicas) || record.Lost ||
+		len(filterHosts(hosts, s.isStable)) != minStableReplicaCount || slices.ContainsFunc(hosts, s.isSuspect) {
+		return 0
+	}
+	for _, host := range hosts {
+		delay = max(delay, s.config.Liveness.GetStatus(host).GetReplacementDelay(uint64(c.disk)))
+	}
+	if delay == 0 || !slices.Contains(hosts, s.host) || !s.isQuickToCopy(c.disk) {
+		return 0
+	}
+	return delay
+}
+
+// isQuickToCopy reports whether the local replica of disk is known to need at most maxDelayedCopyTime of the link.
+func (s *Store) isQuickToCopy(disk ids.VMID) bool {
+	replica, err := s.engine.GetReplica(disk)
+	if err != nil {
+		return false
+	}
+	storedBytes, err := replica.GetStoredBytes()
+	copyTime := s.estimateLinkTime(storedBytes)
+	return err == nil && copyTime > 0 && copyTime <= maxDelayedCopyTime
+}
+
+func (c *controller) isAtFullStrength(record diskrecord.Record) bool {
+	return len(record.Replicas) == diskrecord.TargetReplicaCount && !record.Lost && !c.needsInspection(record) &&
+		len(filterHosts(record.ListCompleteHosts(), c.store.isStable)) == diskrecord.TargetReplicaCount
+}
+
+// needsInspection reports whether a host may have restarted since its replica was inspected.
+func (c *controller) needsInspection(record diskrecord.Record) bool {
+	return slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		status := c.store.config.Liveness.GetStatus(replica.Host)
+		return !status.Suspect && status.Incarnation != c.inspected[replica.Host]
+	})
+}
+
+// removeReplicas removes failed, invalid, leaving and surplus replicas, and maintains
+// Record.Lost and Record.FormerHosts. It reports whether it proposed a command.
+func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Record) bool {
+	s := c.store
+	removed := c.listUnneededHosts(record)
+	if len(removed) == 0 && !record.Lost && !c.needsInspection(record) {
+		if len(record.FormerHosts) == 0 || !c.isAtFullStrength(record) {
+			return false
+		}
+		c.proposeChange(ctx, diskrecord.ClearFormerHosts(record.GetVersion()))
+		return true
+	}
+
+	result := c.inspectReplicas(ctx, record)
+	removed = append(subtractHosts(removed, result.invalid...), result.invalid...)
+	if isLost := c.isLost(record, result); isLost != record.Lost {
+		s.config.Logger.Warn("disk loss status changed", "disk", c.disk, "lost", isLost)
+		c.proposeChange(ctx, diskrecord.SetLost(record.GetVersion(), isLost))
+		return true
+	}
+	completeHosts := record.ListCompleteHosts()
+	confirmed := subtractHosts(result.trusted, removed...)
+	removed = filterHosts(removed, func(host ids.HostID) bool {
+		switch {
+		case !slices.Contains(completeHosts, host):
+			return true
+		case slices.Contains(result.trusted, host):
+			// A working replica is removed only if all remaining stable ones are confirmed.
+			return len(confirmed) > 0 && len(subtractHosts(subtractHosts(filterHosts(completeHosts, s.isStable), removed...), confirmed...)) == 0
+		}
+		// A silent replica may be the only one that outlives the notices, and the silence may be
+		// this host's own fault.
+		return len(filterHosts(result.trusted, s.isStable)) > 0 || len(result.trusted) > 0 && (slices.Contains(result.invalid, host) || s.isLeaving(host))
+	})
+	if len(removed) == 0 {
+		return false
+	}
+	s.config.Logger.Info("removing disk replicas", "disk", c.disk, "hosts", removed)
+	c.proposeChange(ctx, diskrecord.RemoveReplicas(record.GetVersion(), result.committed, removed...))
+	return true
+}
+
+// listUnneededHosts returns the replicas on failed hosts and those that have been replaced.
+func (c *controller) listUnneededHosts(record diskrecord.Record) []ids.HostID {
+	s := c.store
+	stableComplete := filterHosts(record.ListCompleteHosts(), s.isStable)
+	if len(stableComplete) >= diskrecord.TargetReplicaCount {
+		stable := filterHosts(record.ListHosts(), s.isStable)
+		kept := s.selectBestHosts(stable, stableComplete)
+		if len(subtractHosts(kept, stableComplete...)) > 0 {
+			// A better placement is still rebuilding.
+			kept = append(kept, s.selectBestHosts(stableComplete, stableComplete)...)
+		}
+		return subtractHosts(record.ListHosts(), kept...)
+	}
+	return filterHosts(record.ListHosts(), func(host ids.HostID) bool {
+		if s.isFailed(host) {
+			return true
+		}
+		if !s.isLeaving(host) {
+			return false
+		}
+		if replica, _ := record.GetReplica(host); replica.Complete {
+			return len(stableComplete) > 0 && s.hasRedundancy(record, stableComplete)
+		}
+		return len(filterHosts(record.ListHosts(), s.isStable)) >= minStableReplicaCount
+	})
+}
+
+// inspectReplicas surveys the replicas and marks the trusted ones as verified.
+func (c *controller) inspectReplicas(ctx context.Context, record diskrecord.Record) survey {
+	s := c.store
+	incarnations := make(map[ids.HostID]ids.Incarnation)
+	for _, host := range record.ListHosts() {
+		incarnations[host] = s.config.Liveness.GetStatus(host).Incarnation
+	}
+	result := s.surveyReplicas(ctx, c.disk, record, diskrecord.Version{})
+	maps.DeleteFunc(incarnations, func(host ids.HostID, _ ids.Incarnation) bool {
+		status, ok := result.statuses[host]
+		switch {
+		case !ok || slices.Contains(result.invalid, host):
+			return true
+		case status.Verified || !slices.Contains(result.current, host):
+			return false
+		case len(result.trusted) == 0:
+			return true
+		}
+		_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: status.Generation})
+		return err != nil
+	})
+	c.inspected = incarnations
+	return result
+}
+
+// isLost keeps the recorded value while the evidence is inconclusive.
+func (c *controller) isLost(record diskrecord.Record, result survey) bool {
+	if len(result.trusted) > 0 {
+		return false
+	}
+	return record.Lost || !slices.ContainsFunc(subtractHosts(record.ListCompleteHosts(), result.invalid...), func(host ids.HostID) bool {
+		return c.store.config.Liveness.GetStatus(host).Silence < lossTimeout
+	})
+}
+
+// proposeChange proposes command once. The outcome arrives as a change of the group, or the next
+// pass repeats the command.
+func (c *controller) proposeChange(ctx context.Context, command diskrecord.Command) {
+	if _, err := c.store.proposeCommand(ctx, c.disk, command); err != nil && !multiraft.IsRejected(err) {
+		c.store.config.Logger.Debug("disk record change failed", "disk", c.disk, "error", err)
+	}
+}

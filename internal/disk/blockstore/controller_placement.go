@@ -1,0 +1,216 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+const (
+	// A host that was just tried is skipped for a time that doubles between these bounds, so that
+	// a host which the owner cannot reach, or whose disk stalls, does not stall writes repeatedly.
+	minAdditionBackoff = 2 * time.Second
+	// The search for a better placement is repeated at intervals that double from this one.
+	minRebalanceBackoff = 5 * time.Second
+	maxBackoff          = time.Minute
+	// prepareTimeout bounds the wait for a new replica's host, which may have crashed unnoticed.
+	prepareTimeout = time.Second
+)
+
+// backoff is an exponentially growing delay.
+type backoff struct {
+	delay time.Duration
+	until time.Time
+}
+
+func (b backoff) extend(minDelay time.Duration) backoff {
+	delay := min(max(2*b.delay, minDelay), maxBackoff)
+	return backoff{delay: delay, until: time.Now().Add(delay)}
+}
+
+func (b backoff) isActive() bool { return time.Now().Before(b.until) }
+
+// addReplicas adds rebuilding replicas until the record has enough on stable hosts. It reports
+// whether it tried any host.
+func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) bool {
+	s := c.store
+	kept := filterHosts(record.ListHosts(), s.isStable)
+	if record.Lost || len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= diskrecord.TargetReplicaCount {
+		return false
+	}
+	maps.DeleteFunc(c.backoffs, func(_ ids.HostID, b backoff) bool { return time.Since(b.until) > maxBackoff })
+
+	// A former host needs only a delta resync, so it may also overtake a running rebuild.
+	var added []ids.HostID
+	isFormerHostExpected := false
+	for _, host := range slices.Backward(record.FormerHosts) {
+		status := s.config.Liveness.GetStatus(host)
+		member, isMember := s.config.Members.GetMember(host)
+		switch {
+		case !isMember || member.Cordoned || !s.isStable(host) || c.backoffs[host].isActive():
+		case status.Suspect || status.Incarnation == 0:
+			isFormerHostExpected = true
+		case len(kept)+len(added) <= diskrecord.TargetReplicaCount:
+			added = append(added, host)
+		}
+	}
+	targetCount := diskrecord.TargetReplicaCount
+	if isFormerHostExpected {
+		targetCount = minStableReplicaCount
+	}
+	for len(kept)+len(added) < targetCount {
+		host, ok := c.selectHost(ctx, record, slices.Concat(kept, added))
+		if !ok {
+			break
+		}
+		added = append(added, host)
+	}
+	added = added[:min(len(added), diskrecord.MaxReplicaCount-len(record.Replicas))]
+	c.addHosts(ctx, record, info, added)
+	return len(added) > 0
+}
+
+// selectHost returns the best host for one more replica beside those on kept. While writes are
+// blocked for lack of replicas, it ignores the part of a backoff beyond the minimum.
+func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, kept []ids.HostID) (ids.HostID, bool) {
+	s := c.store
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	candidates := filterHosts(s.config.RankHosts(ctx, c.disk, record.SizeBytes, kept), func(host ids.HostID) bool {
+		return !record.HasReplica(host) && !slices.Contains(kept, host) && !s.isSuspect(host) && s.isStable(host)
+	})
+	index := slices.IndexFunc(candidates, func(host ids.HostID) bool { return !c.backoffs[host].isActive() })
+	if index < 0 && len(kept) < minStableReplicaCount {
+		index = slices.IndexFunc(candidates, func(host ids.HostID) bool {
+			return time.Until(c.backoffs[host].until) <= c.backoffs[host].delay-minAdditionBackoff
+		})
+	}
+	if index < 0 {
+		return 0, false
+	}
+	return candidates[index], true
+}
+
+// addHosts prepares replicas on hosts concurrently, and records each as soon as it is ready.
+func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo, hosts []ids.HostID) {
+	s := c.store
+	request := prepareRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters}
+	stableLimit := len(filterHosts(record.ListHosts(), s.isStable)) + len(hosts)
+	prepared := make(chan ids.HostID, len(hosts)) // Zero reports a failure.
+	for _, host := range hosts {
+		c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff)
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+			defer cancel()
+			if _, err := callHost(ctx, s, prepareMethod, host, request); err != nil {
+				s.config.Logger.Debug("host refused a disk replica", "disk", c.disk, "error", err)
+				host = 0
+			}
+			prepared <- host
+		}()
+	}
+	for pendingCount := len(hosts); pendingCount > 0; {
+		ready := []ids.HostID{<-prepared}
+		for len(prepared) > 0 {
+			ready = append(ready, <-prepared)
+		}
+		pendingCount -= len(ready)
+		record = c.commitAdditions(ctx, record, subtractHosts(ready, 0), stableLimit)
+	}
+	if len(hosts) > 0 {
+		c.wake.Notify() // Other hosts replace those that refused.
+	}
+}
+
+// commitAdditions adds hosts and returns the latest record seen. It stops at stableLimit replicas
+// on stable hosts, because during a change of leader two controllers add replicas.
+func (c *controller) commitAdditions(ctx context.Context, record diskrecord.Record, hosts []ids.HostID, stableLimit int) diskrecord.Record {
+	for {
+		hosts = subtractHosts(hosts, record.ListHosts()...)
+		count := min(len(hosts), stableLimit-len(filterHosts(record.ListHosts(), c.store.isStable)))
+		if count <= 0 {
+			return record
+		}
+		updated, err := c.store.proposeCommand(ctx, c.disk, diskrecord.AddReplicas(record.GetVersion(), hosts[:count]...))
+		if err != nil && !errors.Is(err, diskrecord.ErrVersionMismatch) {
+			return record
+		}
+		if err == nil {
+			c.store.config.Logger.Info("added disk replicas", "disk", c.disk, "hosts", hosts[:count])
+		}
+		record = updated
+		c.publishRecord(record)
+	}
+}
+
+// improvePlacement adds a replica to a disk at full strength if it would replace one of the
+// others with a strictly better score, which excludes oscillation. It returns the delay until the
+// next search.
+func (c *controller) improvePlacement(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) time.Duration {
+	s := c.store
+	if c.rebalance.isActive() {
+		return time.Until(c.rebalance.until)
+	}
+	// The first search is delayed, so that it does not coincide with a change of leader.
+	isFirstCall := c.rebalance.delay == 0
+	c.rebalance = c.rebalance.extend(minRebalanceBackoff)
+	if isFirstCall {
+		return c.rebalance.delay
+	}
+	hosts, usable := record.ListHosts(), s.listUsableMembers(record)
+	score := s.scorePlacement(hosts)
+	for _, replaced := range hosts {
+		kept := subtractHosts(hosts, replaced)
+		isBetter := func(host ids.HostID) bool { return s.scorePlacement(append(slices.Clip(kept), host)) > score }
+		if !slices.ContainsFunc(usable, func(member membership.Member) bool { return isBetter(member.ID) }) {
+			continue
+		}
+		if host, ok := c.selectHost(ctx, record, kept); ok && isBetter(host) {
+			c.addHosts(ctx, record, info, []ids.HostID{host})
+			break
+		}
+	}
+	return c.rebalance.delay
+}
+
+// scorePlacement prefers more zones, and then a replica on an on-demand host.
+func (s *Store) scorePlacement(hosts []ids.HostID) int {
+	var zones []string
+	onDemandScore := 0
+	for _, host := range hosts {
+		member, ok := s.config.Members.GetMember(host)
+		if ok && !slices.Contains(zones, member.Zone) {
+			zones = append(zones, member.Zone)
+		}
+		if member.OnDemand {
+			onDemandScore = 1
+		}
+	}
+	return 2*len(zones) + onDemandScore
+}
+
+// selectBestHosts returns the subset of hosts of the target size with the best placement. Ties
+// favor more members of complete, and then earlier hosts.
+func (s *Store) selectBestHosts(hosts, complete []ids.HostID) []ids.HostID {
+	var best []ids.HostID
+	bestScore := -1
+	for mask := range uint(1) << len(hosts) {
+		if bits.OnesCount(mask) != diskrecord.TargetReplicaCount {
+			continue
+		}
+		subset := filterHosts(hosts, func(host ids.HostID) bool { return mask&(1<<slices.Index(hosts, host)) != 0 })
+		score := s.scorePlacement(subset)*(len(subset)+1) - len(subtractHosts(subset, complete...)) + len(subset)
+		if score > bestScore {
+			best, bestScore = subset, score
+		}
+	}
+	return best
+}

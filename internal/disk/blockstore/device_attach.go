@@ -1,0 +1,131 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+// attachRetryInterval is the delay before a step of an attachment is repeated.
+const attachRetryInterval = 100 * time.Millisecond
+
+func (d *Device) attachDisk() error {
+	if err := d.commitAttachment(); err != nil {
+		return err
+	}
+	head, err := d.reconcileReplicas()
+	if err != nil {
+		return err
+	}
+	// The empty batch makes the choice of head final: a replica that is ahead of it rejects it.
+	record, _ := d.getState()
+	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
+	return d.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}, false)
+}
+
+func (d *Device) commitAttachment() error {
+	attachID, attachCount := ids.New[uint64](), uint64(0)
+	for {
+		record, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.Attach(d.store.host, d.epoch, attachID, attachCount))
+		switch {
+		case err == nil && record.SizeBytes != d.sizeBytes:
+			return fmt.Errorf("disk %s has size %d, not %d: %w", d.disk, record.SizeBytes, d.sizeBytes, ErrInvalidArgument)
+		case err == nil:
+			d.mu.Lock()
+			d.record = record
+			d.mu.Unlock()
+			return nil
+		case errors.Is(err, ErrStaleEpoch):
+			return fmt.Errorf("attach disk %s: %w", d.disk, err)
+		case errors.Is(err, diskrecord.ErrDeleted), errors.Is(err, multiraft.ErrGroupNotFound):
+			return fmt.Errorf("attach disk %s: %w: %w", d.disk, ErrDiskLost, err)
+		case errors.Is(err, diskrecord.ErrVersionMismatch):
+			attachCount = record.AttachCount
+			continue
+		}
+		d.store.config.Logger.Debug("disk group is unavailable", "disk", d.disk, "error", err)
+		if workqueue.Sleep(d.ctx, attachRetryInterval) != nil {
+			return d.Err()
+		}
+	}
+}
+
+// reconcileReplicas fences the replicas and brings all to the most advanced trusted progress.
+func (d *Device) reconcileReplicas() (head diskrecord.Stamp, err error) {
+	for {
+		record := d.watchReplicas()
+		result := d.store.surveyReplicas(d.ctx, d.disk, record, record.GetVersion())
+		if len(result.trusted) > 0 {
+			source := result.trusted[0]
+			head = result.statuses[source].Progress
+			if head.IsZero() || isEveryReplicaAt(record, result, head) {
+				return head, d.validateHead(record, head)
+			}
+			response, err := callHost(d.ctx, d.store, lastBatchMethod, source, lastBatchRequest{Disk: d.disk})
+			if err == nil && response.Batch.Stamp == head {
+				if err := d.validateHead(record, head); err != nil {
+					return head, err
+				}
+				return head, d.replicateBatch(response.Batch, false)
+			}
+		} else if record.Lost {
+			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
+		}
+		d.changed.Wait(d.ctx, attachRetryInterval)
+		if _, err := d.refreshRecord(); err != nil {
+			return head, err
+		}
+	}
+}
+
+// validateHead detects that a later device has already written.
+func (d *Device) validateHead(record diskrecord.Record, head diskrecord.Stamp) error {
+	writer := diskrecord.Version{Epoch: head.Epoch, AttachCount: head.Sequence >> replicastore.WriterShift}
+	if writer.CompareWriter(record.GetVersion()) >= 0 {
+		return fmt.Errorf("disk %s: replicas are at %s, device has version %s: %w", d.disk, head, record.GetVersion(), ErrStaleEpoch)
+	}
+	return nil
+}
+
+func isEveryReplicaAt(record diskrecord.Record, result survey, head diskrecord.Stamp) bool {
+	for _, replica := range record.Replicas {
+		if result.statuses[replica.Host].Progress != head {
+			return false
+		}
+	}
+	return true
+}
+
+// watchReplicas returns the record, whose hosts it watches from then on.
+func (d *Device) watchReplicas() diskrecord.Record {
+	record, _ := d.getState()
+	if record.GetVersion() != d.watchedVersion {
+		d.watchedVersion = record.GetVersion()
+		d.watches.setHosts(d.store.config.Liveness, record.ListHosts())
+	}
+	return record
+}
+
+// refreshRecord reads the record. isCurrent is false if the group did not answer, and err is not
+// nil only if the device must stop.
+func (d *Device) refreshRecord() (isCurrent bool, err error) {
+	known, _ := d.getState()
+	record, err := d.store.readRecord(d.ctx, d.disk)
+	switch {
+	case errors.Is(err, multiraft.ErrGroupNotFound), err == nil && record.Deleted:
+		return false, fmt.Errorf("disk %s has been deleted: %w", d.disk, ErrDiskLost)
+	case err != nil:
+		return false, d.Err()
+	case record.GetVersion().CompareWriter(known.GetVersion()) > 0:
+		return false, fmt.Errorf("disk %s: record has version %s, device has %s: %w",
+			d.disk, record.GetVersion(), known.GetVersion(), ErrStaleEpoch)
+	}
+	d.adoptRecord(record)
+	return true, nil
+}

@@ -1,0 +1,324 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+// The timeouts of a round are counted in ticks, so that a freeze of the local process does not
+// expire them. They start when a complete replica has acknowledged the batch, or when a replica is
+// added later than that.
+const (
+	roundTickInterval = 50 * time.Millisecond
+	// failingTickLimit applies to a replica whose last request returned an error.
+	failingTickLimit = int(time.Second / roundTickInterval)
+	// silentTickLimit applies to a replica whose host answers heartbeats, as on a slow link.
+	silentTickLimit = int(10 * time.Second / roundTickInterval)
+	// confirmationTimeout bounds the last request to a suspect host that has a disk's second copy.
+	confirmationTimeout = 500 * time.Millisecond
+	// refreshTickCount is the period of record reads while a round is blocked.
+	refreshTickCount = int(500 * time.Millisecond / roundTickInterval)
+)
+
+// replicaKey distinguishes a replica from a later one on the same host.
+type replicaKey struct {
+	host        ids.HostID
+	joinVersion uint64
+}
+
+// delivery is the state of a batch with respect to one replica.
+type delivery struct {
+	isInFlight, isAcknowledged bool
+	// version is that of the last request, and err is its result.
+	version diskrecord.Version
+	err     error
+	// retryTick is the tick from which the request is repeated under the same version.
+	retryTick int
+	// firstLagTick is the round's lagTickCount when the replica joined the round.
+	firstLagTick int
+}
+
+func (d *delivery) isReplicaUnusable() bool {
+	return errors.Is(d.err, replicastore.ErrNotFound) || errors.Is(d.err, replicastore.ErrDiverged)
+}
+
+type deliveryResult struct {
+	delivery *delivery
+	err      error
+}
+
+// round delivers one batch to every recorded replica. It never abandons the batch, so the
+// batches of a device form one chain.
+type round struct {
+	device     *Device
+	ctx        context.Context
+	batch      replicastore.Batch
+	deliveries map[replicaKey]*delivery
+	results    chan deliveryResult
+	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
+	tick, lagTickCount               int
+	needsRefresh, hasAcknowledgement bool
+	// removalTick is zero until mustDelayRemoval sets it.
+	removalTick int
+}
+
+// replicateBatch returns nil when every replica of the record has batch. If needsRedundancy is
+// set, it also waits until the record has enough replicas on stable hosts.
+func (d *Device) replicateBatch(batch replicastore.Batch, needsRedundancy bool) error {
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	r := &round{
+		device: d, ctx: ctx, batch: batch, deliveries: make(map[replicaKey]*delivery),
+		results: make(chan deliveryResult, diskrecord.MaxReplicaCount),
+	}
+	ticker := time.NewTicker(roundTickInterval)
+	defer ticker.Stop()
+	for {
+		record := d.watchReplicas()
+		if r.sendRequests(record) && (!needsRedundancy || d.store.hasRedundancy(record, record.ListHosts())) {
+			break
+		}
+		if err := r.waitForEvent(record, ticker); err != nil {
+			return err
+		}
+		if err := r.updateRecord(); err != nil {
+			return err
+		}
+	}
+	if !batch.Stamp.IsZero() {
+		d.mu.Lock()
+		d.acknowledged = batch.Stamp
+		d.mu.Unlock()
+	}
+	return nil
+}
+
+func (r *round) getDelivery(replica diskrecord.Replica) *delivery {
+	key := replicaKey{replica.Host, replica.JoinVersion}
+	if r.deliveries[key] == nil {
+		r.deliveries[key] = &delivery{firstLagTick: r.lagTickCount}
+	}
+	return r.deliveries[key]
+}
+
+// sendRequests starts the requests that are due, and reports whether all replicas have the batch.
+func (r *round) sendRequests(record diskrecord.Record) bool {
+	d, isDelivered := r.device, true
+	for _, replica := range record.Replicas {
+		state := r.getDelivery(replica)
+		isDelivered = isDelivered && state.isAcknowledged
+		if state.isAcknowledged || state.isInFlight || state.version == record.GetVersion() && r.tick < state.retryTick {
+			continue
+		}
+		state.isInFlight, state.version = true, record.GetVersion()
+		request := writeRequest{Disk: d.disk, Version: state.version, Batch: r.batch, IsComplete: replica.Complete}
+		d.calls.Go(func() {
+			_, err := writeMethod.Call(r.ctx, d.store.config.Transport, replica.Host, request)
+			select {
+			case r.results <- deliveryResult{state, err}:
+			case <-r.ctx.Done():
+			}
+		})
+	}
+	return isDelivered
+}
+
+func (r *round) waitForEvent(record diskrecord.Record, ticker *time.Ticker) error {
+	select {
+	case result := <-r.results:
+		return r.recordResult(result)
+	case <-r.device.changed:
+	case <-ticker.C:
+		r.tick++
+		if r.hasCompleteCopy(record) {
+			r.lagTickCount++
+		}
+		r.needsRefresh = r.needsRefresh || r.tick%refreshTickCount == 0 && r.isBlocked(record)
+	case <-r.ctx.Done():
+		return r.device.Err()
+	}
+	return nil
+}
+
+func (r *round) recordResult(result deliveryResult) error {
+	state := result.delivery
+	state.isInFlight, state.isAcknowledged, state.err = false, result.err == nil, result.err
+	state.retryTick = r.tick + 2
+	if state.isAcknowledged && !r.hasAcknowledgement {
+		r.hasAcknowledgement = true
+		r.device.store.slowness.recordRound(r.tick)
+	}
+	switch {
+	case errors.Is(result.err, ErrStaleEpoch):
+		return result.err
+	case errors.Is(result.err, replicastore.ErrStaleSetVersion):
+		record, _ := r.device.getState()
+		r.needsRefresh = r.needsRefresh || record.GetVersion() == state.version
+		state.err = nil // The replica is healthy.
+	}
+	return nil
+}
+
+// hasCompleteCopy reports whether a complete replica has the batch and its host still answers. A
+// host that acknowledged long ago may be gone, and the replicas that lag are then the last copies.
+func (r *round) hasCompleteCopy(record diskrecord.Record) bool {
+	for _, replica := range record.Replicas {
+		if replica.Complete && r.getDelivery(replica).isAcknowledged && !r.device.store.isSuspect(replica.Host) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBlocked reports whether the round waits for anything other than healthy replicas.
+func (r *round) isBlocked(record diskrecord.Record) bool {
+	isAnyPending := false
+	for _, replica := range record.Replicas {
+		if state := r.getDelivery(replica); !state.isAcknowledged {
+			if state.err != nil || r.device.store.isSuspect(replica.Host) {
+				return true
+			}
+			isAnyPending = true
+		}
+	}
+	return !isAnyPending
+}
+
+func (r *round) isLate(state *delivery, tickLimit int) bool {
+	lagTickCount := r.lagTickCount - state.firstLagTick
+	return lagTickCount >= tickLimit && lagTickCount >= r.device.store.slowness.extendTickLimit(tickLimit)
+}
+
+// listFailedHosts returns the replicas that the round should no longer wait for.
+func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
+	var hosts []ids.HostID
+	for _, replica := range record.Replicas {
+		state := r.getDelivery(replica)
+		if state.isAcknowledged {
+			continue
+		}
+		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) || r.isLate(state, silentTickLimit) ||
+			r.device.store.isSuspect(replica.Host) {
+			hosts = append(hosts, replica.Host)
+		}
+	}
+	return hosts
+}
+
+// mustDelayRemoval gives heartbeats time to arrive before a removal that leaves no complete replica
+// on a stable host. The owner may itself have been cut off until the record could be read.
+func (r *round) mustDelayRemoval(record diskrecord.Record, failedHosts []ids.HostID) bool {
+	if len(filterHosts(subtractHosts(record.ListCompleteHosts(), failedHosts...), r.device.store.isStable)) > 0 {
+		return false
+	}
+	if r.removalTick == 0 {
+		r.removalTick = r.tick + failingTickLimit
+	}
+	return r.tick < r.removalTick
+}
+
+// spareSecondCopy returns the failed hosts that may be removed now. A disk with one complete replica
+// does not survive a crash, so a removal that leaves it there needs more than lateness: a replica
+// that is gone or has diverged, or a suspect host that also ignores a fresh request. One that is only
+// slow is kept until two others have the batch, because the write could not end sooner without it.
+func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.HostID) []ids.HostID {
+	s := r.device.store
+	if len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) >= minStableReplicaCount {
+		return failedHosts
+	}
+	isReplaced := r.countStableAcknowledgements(record) >= minStableReplicaCount
+	var confirmed, suspectHosts, slowHosts []ids.HostID
+	for _, host := range failedHosts {
+		replica, _ := record.GetReplica(host)
+		state := r.getDelivery(replica)
+		isSilent, isSuspect := r.isLate(state, silentTickLimit), s.isSuspect(host)
+		switch {
+		case !replica.Complete, state.isReplicaUnusable(), isSilent && (isSuspect || isReplaced):
+			confirmed = append(confirmed, host)
+		case isSuspect:
+			confirmed, suspectHosts = append(confirmed, host), append(suspectHosts, host)
+		case isSilent:
+			slowHosts = append(slowHosts, host)
+		}
+	}
+	confirmed = subtractHosts(confirmed, r.listResponsiveHosts(suspectHosts)...)
+	// Of two slow replicas one goes, which makes room for a replacement.
+	if len(slowHosts) > 0 && len(subtractHosts(record.ListCompleteHosts(), confirmed...)) > minStableReplicaCount {
+		confirmed = append(confirmed, slowHosts[0])
+	}
+	return confirmed
+}
+
+func (r *round) countStableAcknowledgements(record diskrecord.Record) int {
+	return len(filterHosts(record.ListHosts(), func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return r.device.store.isStable(host) && r.getDelivery(replica).isAcknowledged
+	}))
+}
+
+// listResponsiveHosts returns the hosts that answer a fresh request within confirmationTimeout.
+func (r *round) listResponsiveHosts(hosts []ids.HostID) []ids.HostID {
+	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
+	defer cancel()
+	responsive := make([]ids.HostID, len(hosts))
+	var probes sync.WaitGroup
+	for index, host := range hosts {
+		probes.Go(func() {
+			if _, err := backlogMethod.Call(ctx, r.device.store.config.Transport, host, backlogRequest{}); err == nil {
+				responsive[index] = host
+			}
+		})
+	}
+	probes.Wait()
+	return subtractHosts(responsive, 0)
+}
+
+// updateRecord reads the record if it may be outdated, and commits the removal of failed
+// replicas. The read must succeed first: an owner that can send but not receive removes nothing.
+func (r *round) updateRecord() error {
+	d := r.device
+	record, _ := d.getState()
+	if !r.needsRefresh && (!r.hasCompleteCopy(record) || len(r.listFailedHosts(record)) == 0) {
+		return nil
+	}
+	r.needsRefresh = false
+	if isCurrent, err := d.refreshRecord(); !isCurrent {
+		if len(r.batch.Blocks) > 0 && d.mustAttemptStaleWrite(err) {
+			for _, state := range r.deliveries {
+				state.isAcknowledged = false // A replica may have acknowledged the batch before it was fenced.
+			}
+			return nil
+		}
+		return err
+	}
+	for len(r.results) > 0 {
+		if err := r.recordResult(<-r.results); err != nil {
+			return err
+		}
+	}
+	record, acknowledged := d.getState()
+	failedHosts := r.listFailedHosts(record)
+	if !r.hasCompleteCopy(record) {
+		if record.Lost && len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
+			return fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
+		}
+		return nil
+	}
+	if failedHosts = r.spareSecondCopy(record, failedHosts); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
+		return nil
+	}
+	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))
+	if err == nil {
+		d.store.config.Logger.Info("removed unresponsive disk replicas", "disk", d.disk, "hosts", failedHosts,
+			"suspect", filterHosts(failedHosts, d.store.isSuspect), "waited", time.Duration(r.tick)*roundTickInterval)
+	}
+	d.adoptRecord(updated)
+	return nil
+}

@@ -1,0 +1,86 @@
+package blockstore
+
+import (
+	"slices"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// minStableReplicaCount is the number of replicas on stable hosts that an acknowledgement needs.
+const minStableReplicaCount = 2
+
+// watchSet keeps liveness watches on a changing set of hosts. One goroutine calls setHosts.
+type watchSet struct {
+	mu       sync.Mutex
+	releases map[ids.HostID]func()
+}
+
+func (w *watchSet) setHosts(monitor *liveness.Monitor, hosts []ids.HostID) {
+	// The monitor is called without mu, because its subscribers call hasHost.
+	previous, next := w.releases, make(map[ids.HostID]func(), len(hosts))
+	for _, host := range hosts {
+		if next[host] == nil {
+			if next[host] = previous[host]; next[host] == nil {
+				next[host] = monitor.Watch(host)
+			}
+		}
+	}
+	w.mu.Lock()
+	w.releases = next
+	w.mu.Unlock()
+	for host, release := range previous {
+		if next[host] == nil {
+			release()
+		}
+	}
+}
+
+func (w *watchSet) hasHost(host ids.HostID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.releases[host] != nil
+}
+
+func (s *Store) isSuspect(host ids.HostID) bool { return s.config.Liveness.GetStatus(host).Suspect }
+func (s *Store) isFailed(host ids.HostID) bool  { return s.config.Liveness.GetStatus(host).Failed }
+
+// isLeaving uses gossip only until the first heartbeat, which is more recent.
+func (s *Store) isLeaving(host ids.HostID) bool {
+	if status := s.config.Liveness.GetStatus(host); status.Incarnation != 0 {
+		return status.Leaving
+	}
+	member, _ := s.config.Members.GetMember(host)
+	return member.Leaving
+}
+
+// isStable reports whether host is expected to outlive the current notices.
+func (s *Store) isStable(host ids.HostID) bool { return !s.isLeaving(host) && !s.isFailed(host) }
+
+// listUsableMembers returns the stable agents that hold or may receive a replica of record.
+func (s *Store) listUsableMembers(record diskrecord.Record) []membership.Member {
+	var usable []membership.Member
+	for _, member := range s.config.Members.ListMembers() {
+		if member.Role == membership.RoleAgent && (!member.Cordoned || record.HasReplica(member.ID)) && s.isStable(member.ID) {
+			usable = append(usable, member)
+		}
+	}
+	return usable
+}
+
+// hasRedundancy reports whether hosts contains two stable hosts, or every usable one.
+func (s *Store) hasRedundancy(record diskrecord.Record, hosts []ids.HostID) bool {
+	stableCount := len(filterHosts(hosts, s.isStable))
+	return stableCount >= minStableReplicaCount || len(s.listUsableMembers(record)) < minStableReplicaCount
+}
+
+func filterHosts(hosts []ids.HostID, isIncluded func(ids.HostID) bool) []ids.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool { return !isIncluded(host) })
+}
+
+func subtractHosts(hosts []ids.HostID, excluded ...ids.HostID) []ids.HostID {
+	return filterHosts(hosts, func(host ids.HostID) bool { return !slices.Contains(excluded, host) })
+}

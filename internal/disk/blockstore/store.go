@@ -1,0 +1,261 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/failpoint"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+	"evac/internal/network/transport"
+)
+
+// Errors of a Store and its devices.
+var (
+	// ErrStaleEpoch reports that a later owner or device has attached the disk.
+	ErrStaleEpoch = diskrecord.ErrStaleEpoch
+	// ErrDiskLost reports that no current copy is left, or that the disk has been deleted.
+	ErrDiskLost = wire.NewError("blockstore.disk_lost", "disk is lost")
+	// ErrDiskExists reports that CreateDisk was called for a disk that has been used.
+	ErrDiskExists = wire.NewError("blockstore.disk_exists", "disk already exists")
+	// ErrNoCapacity reports that a host has too little unreserved disk capacity.
+	ErrNoCapacity = replicastore.ErrNoCapacity
+	// ErrCorrupt reports that a block fails its checksum on every complete replica.
+	ErrCorrupt = wire.NewError("blockstore.corrupt", "block checksum mismatch")
+	// ErrInvalidArgument reports an invalid size, offset or host list.
+	ErrInvalidArgument = replicastore.ErrInvalidArgument
+	// ErrClosed reports that the Device or its Store has been closed.
+	ErrClosed = errors.New("block device is closed")
+)
+
+const (
+	// groupTimeout bounds one read of, or proposal to, a disk group. It exceeds the time that
+	// multiraft needs to report ErrGroupUnknown.
+	groupTimeout = 3 * time.Second
+	// callTimeout bounds a control request to a replica. It exceeds the replica's stall timeout.
+	callTimeout = 3 * time.Second
+)
+
+// Config configures a Store.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
+	CapacityBytes int64
+	Transport     *transport.Transport
+	Groups        *multiraft.Node
+	Liveness      *liveness.Monitor
+	Members       membership.Directory
+	Logger        *slog.Logger
+	// RankHosts returns usable hosts, best first, for one more replica of a disk that keeps the
+	// replicas on keep. It may return none.
+	RankHosts func(ctx context.Context, disk ids.VMID, sizeBytes int64, keep []ids.HostID) []ids.HostID
+	// JournalSegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
+	JournalSegmentBytes int64
+	// Failpoints is nil unless failpoints are enabled.
+	Failpoints *failpoint.Set
+}
+
+// Usage describes the capacity and the counters of a Store.
+type Usage struct {
+	// UsedBytes counts every replica at its full size, and every reservation.
+	CapacityBytes, UsedBytes int64
+	// Replicas lists the disks with files on this host, in ascending order.
+	Replicas []ids.VMID
+	// StaleWritesRejected counts the block writes of superseded owners that replicas rejected.
+	StaleWritesRejected int64
+	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
+	CorruptBlocksRepaired int64
+	// CopiedBytes counts the block data that rebuilds received.
+	CopiedBytes int64
+}
+
+// Store is the disk service of one host. It is safe for concurrent use.
+type Store struct {
+	config Config
+	host   ids.HostID
+	engine *replicastore.Engine
+	// isReturning is set by ExpectReturn.
+	isReturning atomic.Bool
+
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	subscriptions []func()
+
+	incomingCopies, outgoingCopies copyLimiter
+	slowness                       slownessMeter
+
+	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
+
+	// mu guards the maps, and orders the start of goroutines before the wait in Close.
+	mu          sync.Mutex
+	devices     map[*Device]struct{}
+	workers     map[ids.VMID]*replicaWorker
+	controllers map[ids.VMID]*controller
+	// claimExpiry is when the last moved rebuild stops counting as a claim on the link.
+	claimExpiry time.Time
+}
+
+// Open recovers the replicas in config.Directory and starts to serve and repair them.
+func Open(config Config) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	engine, err := replicastore.Open(replicastore.Config{
+		FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes,
+		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		config: config, host: config.Transport.GetHost(), engine: engine,
+		incomingCopies: copyLimiter{limit: maxIncomingCopies}, outgoingCopies: copyLimiter{limit: maxOutgoingCopies},
+		devices:     make(map[*Device]struct{}),
+		workers:     make(map[ids.VMID]*replicaWorker),
+		controllers: make(map[ids.VMID]*controller),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.runScrub)
+	s.registerHandlers()
+	s.subscriptions = []func(){
+		config.Groups.OnChange(ids.KindDisk, s.handleGroupChange),
+		config.Liveness.Subscribe(s.handleLivenessChange),
+	}
+	for _, replica := range engine.ListReplicas() {
+		s.startWorker(replica.GetDisk())
+	}
+	for _, info := range config.Groups.ListLocalGroups() {
+		if info.Group.Kind == ids.KindDisk {
+			s.handleGroupChange(info.Group)
+		}
+	}
+	return s, nil
+}
+
+// Close closes all devices and stops all goroutines.
+func (s *Store) Close() error {
+	for _, unsubscribe := range s.subscriptions {
+		unsubscribe()
+	}
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.goroutines.Wait()
+	s.engine.Close()
+	return nil
+}
+
+// GetUsage returns the current usage.
+func (s *Store) GetUsage() Usage {
+	usage := Usage{
+		CapacityBytes:         s.config.CapacityBytes,
+		UsedBytes:             s.engine.GetUsedBytes(),
+		StaleWritesRejected:   s.staleWriteCount.Load(),
+		CorruptBlocksRepaired: s.repairedBlockCount.Load(),
+		CopiedBytes:           s.copiedBytes.Load(),
+	}
+	for _, replica := range s.engine.ListReplicas() {
+		usage.Replicas = append(usage.Replicas, replica.GetDisk())
+	}
+	return usage
+}
+
+// ExpectReturn makes the host keep the files of removed replicas although it is leaving, so that it
+// needs only a delta resync after a restart.
+func (s *Store) ExpectReturn() { s.isReturning.Store(true) }
+
+// ReserveSpace subtracts bytes from the capacity until release is called, or returns
+// ErrNoCapacity.
+func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
+	return s.engine.ReserveSpace(bytes)
+}
+
+// GetSyncLatency returns how long the local replicas currently wait for a sync.
+func (s *Store) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }
+
+// startGoroutineLocked runs function unless the store is closed. The caller must hold s.mu.
+func (s *Store) startGoroutineLocked(function func()) bool {
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(function)
+	return true
+}
+
+func (s *Store) handleGroupChange(group ids.GroupID) {
+	disk := ids.VMID(group.Key)
+	record, info, exists := diskrecord.Type.GetLocal(s.config.Groups, disk)
+	if exists {
+		s.distributeRecord(disk, record)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if worker := s.workers[disk]; worker != nil && !exists {
+		worker.wake.Notify()
+	}
+	if existing := s.controllers[disk]; existing != nil {
+		existing.wake.Notify()
+	} else if exists && info.IsLeader {
+		started := newController(s, disk)
+		if s.startGoroutineLocked(started.run) {
+			s.controllers[disk] = started
+		}
+	}
+}
+
+// distributeRecord passes a committed, possibly outdated record to the local users of disk.
+func (s *Store) distributeRecord(disk ids.VMID, record diskrecord.Record) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for device := range s.devices {
+		if device.disk == disk {
+			device.adoptRecord(record)
+		}
+	}
+	if worker := s.workers[disk]; worker != nil {
+		worker.adoptRecord(record)
+	}
+}
+
+func (s *Store) handleLivenessChange(host ids.HostID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for device := range s.devices {
+		device.changed.Notify()
+	}
+	for _, controller := range s.controllers {
+		if controller.watches.hasHost(host) {
+			controller.wake.Notify()
+		}
+	}
+	for _, worker := range s.workers {
+		if host == s.host || worker.watches.hasHost(host) {
+			worker.wake.Notify()
+		}
+	}
+}
+
+// readRecord performs a linearizable read of the record of disk.
+func (s *Store) readRecord(ctx context.Context, disk ids.VMID) (diskrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+	defer cancel()
+	return diskrecord.Type.Read(ctx, s.config.Groups, disk)
+}
+
+func (s *Store) proposeCommand(ctx context.Context, disk ids.VMID, command diskrecord.Command) (diskrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+	defer cancel()
+	return diskrecord.Type.Propose(ctx, s.config.Groups, disk, command)
+}

@@ -1,0 +1,317 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+const (
+	// auditInterval is the period at which a replica is compared with its record without an event.
+	auditInterval = 30 * time.Second
+	// workerRetryInterval is the mean delay after a failed or refused step.
+	workerRetryInterval = 400 * time.Millisecond
+	// additionTimeout is the time for which a prepared replica waits to be added to the record.
+	additionTimeout = 15 * time.Second
+	// creationTimeout is the time for which a replica waits for its group to exist.
+	creationTimeout = time.Minute
+	// maxFailedAttemptCount is the number of consecutive attempts after which a rebuilding replica
+	// that is stalled, or not on its source's chain, is withdrawn.
+	maxFailedAttemptCount = 5
+	// maxCorruptBlockCount bounds the blocks that wait for repair. Reads report the others again.
+	maxCorruptBlockCount = 1 << 14
+)
+
+// replicaWorker rebuilds, repairs and finally deletes one local replica.
+type replicaWorker struct {
+	store   *Store
+	disk    ids.VMID
+	wake    workqueue.Signal
+	watches watchSet
+
+	// copiedBytes counts what rebuilds have received since the replica was last prepared.
+	copiedBytes atomic.Int64
+
+	// remainingBytes is the last estimate of what a rebuild has left to copy.
+	remainingBytes atomic.Int64
+
+	// Only run uses these fields.
+	wasStarved         bool
+	failedAttemptCount int
+	failedReadCount    int
+
+	mu sync.Mutex
+	// record is the latest committed record seen, or the zero record.
+	record diskrecord.Record
+	// preparedAt is the time of the last creation or preparation, or of the start of the store.
+	preparedAt    time.Time
+	corruptBlocks map[int64]struct{}
+}
+
+// startWorker starts the worker of disk, or restarts its additionTimeout and creationTimeout.
+func (s *Store) startWorker(disk ids.VMID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	worker := s.workers[disk]
+	if worker == nil {
+		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), corruptBlocks: make(map[int64]struct{})}
+		s.workers[disk] = worker
+		defer s.startGoroutineLocked(worker.run)
+	}
+	worker.mu.Lock()
+	defer worker.mu.Unlock()
+	worker.preparedAt = time.Now()
+	worker.copiedBytes.Store(0)
+	worker.wake.Notify()
+}
+
+func (s *Store) getWorker(disk ids.VMID) *replicaWorker {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.workers[disk]
+}
+
+func (w *replicaWorker) adoptRecord(record diskrecord.Record) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if record.GetVersion().Compare(w.record.GetVersion()) > 0 {
+		w.record = record
+		w.wake.Notify()
+	}
+}
+
+func (w *replicaWorker) getRecord() diskrecord.Record {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.record
+}
+
+func (w *replicaWorker) getPreparationTime() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.preparedAt
+}
+
+func (w *replicaWorker) getRemainingTime(timeout time.Duration) time.Duration {
+	return timeout - time.Since(w.getPreparationTime())
+}
+
+func (w *replicaWorker) run() {
+	s := w.store
+	defer w.watches.setHosts(s.config.Liveness, nil)
+	// The first record usually arrives by itself, from the local group replica or its leader.
+	<-w.wake
+	for delay := workerRetryInterval; w.wake.Wait(s.ctx, delay); {
+		// The lookup and the removal are atomic, because startWorker follows every creation.
+		s.mu.Lock()
+		replica, err := s.engine.GetReplica(w.disk)
+		if errors.Is(err, replicastore.ErrNotFound) {
+			delete(s.workers, w.disk)
+			s.mu.Unlock()
+			return
+		}
+		s.mu.Unlock()
+		if err == nil {
+			delay = w.maintainReplica(s.ctx, replica)
+		} else {
+			delay = 10 * workerRetryInterval
+			w.withdrawReplica(s.ctx)
+		}
+	}
+}
+
+// maintainReplica performs one step and returns the delay until the next.
+func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicastore.Replica) time.Duration {
+	s := w.store
+	retryDelay := workerRetryInterval/2 + rand.N(workerRetryInterval)
+	status, err := replica.GetStatus()
+	if err != nil {
+		return retryDelay
+	}
+	local, _, hasGroup := diskrecord.Type.GetLocal(s.config.Groups, w.disk)
+	w.adoptRecord(local)
+	record := w.getRecord()
+	member, isMember := record.GetReplica(s.host)
+	// A local group replica reports every later change, so no read is needed.
+	if !hasGroup || !isMember || record.Deleted || member.Complete && status.Rebuilding {
+		if record, err = s.readRecord(ctx, w.disk); err != nil {
+			return w.handleReadError(ctx, replica, status, err)
+		}
+		w.failedReadCount = 0
+		w.adoptRecord(record)
+		member, isMember = record.GetReplica(s.host)
+	}
+	if !isMember || member.Complete {
+		w.watches.setHosts(s.config.Liveness, nil)
+	}
+	switch {
+	case record.Deleted:
+		return w.deleteReplica(ctx, replica, status)
+	case !isMember:
+		return w.collectUnrecordedReplica(ctx, replica, status, record)
+	case !member.Complete:
+		w.rebuildReplica(ctx, replica, record)
+		return 2 * retryDelay
+	case !w.repairCorruptBlocks(ctx, replica, record):
+		return 5 * retryDelay
+	}
+	return workqueue.AlignDelay(auditInterval)
+}
+
+func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, err error) time.Duration {
+	// ErrGroupUnknown does not prove that the disk is deleted, so it never costs written data.
+	isNeverCreated := errors.Is(err, multiraft.ErrGroupUnknown) && status.Progress.IsZero() && w.getRemainingTime(creationTimeout) <= 0
+	if isNeverCreated || errors.Is(err, multiraft.ErrGroupNotFound) {
+		return w.deleteReplica(ctx, replica, status)
+	}
+	w.failedReadCount = min(w.failedReadCount+1, 6)
+	return workerRetryInterval << (w.failedReadCount - 1)
+}
+
+// collectUnrecordedReplica deletes a replica that the current record does not name, unless it
+// may be about to be added or is useful for a delta resync.
+func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *replicastore.Replica,
+	status replicastore.Status, record diskrecord.Record,
+) time.Duration {
+	s := w.store
+	if !s.isLeaving(s.host) || s.isReturning.Load() {
+		if slices.Contains(record.FormerHosts, s.host) {
+			return auditInterval
+		}
+		if remaining := w.getRemainingTime(additionTimeout); remaining > 0 {
+			return remaining
+		}
+	}
+	return w.deleteReplica(ctx, replica, status)
+}
+
+// deleteReplica deletes the replica unless it has been prepared since status was read.
+func (w *replicaWorker) deleteReplica(ctx context.Context, replica *replicastore.Replica, status replicastore.Status) time.Duration {
+	err := replica.Delete(ctx, func(current replicastore.Status) error { return current.ValidateGeneration(status.Generation) })
+	if err == nil {
+		w.store.config.Logger.Debug("deleted disk replica", "disk", w.disk)
+		w.wake.Notify()
+	}
+	return workerRetryInterval
+}
+
+// rebuildReplica runs one attempt, which it cancels if the plan changes.
+func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
+	s := w.store
+	w.watches.setHosts(s.config.Liveness, record.ListHosts())
+	plan := s.planRebuild(record)
+	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank, false)
+	if !ok {
+		return
+	}
+	var monitor sync.WaitGroup
+	monitor.Go(func() {
+		for w.wake.Wait(ctx, 0) {
+			if s.planRebuild(w.getRecord()) != plan {
+				release()
+				w.wake.Notify()
+				return
+			}
+		}
+	})
+	start := time.Now()
+	err := (&rebuildAttempt{worker: w, replica: replica, plan: plan}).run(ctx, record)
+	release()
+	monitor.Wait()
+
+	w.wasStarved = errors.Is(err, errStarved)
+	// The promotion changes the plan, which may cancel the wait for its own result.
+	if slices.Contains(w.getRecord().ListCompleteHosts(), s.host) {
+		s.config.Logger.Info("rebuilt disk replica", "disk", w.disk, "rank", plan.rank, "duration", time.Since(start))
+	} else if !errors.Is(err, errSourceBusy) {
+		s.config.Logger.Debug("disk rebuild attempt ended", "disk", w.disk, "error", err)
+	}
+	isDiverged := errors.Is(err, replicastore.ErrDiverged)
+	if !isDiverged && !errors.Is(err, replicastore.ErrStorageFailed) {
+		w.failedAttemptCount = 0
+		return
+	}
+	if w.failedAttemptCount++; w.failedAttemptCount < maxFailedAttemptCount {
+		return
+	}
+	status, err := replica.GetStatus()
+	if err == nil && w.withdrawReplica(s.ctx) {
+		w.failedAttemptCount = 0
+		if isDiverged {
+			w.deleteReplica(s.ctx, replica, status)
+		}
+	}
+}
+
+// withdrawReplica removes the local replica from the record if another one is trusted. A disk
+// without writes has no device that would notice the failure.
+func (w *replicaWorker) withdrawReplica(ctx context.Context) bool {
+	s := w.store
+	record, err := s.readRecord(ctx, w.disk)
+	if err != nil || !record.HasReplica(s.host) {
+		return false
+	}
+	result := s.surveyReplicas(ctx, w.disk, record, diskrecord.Version{})
+	if len(subtractHosts(result.trusted, s.host)) == 0 {
+		return false
+	}
+	s.config.Logger.Warn("withdrawing unusable disk replica", "disk", w.disk)
+	_, err = s.proposeCommand(ctx, w.disk, diskrecord.RemoveReplicas(record.GetVersion(), result.committed, s.host))
+	return err == nil
+}
+
+// reportCorruptBlocks schedules the repair of the corrupt ones among local blocks.
+func (s *Store) reportCorruptBlocks(disk ids.VMID, blocks []replicastore.Block) {
+	for _, block := range blocks {
+		if !block.Corrupt {
+			continue
+		}
+		if worker := s.getWorker(disk); worker != nil {
+			worker.mu.Lock()
+			if _, isKnown := worker.corruptBlocks[block.Index]; !isKnown && len(worker.corruptBlocks) < maxCorruptBlockCount {
+				s.config.Logger.Warn("block checksum mismatch", "disk", disk, "block", block.Index)
+				worker.corruptBlocks[block.Index] = struct{}{}
+				worker.wake.Notify()
+			}
+			worker.mu.Unlock()
+		}
+	}
+}
+
+// repairCorruptBlocks reports whether every reported block has been repaired.
+func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) bool {
+	s := w.store
+	w.mu.Lock()
+	indexes := slices.Sorted(maps.Keys(w.corruptBlocks))
+	w.mu.Unlock()
+	for _, host := range subtractHosts(record.ListCompleteHosts(), s.host) {
+		isReachable := true
+		indexes = slices.DeleteFunc(indexes, func(index int64) bool {
+			if !isReachable {
+				return false
+			}
+			response, err := callHost(ctx, s, readMethod, host, readRequest{Disk: w.disk, First: index, Count: 1})
+			isReachable = err == nil && len(response.Blocks) == 1 && response.Blocks[0].Index == index && !response.Status.Rebuilding
+			if !isReachable || replica.RepairBlock(ctx, response.Blocks[0], response.Status.Progress) != nil {
+				return false
+			}
+			s.repairedBlockCount.Add(1)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			delete(w.corruptBlocks, index)
+			return true
+		})
+	}
+	return len(indexes) == 0
+}

@@ -1,0 +1,208 @@
+package replicastore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/durable"
+	"evac/internal/base/ids"
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	// stallTimeout is the time after which a change that is not durable reports ErrStorageFailed.
+	stallTimeout = 2 * time.Second
+	// recoveryInterval is the time between replays after an I/O error.
+	recoveryInterval = 5 * time.Second
+)
+
+var errClosed = errors.New("replica store is closed")
+
+// Config configures an Engine.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
+	CapacityBytes int64
+	// SegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
+	SegmentBytes int64
+	Logger       *slog.Logger
+}
+
+// Engine is the set of replicas in one directory. It is safe for concurrent use.
+type Engine struct {
+	config    Config
+	directory directory
+	cancel    context.CancelFunc
+	done      chan struct{}
+	syncs     syncTimer
+
+	mu            sync.Mutex
+	journal       *journal
+	replicas      map[ids.VMID]*Replica
+	reservedBytes int64
+}
+
+// Open creates or recovers the directory.
+func Open(config Config) (*Engine, error) {
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{})}
+	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
+		return nil, fmt.Errorf("create replica directory %s: %w", config.Directory, err)
+	}
+	if err := e.recoverState(); err != nil {
+		return nil, fmt.Errorf("recover replica directory %s: %w", config.Directory, err)
+	}
+	var ctx context.Context
+	ctx, e.cancel = context.WithCancel(context.Background())
+	go e.run(ctx)
+	return e, nil
+}
+
+// Close fails the pending changes and closes all files.
+func (e *Engine) Close() {
+	e.cancel()
+	<-e.done
+}
+
+func (e *Engine) run(ctx context.Context) {
+	defer close(e.done)
+	for {
+		current := e.journal // Only this goroutine replaces it.
+		unregister := context.AfterFunc(ctx, func() { current.stop(errClosed) })
+		err := current.run()
+		unregister()
+		for _, replica := range e.ListReplicas() {
+			replica.closeFile(err)
+		}
+		for err != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			e.config.Logger.Error("replica storage failed", "directory", e.config.Directory, "error", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(recoveryInterval):
+				err = e.recoverState()
+			}
+		}
+	}
+}
+
+// CreateReplica returns the replica of disk, which it creates with state if there is none.
+// A new replica is verified.
+func (e *Engine) CreateReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state State) (*Replica, error) {
+	if err := ValidateSize(sizeBytes); err != nil {
+		return nil, err
+	}
+	replica, err := e.registerReplica(disk, sizeBytes, state)
+	if err != nil {
+		return nil, err
+	}
+	// The creation holds the change lock until it is durable, so an empty change waits for it.
+	return replica, replica.commitChange(ctx, func(*Status) (*mutation, error) { return nil, nil })
+}
+
+func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State) (*Replica, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := e.journal.getError(); err != nil {
+		return nil, err
+	}
+	if replica := e.replicas[disk]; replica != nil {
+		if replica.sizeBytes != sizeBytes {
+			return nil, fmt.Errorf("disk %s has size %d, not %d: %w", disk, replica.sizeBytes, sizeBytes, ErrInvalidArgument)
+		}
+		return replica, nil
+	}
+	if err := e.validateCapacityLocked(sizeBytes); err != nil {
+		return nil, err
+	}
+	replica := e.newReplica(e.journal, ids.New[uint64](), disk, sizeBytes)
+	replica.status.State, replica.status.Verified = state, true
+	replica.changeLock <- struct{}{}
+	change := mutation{Kind: mutationCreate, FileID: replica.fileID, Disk: disk, SizeBytes: sizeBytes, State: state}
+	if _, err := replica.submitMutation(change, nil); err != nil {
+		return nil, err
+	}
+	e.replicas[disk] = replica
+	return replica, nil
+}
+
+// GetReplica returns the replica of disk, ErrNotFound or ErrStorageFailed.
+func (e *Engine) GetReplica(disk ids.VMID) (*Replica, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := e.journal.getError(); err != nil {
+		return nil, err
+	}
+	if replica := e.replicas[disk]; replica != nil {
+		return replica, nil
+	}
+	return nil, fmt.Errorf("disk %s: %w", disk, ErrNotFound)
+}
+
+// ListReplicas returns all replicas in ascending order of disk.
+func (e *Engine) ListReplicas() []*Replica {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.SortedFunc(maps.Values(e.replicas), func(a, b *Replica) int { return cmp.Compare(a.disk, b.disk) })
+}
+
+func (e *Engine) unregisterReplica(replica *Replica) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.replicas[replica.disk] == replica {
+		delete(e.replicas, replica.disk)
+	}
+}
+
+// ReserveSpace subtracts sizeBytes from the capacity until release is called.
+func (e *Engine) ReserveSpace(sizeBytes int64) (release func(), err error) {
+	if sizeBytes < 0 {
+		return nil, fmt.Errorf("reservation of %d bytes is negative: %w", sizeBytes, ErrInvalidArgument)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := e.validateCapacityLocked(sizeBytes); err != nil {
+		return nil, err
+	}
+	e.reservedBytes += sizeBytes
+	return sync.OnceFunc(func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.reservedBytes -= sizeBytes
+	}), nil
+}
+
+// GetUsedBytes returns the sum of the full sizes of all replicas and of all reservations.
+func (e *Engine) GetUsedBytes() int64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.getUsedBytesLocked()
+}
+
+func (e *Engine) getUsedBytesLocked() int64 {
+	usedBytes := e.reservedBytes
+	for _, replica := range e.replicas {
+		usedBytes += replica.sizeBytes
+	}
+	return usedBytes
+}
+
+func (e *Engine) validateCapacityLocked(sizeBytes int64) error {
+	if freeBytes := e.config.CapacityBytes - e.getUsedBytesLocked(); sizeBytes > freeBytes {
+		return fmt.Errorf("%d bytes requested, %d of %d bytes free: %w", sizeBytes, max(freeBytes, 0), e.config.CapacityBytes, ErrNoCapacity)
+	}
+	return nil
+}

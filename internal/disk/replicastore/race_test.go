@@ -1,0 +1,5 @@
+//go:build race
+
+package replicastore
+
+import _ "evac/internal/testing/racetest"

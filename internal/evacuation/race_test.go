@@ -1,5 +1,0 @@
-//go:build race
-
-package evacuation
-
-import _ "evac/internal/racetest"

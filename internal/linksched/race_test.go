@@ -1,5 +1,0 @@
-//go:build race
-
-package linksched
-
-import _ "evac/internal/racetest"

@@ -1,5 +1,0 @@
-//go:build race
-
-package liveness
-
-import _ "evac/internal/racetest"

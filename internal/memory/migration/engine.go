@@ -1,0 +1,170 @@
+// Package migration copies the memory of a running guest to another host.
+//
+// # Phases
+//
+// Pre-copy sends pages in rounds, least written first, while the guest runs. It ends when the
+// remainder fits the pause, or when a pure function of the measured rates finds that further
+// rounds would mostly be wasted. With the guest paused, the source sends a handoff: the device
+// state, the set of missing pages, and the subset that is required before the guest may resume.
+// If the two sets differ, the migration is a post-copy: the source pushes the other pages, most
+// written first, and answers page faults.
+//
+// # Connections
+//
+// A session is one control stream, bulk flows in ClassMigration, and urgent flows in
+// ClassControl, all opened before the pause. Urgent flows carry only the last small rounds and
+// the required pages, so those never wait behind bulk data. Acknowledgements, page faults and
+// their replies use the control stream. Any error, or a silent control stream, ends the session,
+// and the source opens the next one. The bytes of all streams are counted under ClassMigration.
+// protocol.go has the message formats.
+//
+// # Invariants
+//
+//   - At most one copy of a page is in flight before the handoff, and the target discards frames
+//     of a session once it has seen a later one. An old copy thus never overwrites a newer one.
+//   - A page is missing unless a copy that was read after its last write has been acknowledged.
+//   - After the handoff, the target installs only frames that were read after the pause, and
+//     only into missing pages.
+//   - A Sender and a Receiver bind to each other by random identifiers on first contact, so
+//     neither continues with a replacement that lacks the other's state.
+//
+// The package does not decide ownership: the caller commits or aborts the migration.
+package migration
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+	"evac/internal/network/transport"
+)
+
+// maxClosedReceivers limits how many outcomes of closed receivers an Engine remembers.
+const maxClosedReceivers = 1024
+
+var (
+	// ErrClosed is returned by the methods of a closed Sender or Receiver.
+	ErrClosed = wire.NewError("migration.closed", "migration is closed")
+	// ErrRejected means that the target has no matching Receiver and will not get one.
+	ErrRejected = wire.NewError("migration.rejected", "target rejected the migration")
+
+	errUnknownKey   = wire.NewError("migration.unknown_key", "target has no receiver for the migration")
+	errStaleSession = wire.NewError("migration.stale_session", "a later session has started")
+)
+
+// Key identifies one migration attempt. Epoch is the epoch of the target instance.
+type Key struct {
+	VM    ids.VMID
+	Epoch ids.Epoch
+}
+
+// Options are switches of the source for measuring each optimization alone. The zero value is the
+// best configuration; journal/migration-engine.md has the gain of each.
+type Options struct {
+	// FlowCount is the number of bulk flows, at most 16. Zero derives it from the link rate.
+	FlowCount int
+	// DisableStableFirst sends pages in address order.
+	DisableStableFirst bool
+	// DisableZeroSkipping sends every page with its content.
+	DisableZeroSkipping bool
+	// DisableCompression never compresses pages.
+	DisableCompression bool
+	// DisableEagerPages starts post-copy without the most recently written pages.
+	DisableEagerPages bool
+	// DisableFaultFairness answers page faults in arrival order, without a rate limit.
+	DisableFaultFairness bool
+	// DisableHistoryTransfer does not send the write history to the target.
+	DisableHistoryTransfer bool
+	// DisableReclaiming waits for delegated pages even while the link is idle.
+	DisableReclaiming bool
+	// DisableUrgentClass opens the urgent flows in ClassMigration.
+	DisableUrgentClass bool
+}
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	Options   Options
+}
+
+// Engine creates the senders and receivers of one host. It has no goroutines of its own.
+type Engine struct {
+	transport *transport.Transport
+	logger    *slog.Logger
+	options   Options
+	// faultBudget limits the fault traffic of all senders together.
+	faultBudget sharedBucket
+	// inFlightPageCount counts the pages in the unacknowledged frames of all senders.
+	inFlightPageCount atomic.Int64
+
+	mu        sync.Mutex
+	receivers map[Key]*Receiver
+	// outcomes tells a source that missed the last message of a closed Receiver how it ended.
+	outcomes     map[Key]receiverOutcome
+	outcomeOrder []Key
+}
+
+type receiverOutcome struct {
+	senderID   uint64
+	isComplete bool
+}
+
+// NewEngine registers the stream handler. A Transport can have only one Engine.
+func NewEngine(config Config) *Engine {
+	e := &Engine{
+		transport: config.Transport,
+		logger:    config.Logger,
+		options:   config.Options,
+		receivers: map[Key]*Receiver{},
+		outcomes:  map[Key]receiverOutcome{},
+	}
+	if e.logger == nil {
+		e.logger = slog.New(slog.DiscardHandler)
+	}
+	e.transport.HandleStream(streamName, e.handleStream)
+	return e
+}
+
+// getLinkRate returns the link rate in bytes per second.
+func (e *Engine) getLinkRate() int64 {
+	if scheduler := e.transport.GetScheduler(); scheduler != nil {
+		if rate := scheduler.GetRate(); rate > 0 {
+			return rate
+		}
+	}
+	return unpacedLinkRate
+}
+
+func (e *Engine) removeReceiver(receiver *Receiver, outcome receiverOutcome) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.receivers[receiver.key] != receiver {
+		return
+	}
+	delete(e.receivers, receiver.key)
+	e.outcomes[receiver.key] = outcome
+	e.outcomeOrder = append(e.outcomeOrder, receiver.key)
+	if len(e.outcomeOrder) > maxClosedReceivers {
+		delete(e.outcomes, e.outcomeOrder[0])
+		e.outcomeOrder = e.outcomeOrder[1:]
+	}
+}
+
+// closeOnce closes event. The caller must hold the mutex that guards it.
+func closeOnce(event chan struct{}) {
+	if !isClosed(event) {
+		close(event)
+	}
+}
+
+func isClosed(event chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,159 @@
+package migration
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"evac/internal/format/wire"
+	"evac/internal/memory"
+)
+
+// Every message is a type byte, a uint32 payload length and the payload. Integers are
+// little-endian. Each stream starts with hello and welcome.
+const (
+	streamName      = "migration"
+	protocolVersion = 1
+
+	messageHeaderBytes = 5
+	// MaxDeviceStateBytes is the size limit of the device state of a handoff.
+	MaxDeviceStateBytes = 256 << 20
+	maxHelloBytes       = 1 << 10
+	maxFlowCount        = 16
+	// maxStreamCount covers the control stream, the bulk flows and the urgent flows.
+	maxStreamCount = 1 + 2*maxFlowCount
+	controlIndex   = 0
+
+	heartbeatInterval = 250 * time.Millisecond
+	// silenceTimeout ends a session whose target has sent nothing. A new connection recovers from
+	// a link break sooner than TCP's exponential backoff does.
+	silenceTimeout   = 2500 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+)
+
+type messageType uint8
+
+const (
+	// From the source.
+	messageHello   messageType = iota + 1 // CBOR hello.
+	messagePages                          // A page frame; see frame.go.
+	messageHistory                        // memory.Region.ExportHistory.
+	messageEnding                         // Empty: the pause is near.
+	messageHandoff                        // CBOR handoffMessage.
+	// From the target; all but messageWelcome use the control stream.
+	messageWelcome   // CBOR welcome.
+	messageAck       // Stream index byte: the oldest unacknowledged frame of a flow was processed.
+	messageFault     // uint32 page, uint32 thread.
+	messageHeartbeat // Empty.
+	messageComplete  // Empty: no page is missing.
+)
+
+type hello struct {
+	Version  int
+	Key      Key
+	SenderID uint64
+	// ReceiverID is zero until the source has received a welcome.
+	ReceiverID uint64
+	// Generation orders the sessions of one sender.
+	Generation  uint64
+	StreamIndex uint8
+	PageCount   uint32
+}
+
+type welcome struct {
+	Error      *wire.Error
+	ReceiverID uint64
+	IsComplete bool
+	// Missing is set on the control stream if the target has processed the handoff.
+	Missing []byte
+}
+
+type handoffMessage struct {
+	DeviceState []byte
+	Missing     []byte
+	// Required is a subset of Missing. It is nil if the sets are equal.
+	Required []byte
+}
+
+// getMessageLimit returns the payload limit for a region: it covers a handoff and a history.
+func getMessageLimit(pageCount uint32) int { return MaxDeviceStateBytes + 2*int(pageCount) + 1<<20 }
+
+func appendMessage(buffer []byte, kind messageType, payload []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(kind)), uint32(len(payload)))
+	return append(buffer, payload...)
+}
+
+func writeMessage(writer io.Writer, kind messageType, payload []byte) error {
+	_, err := writer.Write(appendMessage(make([]byte, 0, messageHeaderBytes+len(payload)), kind, payload))
+	return err
+}
+
+// messageReader reads messages into a buffer that it does not hold while it waits.
+type messageReader struct {
+	reader io.Reader
+	header [messageHeaderBytes]byte
+	buffer pooledBuffer
+}
+
+// readMessage returns a payload of at most limit bytes that is valid until the next call.
+func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
+	m.buffer.release()
+	if _, err := io.ReadFull(m.reader, m.header[:]); err != nil {
+		return 0, nil, err
+	}
+	kind, length := messageType(m.header[0]), int(binary.LittleEndian.Uint32(m.header[1:]))
+	if length > limit {
+		return 0, nil, fmt.Errorf("message of type %d has %d bytes, more than the limit %d", kind, length, limit)
+	}
+	payload := m.buffer.resize(length)
+	_, err := io.ReadFull(m.reader, payload)
+	return kind, payload, err
+}
+
+// readValue reads a CBOR message of the expected type.
+func readValue[T any](m *messageReader, expected messageType, limit int) (T, error) {
+	kind, payload, err := m.readMessage(limit)
+	if err == nil && kind != expected {
+		err = fmt.Errorf("message has type %d, expected %d", kind, expected)
+	}
+	if err != nil {
+		return *new(T), err
+	}
+	return wire.Decode[T](payload)
+}
+
+func encodeFault(fault memory.Fault) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, fault.Page), fault.Thread)
+}
+
+func decodeFault(payload []byte, pageCount uint32) (memory.Fault, error) {
+	if len(payload) != 8 {
+		return memory.Fault{}, fmt.Errorf("fault message has %d bytes, expected 8", len(payload))
+	}
+	fault := memory.Fault{Page: binary.LittleEndian.Uint32(payload), Thread: binary.LittleEndian.Uint32(payload[4:])}
+	if fault.Page >= pageCount {
+		return memory.Fault{}, fmt.Errorf("fault on page %d is outside a region of %d pages", fault.Page, pageCount)
+	}
+	return fault, nil
+}
+
+func decodeHandoff(payload []byte, pageCount uint32) (deviceState []byte, missing, required *memory.Bitmap, err error) {
+	message, err := wire.Decode[handoffMessage](payload)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if missing, err = memory.DecodeBitmap(message.Missing, pageCount); err != nil {
+		return nil, nil, nil, fmt.Errorf("missing pages: %w", err)
+	}
+	if message.Required == nil {
+		return message.DeviceState, missing, missing.Clone(), nil
+	}
+	if required, err = memory.DecodeBitmap(message.Required, pageCount); err != nil {
+		return nil, nil, nil, fmt.Errorf("required pages: %w", err)
+	}
+	if commonCount := required.CountCommon(missing); commonCount != required.GetCount() {
+		return nil, nil, nil, fmt.Errorf("only %d of %d required pages are missing", commonCount, required.GetCount())
+	}
+	return message.DeviceState, missing, required, nil
+}

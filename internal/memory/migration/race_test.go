@@ -1,0 +1,7 @@
+//go:build race
+
+package migration
+
+import _ "evac/internal/testing/racetest"
+
+func init() { isRaceBuild = true }

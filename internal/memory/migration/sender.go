@@ -1,0 +1,304 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/format/wire"
+	"evac/internal/memory"
+)
+
+// errComplete is the cause with which the context of a successful Sender ends.
+var errComplete = errors.New("migration is complete")
+
+// SenderOptions are the choices of the planner for one migration.
+type SenderOptions struct {
+	Strategy Strategy
+	// Throttle keeps the guest from running for a fraction of the time. It must not block. A
+	// failed Precopy, Finalize and Close reset the fraction to 0.
+	Throttle func(fraction float64)
+	// Deadline is the time by which the last page should have arrived, or zero.
+	Deadline time.Time
+	// Rank orders senders: a lower rank gets the link first, and others use what it leaves.
+	Rank int
+	// DelegatedPages, if not nil, are supplied by another component; see delegation.go.
+	DelegatedPages *memory.Bitmap
+}
+
+// Progress describes one end of a migration.
+type Progress struct {
+	// SentBytes counts page frames as sent or received, after compression.
+	SentBytes int64
+	// RemainingBytes counts the pages that are not current on the target. A Receiver knows it
+	// only after the handoff.
+	RemainingBytes int64
+	// DelegatedBytes is the part of a Sender's RemainingBytes that is delegated and unresolved.
+	DelegatedBytes int64
+	// IsReclaiming is set while a Sender uses only the link time that other senders leave.
+	IsReclaiming bool
+	// IsBacklogged is set while a Sender has pages queued for its bulk flows, so that its rate
+	// shows what the path and the target can take.
+	IsBacklogged bool
+	// Postcopy is set from the handoff of a post-copy migration.
+	Postcopy bool
+	// LastProgress is the time at which the target last processed a frame, or the start time.
+	LastProgress time.Time
+	// FaultCount counts the pages that were requested on demand.
+	FaultCount int64
+	// ReconnectCount counts the sessions after the first.
+	ReconnectCount int
+}
+
+// Sender is the source side of one migration attempt. Precopy and Finalize must not be called
+// concurrently; the other methods are safe for concurrent use. An abandoned attempt has no effect
+// on the region.
+type Sender struct {
+	engine  *Engine
+	key     Key
+	target  ids.HostID
+	region  *memory.Region
+	tracker *memory.Tracker
+	logger  *slog.Logger
+	id      uint64
+	// ctx ends with errComplete, ErrClosed or a permanent error.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	stopped chan struct{}
+	// changed wakes Precopy or Finalize.
+	changed chan struct{}
+	precopy precopyState
+
+	// throttleMu serializes the calls of SenderOptions.Throttle.
+	throttleMu sync.Mutex
+	throttle   float64
+
+	mu         sync.Mutex
+	options    SenderOptions
+	receiverID uint64
+	// session is nil while the sender is not connected.
+	session           *sendSession
+	pages             pageSets
+	progress          Progress
+	acknowledgedCount int
+	// isPrecopying is set during Precopy. At other times before the handoff no page is sent.
+	isPrecopying bool
+	isEnding     bool
+	isHeld       bool
+	// handoff is nil until Finalize, and then immutable.
+	handoff *pendingHandoff
+}
+
+type pendingHandoff struct {
+	payload  []byte
+	missing  *memory.Bitmap
+	required *memory.Bitmap
+}
+
+// NewSender starts to connect to target. The region must stay open until Close. If it belongs to
+// an incoming migration, that must have become resumable; missing pages are waited for.
+func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
+	if options.Throttle == nil {
+		options.Strategy = StrategyPostcopy
+	}
+	pageCount := region.GetPageCount()
+	s := &Sender{
+		engine:   e,
+		key:      key,
+		target:   target,
+		region:   region,
+		tracker:  region.NewTracker(),
+		logger:   e.logger.With("vm", key.VM, "epoch", key.Epoch, "target", target),
+		id:       ids.New[uint64](),
+		stopped:  make(chan struct{}),
+		changed:  make(chan struct{}, 1),
+		precopy:  precopyState{dirty: memory.NewBitmap(pageCount), recent: memory.NewBitmap(pageCount)},
+		options:  options,
+		pages:    newPageSets(pageCount),
+		progress: Progress{LastProgress: time.Now()},
+	}
+	if options.DelegatedPages != nil {
+		// Earlier writes must not count as invalidations. Precopy reports a failed scan.
+		_ = region.Scan()
+	}
+	s.tracker.Collect(s.pages.deferred)
+	if e.options.DisableZeroSkipping {
+		for page := range pageCount {
+			s.pages.deferred.Add(page)
+		}
+	}
+	if options.DelegatedPages != nil {
+		s.pages.delegated.AddAll(options.DelegatedPages)
+		s.pages.deferred.RemoveAll(options.DelegatedPages)
+		s.pages.reclaimWord, s.pages.delegatedCount = s.pages.delegated.GetWordCount()-1, s.pages.delegated.GetCount()
+	}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	go s.runSessions()
+	return s
+}
+
+// Finalize sends the handoff and the pages that the target needs to resume. The guest must be
+// paused, and must not run again while the Sender is open. Finalize returns when the data has
+// been written to a connection; it is repeated after a link break. It may be called once, also
+// without a successful Precopy.
+func (s *Sender) Finalize(ctx context.Context, deviceState []byte) error {
+	defer s.setThrottle(0)
+	if len(deviceState) > MaxDeviceStateBytes {
+		return fmt.Errorf("device state has %d bytes, more than the limit %d", len(deviceState), MaxDeviceStateBytes)
+	}
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := s.createHandoff(deviceState); err != nil {
+		return err
+	}
+	scanDuration := time.Since(start)
+	for {
+		s.mu.Lock()
+		isWritten := s.session != nil && s.session.isHandoffWritten && s.session.urgentWriterCount == 0 && s.pages.urgent.pages.GetCount() == 0
+		s.mu.Unlock()
+		if isWritten {
+			s.logger.Debug("handoff written", "scan", scanDuration, "write", time.Since(start)-scanDuration,
+				"handoff_bytes", len(s.handoff.payload), "required_pages", s.handoff.required.GetCount(), "missing_pages", s.handoff.missing.GetCount())
+			return nil
+		}
+		select {
+		case <-s.changed:
+		case <-s.ctx.Done():
+			return s.getResult()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Sender) createHandoff(deviceState []byte) error {
+	if s.precopy.isFinalized {
+		return errors.New("migration was already finalized")
+	}
+	s.precopy.isFinalized = true
+	if _, _, err := s.collectDirty(true); err != nil {
+		return err
+	}
+	pausePages := computePausePages(s.getAchievableRate())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	missing := s.pages.getMissing()
+	handoff := &pendingHandoff{missing: missing, required: missing}
+	message := handoffMessage{DeviceState: deviceState, Missing: missing.Encode()}
+	if missing.GetCount() > 2*pausePages {
+		limit := max(minPausePages, pausePages/8)
+		if s.engine.options.DisableEagerPages {
+			limit = 0
+		}
+		// A page that was sent after its last write is recent but not missing.
+		s.precopy.recent.Intersect(missing)
+		handoff.required = s.region.SelectMostWritten(s.precopy.recent, limit)
+		message.Required = handoff.required.Encode()
+		s.progress.Postcopy = true
+	}
+	handoff.payload = wire.Encode(message)
+	s.handoff = handoff
+	s.queueFinalLocked(missing)
+	s.wakeSessionLocked()
+	return nil
+}
+
+func (s *Sender) queueFinalLocked(missing *memory.Bitmap) {
+	order := hotFirstOrder
+	if s.engine.options.DisableStableFirst {
+		order = addressOrder
+	}
+	s.pages.queueFinal(missing, s.handoff.required, order)
+}
+
+// WaitUntilComplete returns nil when the target has reported that it has every page. Link breaks
+// do not end the wait.
+func (s *Sender) WaitUntilComplete(ctx context.Context) error {
+	select {
+	case <-s.ctx.Done():
+		return s.getResult()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Sender) getResult() error {
+	if err := context.Cause(s.ctx); !errors.Is(err, errComplete) {
+		return err
+	}
+	return nil
+}
+
+// HoldPostcopy suspends or resumes the background push of a post-copy. Faults are still served.
+func (s *Sender) HoldPostcopy(hold bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isHeld = hold
+	s.wakeSessionLocked()
+}
+
+// SetDeadline replaces SenderOptions.Deadline.
+func (s *Sender) SetDeadline(deadline time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.options.Deadline = deadline
+}
+
+// SetStrategy replaces SenderOptions.Strategy, unless SenderOptions.Throttle is nil.
+func (s *Sender) SetStrategy(strategy Strategy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.options.Throttle != nil {
+		s.options.Strategy = strategy
+	}
+}
+
+// SetRank replaces SenderOptions.Rank.
+func (s *Sender) SetRank(rank int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.options.Rank = rank
+	if s.session != nil {
+		s.session.setRank(s.getRankLocked())
+	}
+}
+
+// GetProgress returns the current state.
+func (s *Sender) GetProgress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	progress := s.progress
+	progress.IsBacklogged = s.pages.bulk.pages.GetCount() > 0
+	switch {
+	case errors.Is(context.Cause(s.ctx), errComplete):
+	case s.handoff == nil:
+		progress.RemainingBytes = int64(s.pages.countRemaining()) * memory.PageSize
+		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()) * memory.PageSize
+	default:
+		progress.RemainingBytes = int64(s.pages.countQueued()+s.pages.inFlight.GetCount()) * memory.PageSize
+	}
+	return progress
+}
+
+// Close stops the transfer and returns when the Sender no longer reads the region.
+func (s *Sender) Close() {
+	s.cancel(ErrClosed)
+	s.setThrottle(0)
+	<-s.stopped
+	s.tracker.Close()
+}
+
+func (s *Sender) wakeSessionLocked() {
+	if s.session != nil {
+		for _, flow := range s.session.flows {
+			workqueue.Notify(flow.wake)
+		}
+	}
+}

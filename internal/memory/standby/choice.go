@@ -1,0 +1,114 @@
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+)
+
+const (
+	// sampleSize is how many hosts are compared for one copy.
+	sampleSize = 10
+	// offerTimeout bounds the wait for a sample, which a crashed host delays.
+	offerTimeout = 500 * time.Millisecond
+	// The weights of held bytes that a notice would bring to the holder together with the new
+	// copy: probably for a wave in the owner's zone, and certainly for the same owner.
+	zoneWeight   = 2
+	callerWeight = 8
+	// shortageWeight applies to the memory that the holder would lack to be the VM's target.
+	shortageWeight = 16
+	// waveDivisor is the ratio of a zone's hosts to those that one wave is expected to revoke.
+	waveDivisor = 3
+)
+
+type candidate struct {
+	host  ids.HostID
+	score float64
+}
+
+func (m *Manager) getZone(host ids.HostID) string {
+	member, _ := m.config.Members.GetMember(host)
+	return member.Zone
+}
+
+func (m *Manager) isInPreferredZone(host ids.HostID) bool {
+	return (m.getZone(host) == m.getZone(m.config.Transport.GetHost())) == m.config.SameZone
+}
+
+// isHolderAvailable reports whether gossip shows that host can still serve its copies.
+func (m *Manager) isHolderAvailable(host ids.HostID) bool {
+	member, ok := m.config.Members.GetMember(host)
+	return ok && member.Alive && !member.Leaving
+}
+
+// computeScore returns a weighted transfer time in seconds; the lowest is the best holder. It
+// evens out the bytes that holders receive, in the first fill and at a notice.
+func computeScore(reply offer, sizeBytes, linkBytesPerSecond int64) float64 {
+	arrivingBytes := sizeBytes + reply.CallerBytes + (reply.ZoneBytes-reply.CallerBytes)/waveDivisor
+	shortageBytes := max(0, arrivingBytes-reply.FreeMemoryBytes)
+	weightedBytes := sizeBytes + reply.HeldBytes + zoneWeight*reply.ZoneBytes + callerWeight*reply.CallerBytes + shortageWeight*shortageBytes
+	return float64(weightedBytes) / float64(max(linkBytesPerSecond, 1))
+}
+
+// createCopy creates an empty copy on a host other than excluded. It uses a host outside the
+// preferred zones only if acceptsAnyZone is set and no sampled host inside them accepts.
+func (m *Manager) createCopy(ctx context.Context, request copyRequest, excluded ids.HostID, acceptsAnyZone bool) (location, error) {
+	select {
+	case m.choiceSlot <- struct{}{}:
+		defer func() { <-m.choiceSlot }()
+	case <-ctx.Done():
+		return location{}, context.Cause(ctx)
+	}
+	var preferred, others []membership.Member
+	for _, member := range m.config.Members.ListMembers() {
+		switch {
+		case !placement.IsUsable(member) || member.ID == m.config.Transport.GetHost() || member.ID == excluded:
+		case m.isInPreferredZone(member.ID):
+			preferred = append(preferred, member)
+		case acceptsAnyZone:
+			others = append(others, member)
+		}
+	}
+	var errs []error
+	for _, members := range [...][]membership.Member{preferred, others} {
+		for _, best := range m.rankSample(ctx, request, members) {
+			request.ID = ids.New[copyID]()
+			createCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+			_, err := createMethod.Call(createCtx, m.config.Transport, best.host, request)
+			cancel()
+			if err == nil {
+				return location{Holder: best.host, ID: request.ID}, nil
+			}
+			errs = append(errs, err)
+		}
+	}
+	return location{}, errors.Join(append(errs, fmt.Errorf("no sampled host of %d accepts a standby copy of %d bytes", len(preferred)+len(others), request.getSizeBytes()))...)
+}
+
+// rankSample returns those of a random sample of members that would accept request, best first.
+func (m *Manager) rankSample(ctx context.Context, request copyRequest, members []membership.Member) []candidate {
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	placement.ShuffleHosts(members, m.config.Members.ListMembers(), request.VM)
+	candidates := make([]candidate, min(len(members), sampleSize))
+	var requests sync.WaitGroup
+	for index, member := range members[:len(candidates)] {
+		requests.Go(func() {
+			if reply, err := offerMethod.Call(ctx, m.config.Transport, member.ID, request); err == nil {
+				candidates[index] = candidate{host: member.ID, score: computeScore(reply, request.getSizeBytes(), member.LinkBytesPerSecond)}
+			}
+		})
+	}
+	requests.Wait()
+	candidates = slices.DeleteFunc(candidates, func(listed candidate) bool { return listed.host == 0 })
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	return candidates
+}

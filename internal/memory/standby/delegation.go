@@ -1,0 +1,196 @@
+package standby
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/memory"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+)
+
+// stallTimeout is how long a load may go without a result before the source sends its pages.
+const stallTimeout = 3 * time.Second
+
+var errStalled = fmt.Errorf("the target has reported no block for %v", stallTimeout)
+
+// Delegation is the source's side of a load. It suspends the uploads of its Copy until Close.
+type Delegation struct {
+	copy     *Copy
+	location location
+	// pages is immutable, and nil if the copy has nothing to offer.
+	pages  *memory.Bitmap
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	nextBlock atomic.Uint32
+}
+
+// DelegatePages prepares the load for one migration attempt.
+func (c *Copy) DelegatePages() *Delegation {
+	d := &Delegation{copy: c}
+	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
+	isUseful := c.GetStatus().CurrentBytes > 0 && c.guest.Region.Scan() == nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.delegationCount++
+	if isUseful {
+		c.collectWritesLocked()
+	}
+	if c.wasDelegated = isUseful && c.current.GetCount() > 0; c.wasDelegated {
+		d.location, d.pages = c.location, c.current.Clone()
+	}
+	return d
+}
+
+// GetPages returns the value for migration.SenderOptions.DelegatedPages.
+func (d *Delegation) GetPages() *memory.Bitmap { return d.pages }
+
+// StartLoad makes target load the pages in the background, and reports the outcome to sender.
+func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *migration.Sender) {
+	if d.pages == nil {
+		return
+	}
+	d.tasks.Go(func() {
+		start := time.Now()
+		installedCount, err := d.runLoad(key, target, sender)
+		for block := range d.pages.GetWordCount() {
+			// The sender ignores the pages that are resolved already.
+			if mask := d.pages.GetWord(block); mask != 0 && sender.HasDelegatedPages() {
+				sender.ResolveDelegated(selection{block: block, mask: mask}.appendPages(make([]uint32, 0, blockPages)), false)
+			}
+		}
+		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", target == d.location.Holder,
+			"duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
+	})
+}
+
+// Close ends the load and lets the uploads continue.
+func (d *Delegation) Close() {
+	d.cancel(nil)
+	d.tasks.Wait()
+	d.copy.mu.Lock()
+	defer d.copy.mu.Unlock()
+	d.copy.delegationCount--
+}
+
+// runLoad returns when sender has no delegated page left, or the load has failed.
+func (d *Delegation) runLoad(key migration.Key, target ids.HostID, sender *migration.Sender) (installedCount int, err error) {
+	m := d.copy.manager
+	group, ctx := errgroup.WithContext(d.ctx)
+	header := streamHeader{Location: d.location, Key: key, Seed: ids.New[uint64]()}
+	stream, err := m.openStream(ctx, target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
+	if err != nil {
+		return 0, err
+	}
+	defer stream.close()
+	requests := make(chan verification, maxWorkerCount)
+	for range min(m.getWorkerCount()/minWorkerCount, cap(m.cpuSlots)) {
+		group.Go(func() error { return d.hashBlocks(ctx, header.Seed, requests) })
+	}
+	group.Go(func() error { return writeVerifications(ctx, stream, requests) })
+	group.Go(func() (err error) {
+		installedCount, err = d.readResults(stream, sender)
+		return err
+	})
+	if err = group.Wait(); errors.Is(err, errLoaded) {
+		return installedCount, nil
+	}
+	if d.ctx.Err() != nil {
+		err = context.Cause(d.ctx)
+	}
+	return installedCount, err
+}
+
+// verification is a message of a verify stream.
+type verification struct {
+	selection
+	hashes []byte
+}
+
+// writeVerifications sends messages until ctx ends, several per write if they are ready.
+func writeVerifications(ctx context.Context, stream *blockStream, messages <-chan verification) (err error) {
+	for err == nil {
+		select {
+		case message := <-messages:
+			if err = stream.writeMessage(message.selection, message.hashes); err == nil && len(messages) == 0 {
+				err = stream.writer.Flush()
+			}
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+// hashBlocks shares the blocks, in ascending order, with concurrent calls.
+func (d *Delegation) hashBlocks(ctx context.Context, seed uint64, requests chan<- verification) error {
+	contents, pages := make([]byte, blockBytes), make([]uint32, 0, blockPages)
+	for {
+		block := d.nextBlock.Add(1) - 1
+		if block >= d.pages.GetWordCount() {
+			return nil
+		}
+		request := verification{selection: selection{block: block, mask: d.pages.GetWord(block)}}
+		if request.mask == 0 {
+			continue
+		}
+		err := d.copy.manager.runInCPUSlot(ctx, func() error {
+			err := d.copy.guest.Region.ReadPages(ctx, request.appendPages(pages), contents, readerThread)
+			request.hashes = make([]byte, 0, request.countPages()*hashBytes)
+			for content := range slices.Chunk(contents[:request.getSizeBytes()], memory.PageSize) {
+				request.hashes = binary.LittleEndian.AppendUint64(request.hashes, xxh3.HashSeed(content, seed))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		select {
+		case requests <- request:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// errLoaded ends the goroutines of a load that is complete.
+var errLoaded = errors.New("no delegated page is left")
+
+// readResults resolves the pages of each block that the target reports.
+func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) (installedCount int, err error) {
+	stall := time.AfterFunc(stallTimeout, func() { d.cancel(errStalled) })
+	defer stall.Stop()
+	pages := make([]uint32, 0, blockPages)
+	for sender.HasDelegatedPages() {
+		installed, _, err := stream.readMessage()
+		if err != nil {
+			return installedCount, err
+		}
+		if installed.block >= d.pages.GetWordCount() {
+			return installedCount, fmt.Errorf("result names block %d of %d", installed.block, d.pages.GetWordCount())
+		}
+		stall.Reset(stallTimeout)
+		installedCount += installed.countPages()
+		sender.ResolveDelegated(installed.appendPages(pages), true)
+		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {
+			sender.ResolveDelegated(rejected.appendPages(pages), false)
+			d.copy.markUnsent(rejected)
+		}
+	}
+	return installedCount, errLoaded
+}
+
+// EstimateHashBytes returns the bytes that the source sends in order to delegate pageBytes.
+func EstimateHashBytes(pageBytes int64) int64 { return pageBytes / memory.PageSize * hashBytes }

@@ -1,0 +1,160 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/memory"
+)
+
+const (
+	// maxSeparateRuns is the number of runs up to which separate writes are cheaper than reading
+	// and writing the whole block.
+	maxSeparateRuns = 3
+
+	truncationStepBytes = 64 << 20
+	truncationInterval  = 100 * time.Millisecond
+)
+
+// pageFile is the file of one copy. Its methods are safe for concurrent use. Concurrent writes to
+// one block may undo each other, which the hashes of a load detect.
+type pageFile struct {
+	fs        vfs.FS
+	path      string
+	pageCount uint32
+	// isDropped makes reads and writes fail while the file waits for its removal.
+	isDropped atomic.Bool
+
+	// mu is held for reading during I/O, and for writing to set file to nil.
+	mu   sync.RWMutex
+	file vfs.File
+}
+
+func resetDirectory(files vfs.FS, directory string) error {
+	if err := files.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	names, err := files.List(directory)
+	for _, name := range names {
+		err = errors.Join(err, files.RemoveAll(files.PathJoin(directory, name)))
+	}
+	return err
+}
+
+func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
+	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		if err := unix.Fchmod(int(descriptor), 0o600); err != nil {
+			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), file.Close(), files.Remove(path))
+		}
+		// The page cache would take the memory of guests, and its writeback would delay the syncs
+		// of disk replicas. A file system without direct I/O refuses the flag and still works.
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+	return &pageFile{fs: files, path: path, pageCount: pageCount, file: file}, nil
+}
+
+// newBlockBuffer returns blockBytes that are aligned for direct I/O.
+func newBlockBuffer() []byte {
+	buffer := make([]byte, blockBytes+memory.PageSize)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%memory.PageSize:][:blockBytes]
+}
+
+// removeFile frees a large file in steps until ctx ends, because freeing it at once delays the
+// syncs of other files by about 20 ms per GiB.
+func (f *pageFile) removeFile(ctx context.Context) error {
+	f.mu.Lock()
+	file := f.file
+	f.file = nil
+	f.mu.Unlock()
+	if info, err := file.Stat(); err == nil && file.Fd() != vfs.InvalidFd {
+		for size := info.Size() - truncationStepBytes; size > 0; size -= truncationStepBytes {
+			if unix.Ftruncate(int(file.Fd()), size) != nil || workqueue.Sleep(ctx, truncationInterval) != nil {
+				break
+			}
+		}
+	}
+	return errors.Join(file.Close(), f.fs.Remove(f.path))
+}
+
+// readRangeLocked reads zeros beyond the end of the file.
+func (f *pageFile) readRangeLocked(data []byte, offset int64) error {
+	length, err := f.file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		clear(data[length:])
+		return nil
+	}
+	return err
+}
+
+// readPages returns the contents of pages in a part of buffer, which is from newBlockBuffer. It
+// reads the pages in between too, because one request is faster than several.
+func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.file == nil || f.isDropped.Load() {
+		return nil, fmt.Errorf("read %s: %w", f.path, fs.ErrClosed)
+	}
+	if pages.mask == 0 {
+		return nil, nil
+	}
+	start, end := bits.TrailingZeros64(pages.mask)*memory.PageSize, bits.Len64(pages.mask)*memory.PageSize
+	if err := f.readRangeLocked(buffer[start:end], int64(pages.block)*blockBytes+int64(start)); err != nil {
+		return nil, err
+	}
+	end = start
+	for offset, length := range pages.iterateRuns() {
+		if offset != end {
+			copy(buffer[end:], buffer[offset:offset+length])
+		}
+		end += length
+	}
+	return buffer[start:end], nil
+}
+
+// writePages stores contents by way of buffer, which is from newBlockBuffer. A block with many
+// runs is written whole, which also keeps the file's extents long.
+func (f *pageFile) writePages(pages selection, contents, buffer []byte) error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.file == nil || f.isDropped.Load() {
+		return fmt.Errorf("write %s: %w", f.path, fs.ErrClosed)
+	}
+	blockOffset := int64(pages.block) * blockBytes
+	buffer = buffer[:min(blockBytes, int64(f.pageCount)*memory.PageSize-blockOffset)]
+	runCount := bits.OnesCount64(pages.mask &^ (pages.mask << 1))
+	isWhole := runCount > maxSeparateRuns || pages.countPages() > blockPages/2
+	if isWhole {
+		if err := f.readRangeLocked(buffer, blockOffset); err != nil {
+			return err
+		}
+	}
+	for offset, length := range pages.iterateRuns() {
+		contents = contents[copy(buffer[offset:offset+length], contents):]
+		if !isWhole {
+			if _, err := f.file.WriteAt(buffer[offset:offset+length], blockOffset+int64(offset)); err != nil {
+				return err
+			}
+		}
+	}
+	if !isWhole {
+		return nil
+	}
+	_, err := f.file.WriteAt(buffer, blockOffset)
+	return err
+}

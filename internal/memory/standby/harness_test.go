@@ -1,0 +1,306 @@
+package standby
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/blockstore"
+	"evac/internal/memory"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport/simnet"
+)
+
+const (
+	testLinkRate  = 4_000_000
+	testPageCount = 1000
+	testSizeBytes = testPageCount * memory.PageSize
+	testDirectory = "/standby"
+	// fillDuration covers the start delay, a maintenance interval and one first fill.
+	fillDuration = 12 * time.Second
+)
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testDisk is a Disk whose capacity is 20 guests.
+type testDisk struct{ usedBytes, syncLatency, usageCallCount atomic.Int64 }
+
+func (d *testDisk) GetSyncLatency() time.Duration { return time.Duration(d.syncLatency.Load()) }
+
+func (d *testDisk) GetUsage() blockstore.Usage {
+	d.usageCallCount.Add(1)
+	return blockstore.Usage{CapacityBytes: 20 * testSizeBytes, UsedBytes: d.usedBytes.Load()}
+}
+
+func (d *testDisk) ReserveSpace(sizeBytes int64) (func(), error) {
+	d.usedBytes.Add(sizeBytes)
+	return func() { d.usedBytes.Add(-sizeBytes) }, nil
+}
+
+type testHost struct {
+	*Manager
+	id     ids.HostID
+	engine *migration.Engine
+	link   *linksched.Scheduler
+	fs     *vfs.MemFS
+	disk   testDisk
+	// isDiskFailing fails reads and writes of files.
+	isDiskFailing atomic.Bool
+}
+
+// testCluster has hosts 1 to n, assigned to three zones in turn.
+type testCluster struct {
+	t          *testing.T
+	options    Options
+	network    *simnet.Network
+	members    *membership.Static
+	hosts      map[ids.HostID]*testHost
+	guestCount uint64
+}
+
+func runCluster(t *testing.T, hostCount ids.HostID, options Options, test func(*testing.T, *testCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{t: t, options: options, network: simnet.New(1), members: membership.NewStatic(), hosts: map[ids.HostID]*testHost{}}
+		t.Cleanup(c.network.Close)
+		for id := range hostCount {
+			c.startHost(id+1, vfs.NewCrashableMem())
+		}
+		test(t, c)
+	})
+}
+
+func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
+	host := &testHost{id: id, fs: fs, link: linksched.New(testLinkRate)}
+	c.t.Cleanup(host.link.Close)
+	peers, err := c.network.NewPacedTransport(id, host.link)
+	requireSuccess(c.t, err)
+	injectFailure := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if host.isDiskFailing.Load() && (operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileWriteAt) {
+			return errors.New("injected disk failure")
+		}
+		return nil
+	})
+	host.engine = migration.NewEngine(migration.Config{Transport: peers})
+	host.Manager, err = Start(Config{
+		Options: c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
+		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: testLinkRate}),
+		Ledger:  placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
+	})
+	requireSuccess(c.t, err)
+	c.t.Cleanup(host.Close)
+	c.hosts[id] = host
+}
+
+// selectOtherHost returns the lowest host that is not excluded.
+func (c *testCluster) selectOtherHost(excluded ...*testHost) *testHost {
+	for id := ids.HostID(1); ; id++ {
+		isExcluded := false
+		for _, host := range excluded {
+			isExcluded = isExcluded || host.id == id
+		}
+		if !isExcluded {
+			return c.hosts[id]
+		}
+	}
+}
+
+func (h *testHost) listFiles(t *testing.T) []string {
+	names, err := h.fs.List(testDirectory)
+	requireSuccess(t, err)
+	return names
+}
+
+// testGuest rewrites a tenth of its pages at random and keeps a reference copy of its memory.
+type testGuest struct {
+	*testCluster
+	vm        ids.VMID
+	epoch     ids.Epoch
+	host      *testHost
+	region    *memory.Region
+	copy      *Copy
+	reference []byte
+	random    *rand.Rand
+	stop      context.CancelFunc
+	writer    sync.WaitGroup
+}
+
+func (c *testCluster) bootGuest(host ids.HostID) *testGuest {
+	c.guestCount++
+	g := &testGuest{
+		testCluster: c, vm: ids.VMID(c.guestCount), host: c.hosts[host], region: c.createRegion(),
+		reference: make([]byte, testSizeBytes), random: rand.New(rand.NewPCG(c.guestCount, 0)),
+	}
+	for page := range testPageCount {
+		if page%16 != 1 {
+			requireSuccess(c.t, g.writePage(page))
+		}
+	}
+	g.trackMemory(nil)
+	g.resumeGuest()
+	c.t.Cleanup(func() {
+		g.copy.Close(false)
+		_ = g.region.Close()
+		g.pauseGuest()
+	})
+	return g
+}
+
+func (c *testCluster) createRegion() *memory.Region {
+	region := memory.NewSimulatedRegion(testSizeBytes)
+	c.t.Cleanup(func() { _ = region.Close() })
+	return region
+}
+
+func (g *testGuest) trackMemory(load *Load) {
+	publishHolder := func(context.Context, ids.HostID) error { return nil }
+	g.copy = g.host.TrackGuest(Guest{VM: g.vm, Name: g.vm.String(), Region: g.region, PublishHolder: publishHolder}, load)
+}
+
+// writePage makes every fourth page compressible.
+func (g *testGuest) writePage(page int) error {
+	content := g.reference[page*memory.PageSize:][:memory.PageSize]
+	for offset := 0; offset < len(content) && (page%4 != 0 || offset < len(content)/3); offset += 8 {
+		binary.LittleEndian.PutUint64(content[offset:], g.random.Uint64())
+	}
+	return g.region.WriteAsGuest(int64(page)*memory.PageSize, content)
+}
+
+func (g *testGuest) resumeGuest() {
+	ctx, cancel := context.WithCancel(context.Background())
+	g.stop = cancel
+	g.writer.Go(func() {
+		for ctx.Err() == nil && g.writePage(10*g.random.IntN(testPageCount/10)) == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
+func (g *testGuest) pauseGuest() {
+	g.stop()
+	g.writer.Wait()
+}
+
+func (g *testGuest) verifyMemory() {
+	g.t.Helper()
+	g.pauseGuest()
+	defer g.resumeGuest()
+	content := make([]byte, testSizeBytes)
+	requireSuccess(g.t, g.region.ReadAsGuest(0, content))
+	for page := range testPageCount {
+		if !bytes.Equal(content[page*memory.PageSize:][:memory.PageSize], g.reference[page*memory.PageSize:][:memory.PageSize]) {
+			g.t.Fatalf("page %d differs from its last write", page)
+		}
+	}
+}
+
+// waitUntilFilled returns the holder when it has the cold pages.
+func (g *testGuest) waitUntilFilled() *testHost {
+	g.t.Helper()
+	for start := time.Now(); g.copy.GetStatus().CurrentBytes < testSizeBytes*82/100; time.Sleep(time.Second) {
+		if time.Since(start) > 4*fillDuration {
+			g.t.Fatalf("status is %+v after %v", g.copy.GetStatus(), time.Since(start))
+		}
+	}
+	time.Sleep(time.Second)
+	return g.hosts[g.copy.GetStatus().Holder]
+}
+
+// testAttempt is one migration attempt whose load has begun.
+type testAttempt struct {
+	*testGuest
+	target       *testHost
+	targetRegion *memory.Region
+	receiver     *migration.Receiver
+	load         *Load
+	delegation   *Delegation
+	sender       *migration.Sender
+}
+
+func (g *testGuest) startAttempt(target *testHost) *testAttempt {
+	g.epoch++
+	key := migration.Key{VM: g.vm, Epoch: g.epoch}
+	a := &testAttempt{testGuest: g, target: target, targetRegion: g.createRegion(), delegation: g.copy.DelegatePages()}
+	a.receiver = target.engine.Receive(key, a.targetRegion)
+	a.load = target.AcceptLoad(key, a.targetRegion, a.receiver)
+	a.sender = g.host.engine.NewSender(key, target.id, g.region, migration.SenderOptions{DelegatedPages: a.delegation.GetPages()})
+	a.delegation.StartLoad(key, target.id, a.sender)
+	return a
+}
+
+func (a *testAttempt) closeAttempt() {
+	a.sender.Close()
+	a.delegation.Close()
+	a.load.Close()
+	a.receiver.Close()
+}
+
+func (a *testAttempt) waitUntilLoaded() {
+	for a.sender.HasDelegatedPages() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// finishAttempt verifies the memory on the target, and returns the fraction that the source sent.
+func (a *testAttempt) finishAttempt() float64 {
+	a.t.Helper()
+	ctx, cancel := context.WithTimeout(a.t.Context(), time.Minute)
+	defer cancel()
+	requireSuccess(a.t, a.sender.Precopy(ctx))
+	a.pauseGuest()
+	requireSuccess(a.t, a.sender.Finalize(ctx, nil))
+	_, err := a.receiver.WaitUntilResumable(ctx)
+	requireSuccess(a.t, err)
+	a.receiver.Activate()
+	sourceCopy, sourceRegion := a.copy, a.region
+	a.host, a.region = a.target, a.targetRegion
+	a.trackMemory(a.load)
+	trackedCopy := a.copy
+	a.t.Cleanup(func() { trackedCopy.Close(false) })
+	a.resumeGuest()
+	requireSuccess(a.t, a.sender.WaitUntilComplete(ctx))
+	a.closeAttempt()
+	sourceCopy.Close(true)
+	requireSuccess(a.t, sourceRegion.Close())
+	a.verifyMemory()
+	return float64(a.sender.GetProgress().SentBytes) / testSizeBytes
+}
+
+// migrateGuest lets the load end first, as a queued migration does.
+func (g *testGuest) migrateGuest(target *testHost) float64 {
+	g.t.Helper()
+	attempt := g.startAttempt(target)
+	attempt.waitUntilLoaded()
+	return attempt.finishAttempt()
+}
+
+// getStoredBytes returns the total length of the held files.
+func (h *testHost) getStoredBytes(t *testing.T) (sizeBytes int64) {
+	for _, name := range h.listFiles(t) {
+		info, err := h.fs.Stat(h.fs.PathJoin(testDirectory, name))
+		requireSuccess(t, err)
+		sizeBytes += info.Size()
+	}
+	return sizeBytes
+}

@@ -1,0 +1,180 @@
+package standby
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/memory"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+)
+
+// Load is the target's side of a Delegation.
+type Load struct {
+	manager   *Manager
+	key       migration.Key
+	receiver  *migration.Receiver
+	pageCount uint32
+	ctx       context.Context
+	cancel    context.CancelFunc
+	release   func()
+	// location is guarded by manager.mu. It is set when the source's stream arrives.
+	location location
+}
+
+// AcceptLoad lets the source of the migration of receiver delegate pages of region.
+func (m *Manager) AcceptLoad(key migration.Key, region *memory.Region, receiver *migration.Receiver) *Load {
+	l := &Load{manager: m, key: key, receiver: receiver, pageCount: region.GetPageCount(), release: m.yieldToMigration()}
+	l.ctx, l.cancel = context.WithCancel(m.ctx)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.loads[key] = l
+	return l
+}
+
+// Close ends the load without waiting for it: a closed Receiver refuses its pages.
+func (l *Load) Close() {
+	l.cancel()
+	l.release()
+	l.manager.mu.Lock()
+	defer l.manager.mu.Unlock()
+	if l.manager.loads[l.key] == l {
+		delete(l.manager.loads, l.key)
+	}
+}
+
+func (l *Load) getLocation() location {
+	if l == nil {
+		return location{}
+	}
+	l.manager.mu.Lock()
+	defer l.manager.mu.Unlock()
+	return l.location
+}
+
+// serveVerification runs a load. Any failure closes the stream, and the source sends the rest.
+func (m *Manager) serveVerification(stream *blockStream, header streamHeader) error {
+	m.mu.Lock()
+	l, ok := m.loads[header.Key]
+	if ok {
+		l.location = header.Location
+	}
+	m.mu.Unlock()
+	if !ok {
+		return fmt.Errorf("host is not the target of VM %s at epoch %d", header.Key.VM, header.Key.Epoch)
+	}
+	stream.pageCount = l.pageCount
+	group, ctx := errgroup.WithContext(l.ctx)
+	defer context.AfterFunc(ctx, stream.close)()
+	workerCount := m.getWorkerCount()
+	requests, results := make(chan verification, workerCount), make(chan verification, workerCount)
+	for range workerCount {
+		group.Go(func() error { return l.loadBlocks(ctx, header, requests, results) })
+	}
+	group.Go(func() error { return writeVerifications(ctx, stream, results) })
+	group.Go(func() error { return readVerifications(ctx, stream, requests) })
+	return group.Wait()
+}
+
+func readVerifications(ctx context.Context, stream *blockStream, requests chan<- verification) error {
+	for {
+		pages, hashes, err := stream.readMessage()
+		if err != nil {
+			return err
+		}
+		if len(hashes) != pages.countPages()*hashBytes {
+			return fmt.Errorf("block %d has %d bytes of hashes for %d pages", pages.block, len(hashes), pages.countPages())
+		}
+		select {
+		case requests <- verification{selection: pages, hashes: slices.Clone(hashes)}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// pageReader returns the contents of pages, which are valid until the next call.
+type pageReader func(pages selection) ([]byte, error)
+
+// openReader returns a reader for one goroutine, which holds its resources until ctx ends.
+func (l *Load) openReader(ctx context.Context, source location) (pageReader, error) {
+	m := l.manager
+	if source.Holder == m.config.Transport.GetHost() {
+		held, err := m.getHeldCopy(source.ID)
+		buffer := newBlockBuffer()
+		return func(pages selection) ([]byte, error) { return m.loadPages(ctx, held, pages, buffer) }, err
+	}
+	stream, err := m.openStream(ctx, source.Holder, fetchStream, linksched.ClassMigration, streamHeader{Location: source}, l.pageCount)
+	return func(pages selection) ([]byte, error) {
+		if err := stream.sendMessage(pages, nil); err != nil {
+			return nil, err
+		}
+		received, contents, err := stream.readContents()
+		if err != nil {
+			return nil, fmt.Errorf("fetch block %d from host %s: %w", pages.block, source.Holder, err)
+		}
+		if received != pages {
+			return nil, fmt.Errorf("holder sent block %d with mask %#x, expected block %d with mask %#x", received.block, received.mask, pages.block, pages.mask)
+		}
+		return contents, nil
+	}, err
+}
+
+func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-chan verification, results chan<- verification) error {
+	readPages, err := l.openReader(ctx, header.Location)
+	if err != nil {
+		return err
+	}
+	pages := make([]uint32, 0, blockPages)
+	for {
+		var request verification
+		select {
+		case request = <-requests:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		contents, err := readPages(request.selection)
+		if err != nil {
+			return err
+		}
+		var verified selection
+		err = l.manager.runInCPUSlot(ctx, func() error {
+			verified, contents = keepVerifiedPages(request, contents, header.Seed)
+			return l.receiver.InstallDelegated(verified.appendPages(pages), contents)
+		})
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		// The receiver refuses a block of which the source has sent a page itself.
+		if err != nil {
+			verified.mask = 0
+		}
+		select {
+		case results <- verification{selection: verified}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// keepVerifiedPages removes the pages with an unexpected hash from contents, in place.
+func keepVerifiedPages(request verification, contents []byte, seed uint64) (selection, []byte) {
+	verified, keptBytes := selection{block: request.block}, 0
+	for index, mask := 0, request.mask; mask != 0; index, mask = index+1, mask&(mask-1) {
+		content := contents[index*memory.PageSize:][:memory.PageSize]
+		if xxh3.HashSeed(content, seed) != binary.LittleEndian.Uint64(request.hashes[index*hashBytes:]) {
+			continue
+		}
+		if keptBytes != index*memory.PageSize {
+			copy(contents[keptBytes:], content)
+		}
+		verified.mask |= mask & -mask
+		keptBytes += memory.PageSize
+	}
+	return verified, contents[:keptBytes]
+}

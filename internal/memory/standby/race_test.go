@@ -1,0 +1,5 @@
+//go:build race
+
+package standby
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,286 @@
+// Package standby keeps the cold pages of each guest in a file on another host, so that only the
+// other pages cross the owner's link after a notice.
+//
+// # Roles
+//
+// The owner of a VM has a Copy, which knows the pages that are current on the holder and uploads
+// the others in linksched.ClassStandby. The first upload of a page is limited only by idle link,
+// processor and disk time. Later uploads share the host's refresh budget, least written pages first.
+//
+// The holder stores a copy as one sparse file with page n at offset n*4096, bypassing the page
+// cache. It reserves the VM's memory size on its disk. It removes the file when the owner asks,
+// when the owner has not renewed it for leaseDuration, when the disk is nearly full, when the
+// holder itself is leaving, and when its agent starts.
+//
+// In a migration the source has a Delegation and the target a Load. The source hashes each
+// current page in its own memory and sends the hash. The target reads the page from its own disk
+// or from the holder, compares the hash and installs the page. It then inherits the copy.
+//
+// # Invariants
+//
+//   - A standby page is installed only if its hash equals that of the source's page, read after
+//     the migration's dirty tracking began. Files, holders and the set of current pages are hints:
+//     an error in any of them costs time only. Nothing is synced, and nothing survives a restart.
+//   - The migration engine sends every page that the target has not confirmed.
+//
+// The owner's state is four bits per page: 2 MiB for 16 GiB. block.go has the message formats.
+package standby
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/blockstore"
+	"evac/internal/memory/migration"
+	"evac/internal/network/transport"
+)
+
+// DefaultRefreshBudget is the default of Options.RefreshBudget.
+const DefaultRefreshBudget = 0.01
+
+const (
+	// bytesPerWorker is the rate, in bytes per second, that one worker of a load is expected to
+	// sustain while it waits for a disk and a holder in turn.
+	bytesPerWorker = 128e6
+	minWorkerCount = 3
+	maxWorkerCount = 24
+
+	maxConcurrentWrites = 2
+	// quietDelay bridges the gaps between the migrations of one evacuation.
+	quietDelay = 2 * time.Second
+)
+
+var errClosed = errors.New("standby manager is closed")
+
+// Options are the operator's choices.
+type Options struct {
+	// Disabled hosts neither make nor hold copies, but still load them as a migration's target.
+	Disabled bool
+	// RefreshBudget is the fraction of the link that uploads of rewritten pages may use.
+	RefreshBudget float64
+	// SameZone prefers holders in the owner's zone, where traffic is not billed. It is off because
+	// revocations come in waves per zone, which then take holders along with owners. Turn it on
+	// where notices are independent or long enough for a full copy; see journal/standby-memory.md.
+	SameZone bool
+}
+
+// Disk is the disk that copies share with disk replicas; see blockstore.Store.
+type Disk interface {
+	GetSyncLatency() time.Duration
+	GetUsage() blockstore.Usage
+	ReserveSpace(sizeBytes int64) (release func(), err error)
+}
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	Options
+	FS        vfs.FS
+	Directory string
+	Transport *transport.Transport
+	Members   membership.Directory
+	Ledger    *placement.Ledger
+	Disks     Disk
+	Logger    *slog.Logger
+}
+
+// Manager is the owner, holder and target roles of one host. It is safe for concurrent use.
+type Manager struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks is added to under mu while ctx is live.
+	tasks sync.WaitGroup
+	// cpuSlots keeps loads from occupying every thread of the Go scheduler, which then polls the
+	// network so rarely that guest packets wait for hundreds of milliseconds.
+	cpuSlots chan struct{}
+	// writeSlots bounds the writes to held files that a sync of a disk replica can queue behind.
+	writeSlots chan struct{}
+	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
+	choiceSlot chan struct{}
+	probe      readProbe
+
+	sendThrottle, storeThrottle throttle
+
+	mu        sync.Mutex
+	isLeaving bool
+	copies    map[*Copy]struct{}
+	held      map[copyID]*heldCopy
+	// removingBytes counts the dropped copies whose space is still reserved.
+	removingBytes int64
+	// removals holds the dropped copies whose removal has not started, oldest first.
+	removals         []pendingRemoval
+	isRemoverRunning bool
+	// migrationCount counts the loads and fetch streams, and quietTime follows the last one's end.
+	migrationCount int
+	quietTime      time.Time
+	loads          map[migration.Key]*Load
+}
+
+// copyID identifies one file on one holder. It is random and never reused.
+type copyID uint64
+
+// location says where a copy is. The zero value means that there is none.
+type location struct {
+	Holder ids.HostID
+	ID     copyID
+}
+
+// Start removes the files of earlier runs and registers the handlers with the transport.
+func Start(config Config) (*Manager, error) {
+	if err := resetDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	m := &Manager{
+		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
+		sendThrottle: newThrottle(), storeThrottle: newThrottle(),
+		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	offerMethod.Handle(config.Transport, m.handleOffer)
+	createMethod.Handle(config.Transport, m.handleCreate)
+	renewMethod.Handle(config.Transport, m.handleRenew)
+	removeMethod.Handle(config.Transport, m.handleRemove)
+	m.handleStream(uploadStream, m.serveUpload)
+	m.handleStream(fetchStream, m.serveFetch)
+	m.handleStream(verifyStream, m.serveVerification)
+	if !config.Disabled {
+		m.startTask(m.runMaintenance)
+	}
+	return m, nil
+}
+
+// Close stops all transfers and removes the held files. Every Copy must have been closed.
+func (m *Manager) Close() {
+	m.mu.Lock()
+	m.cancel()
+	held := slices.Collect(maps.Values(m.held))
+	clear(m.held)
+	m.mu.Unlock()
+	m.tasks.Wait()
+	for _, removed := range held {
+		m.removeFile(removed)
+	}
+}
+
+// SetLeaving suspends uploads and gives up the held copies, because a host that is leaving needs
+// its link for its own VMs.
+func (m *Manager) SetLeaving(isLeaving bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isLeaving = isLeaving
+	if isLeaving {
+		for _, held := range m.held {
+			m.dropCopyLocked(held, "the host is leaving")
+		}
+	}
+}
+
+func (m *Manager) isHostLeaving() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.isLeaving
+}
+
+// yieldToMigration suspends the uploads from and to this host until release is called. Priority
+// alone is not enough: many streams of the lowest class still fill the link's queues and the disk.
+func (m *Manager) yieldToMigration() (release func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.migrationCount++
+	return sync.OnceFunc(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.migrationCount, m.quietTime = m.migrationCount-1, time.Now().Add(quietDelay)
+	})
+}
+
+// isYielding is true from an evacuee's reservation on, so that the uploads in flight have drained
+// when its migration begins.
+func (m *Manager) isYielding() bool {
+	if m.config.Ledger.IsExpectingDisplacedVM() {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.migrationCount > 0 || time.Now().Before(m.quietTime)
+}
+
+// startTask runs task in a goroutine, unless the manager is closed.
+func (m *Manager) startTask(task func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() == nil {
+		m.tasks.Go(task)
+	}
+}
+
+// enterHandler makes Close wait for a call of tasks.Done. It fails if the manager is closed.
+func (m *Manager) enterHandler() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return errClosed
+	}
+	m.tasks.Add(1)
+	return nil
+}
+
+func (m *Manager) handleStream(name string, serve func(*blockStream, streamHeader) error) {
+	m.config.Transport.HandleStream(name, func(from ids.HostID, connection *transport.Stream) {
+		stream := newBlockStream(m.ctx, connection)
+		defer stream.close()
+		if m.enterHandler() != nil {
+			return
+		}
+		defer m.tasks.Done()
+		header, err := stream.readHeader()
+		if err == nil {
+			err = serve(stream, header)
+		}
+		if !isEndOfStream(err) && m.ctx.Err() == nil {
+			m.config.Logger.Debug("standby stream failed", "stream", name, "peer", from, "error", err)
+		}
+	})
+}
+
+// getLinkRate returns the link rate in bytes per second, or zero if the link is not paced.
+func (m *Manager) getLinkRate() int64 { return m.config.Transport.GetScheduler().GetRate() }
+
+// getWorkerCount returns the number of blocks that one load processes concurrently.
+func (m *Manager) getWorkerCount() int { return computeWorkerCount(m.getLinkRate()) }
+
+func computeWorkerCount(linkRate int64) int {
+	return min(max(int(linkRate/bytesPerWorker), minWorkerCount), maxWorkerCount)
+}
+
+// EstimateMaxLoadRate returns the bytes per second of a load from a disk that is no limit, between
+// hosts whose links have linkRate.
+func EstimateMaxLoadRate(linkRate int64) int64 {
+	return int64(computeWorkerCount(linkRate)) * bytesPerWorker
+}
+
+// runInCPUSlot returns the result of compute, or the cause of ctx if that ends first.
+func (m *Manager) runInCPUSlot(ctx context.Context, compute func() error) error {
+	select {
+	case m.cpuSlots <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// A goroutine that a channel wakes inherits the time slice of its waker. Yielding puts this one
+	// behind the goroutines that the network has made runnable.
+	runtime.Gosched()
+	defer func() { <-m.cpuSlots }()
+	return compute()
+}

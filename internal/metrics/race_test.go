@@ -1,5 +1,0 @@
-//go:build race
-
-package metrics
-
-import _ "evac/internal/racetest"

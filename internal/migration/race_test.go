@@ -1,7 +1,0 @@
-//go:build race
-
-package migration
-
-import _ "evac/internal/racetest"
-
-func init() { isRaceBuild = true }

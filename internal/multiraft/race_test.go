@@ -1,5 +1,0 @@
-//go:build race
-
-package multiraft
-
-import _ "evac/internal/racetest"

@@ -1,0 +1,139 @@
+package linksched
+
+import (
+	"cmp"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	// quantumDuration is the link time of one request, within the two limits below.
+	quantumDuration = 1500 * time.Microsecond
+	minQuantumBytes = 4 * segmentBytes
+	maxQuantumBytes = 256 << 10
+
+	// windowDuration is the link time that a sender may have in flight beyond two round trips. It
+	// covers the scheduling delays of both processes.
+	windowDuration = 8 * time.Millisecond
+	// defaultWindowBytes is the window of an unpaced flow and the limit for windowDuration.
+	defaultWindowBytes = 4 << 20
+	maxWindowBytes     = 32 << 20
+)
+
+// Flow is one direction of a stream. It has at most one pending request.
+type Flow struct {
+	scheduler *Scheduler
+	direction Direction
+	peer      ids.HostID
+	granted   chan struct{}
+
+	priority priority
+	// accountingClass replaces priority.class in the byte counters, unless it is nil.
+	accountingClass *Class
+	// The fields of the pending request. level is nil if there is none.
+	level        *level
+	requestBytes int
+	requestTime  time.Time
+}
+
+// Limits are the sizes that suit the current link rate, in payload bytes.
+type Limits struct {
+	// QuantumBytes is the largest amount to request at once.
+	QuantumBytes int
+	// WindowBytes is the largest amount of credit that the remote sender should hold.
+	WindowBytes int
+	// IsPaced is false if every request is granted at once and deducts nothing.
+	IsPaced bool
+}
+
+// NewFlow returns a flow of rank zero. A flow without a pending request needs no cleanup.
+func (s *Scheduler) NewFlow(direction Direction, peer ids.HostID, class Class) *Flow {
+	f := &Flow{scheduler: s, direction: direction, peer: peer, granted: make(chan struct{}, 1), priority: priority{class: class}}
+	if direction == Ingress {
+		f.priority.sender = peer
+	}
+	return f
+}
+
+func (f *Flow) isPacedLocked() bool { return f.scheduler.isPacing && f.priority.class.IsPaced() }
+
+// GetLimits returns the current limits of the flow.
+func (f *Flow) GetLimits() Limits {
+	s := f.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !f.isPacedLocked() {
+		return Limits{QuantumBytes: maxQuantumBytes, WindowBytes: defaultWindowBytes}
+	}
+	getBytes := func(duration time.Duration) int { return int(s.estimator.rate * duration.Seconds()) }
+	quantum := min(max(getBytes(quantumDuration)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
+	window := min(getBytes(windowDuration), defaultWindowBytes) + getBytes(2*s.paths.getBaseline(f.peer))
+	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, 3*quantum), maxWindowBytes), IsPaced: true}
+}
+
+// RequestBytes asks for wireBytes of the link. The returned channel receives one value when they
+// are granted. The caller must receive it or call CancelRequest before its next request.
+func (f *Flow) RequestBytes(wireBytes int) <-chan struct{} {
+	s := f.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !f.isPacedLocked() {
+		f.granted <- struct{}{}
+		return f.granted
+	}
+	now, b := time.Now(), &s.buckets[f.direction]
+	s.expireEstimateLocked(now)
+	f.requestBytes, f.requestTime = wireBytes, now
+	if f.direction == Egress && b.tryBypass(now, f.priority.class, wireBytes) {
+		f.granted <- struct{}{}
+	} else {
+		b.addWaiter(now, f)
+	}
+	return f.granted
+}
+
+// CancelRequest withdraws the pending request or discards its grant.
+func (f *Flow) CancelRequest() {
+	f.scheduler.mu.Lock()
+	defer f.scheduler.mu.Unlock()
+	f.scheduler.buckets[f.direction].removeWaiter(f)
+	select {
+	case <-f.granted:
+	default:
+	}
+}
+
+// SetPriority also applies to the pending request.
+func (f *Flow) SetPriority(class Class, rank int) {
+	f.scheduler.mu.Lock()
+	defer f.scheduler.mu.Unlock()
+	b := &f.scheduler.buckets[f.direction]
+	f.priority.class, f.priority.rank = class, rank
+	if !b.removeWaiter(f) {
+		return
+	}
+	if f.isPacedLocked() {
+		b.addWaiter(time.Now(), f)
+	} else {
+		f.granted <- struct{}{}
+	}
+}
+
+// SetAccountingClass counts later bytes under class, whatever the priority of the flow.
+func (f *Flow) SetAccountingClass(class Class) {
+	f.scheduler.mu.Lock()
+	defer f.scheduler.mu.Unlock()
+	f.accountingClass = &class
+}
+
+// RecordTransfer counts wireBytes that crossed the link, of which grantedBytes had been requested.
+func (f *Flow) RecordTransfer(wireBytes, grantedBytes int) {
+	f.scheduler.mu.Lock()
+	defer f.scheduler.mu.Unlock()
+	if !f.isPacedLocked() {
+		grantedBytes = 0
+	}
+	f.scheduler.counters[f.direction][*cmp.Or(f.accountingClass, &f.priority.class)] += int64(wireBytes)
+	f.scheduler.recordTransferLocked(f.direction, f.priority.class, f.peer, wireBytes, max(wireBytes-grantedBytes, 0))
+}

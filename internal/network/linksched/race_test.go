@@ -1,0 +1,5 @@
+//go:build race
+
+package linksched
+
+import _ "evac/internal/testing/racetest"

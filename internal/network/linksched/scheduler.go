@@ -1,0 +1,147 @@
+package linksched
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+// Direction is a direction of the local host's link.
+type Direction uint8
+
+// Egress is traffic that the local host sends, and Ingress is traffic that it receives.
+const (
+	Egress Direction = iota
+	Ingress
+)
+
+// Scheduler counts and paces the traffic of one host. It is safe for concurrent use.
+type Scheduler struct {
+	probeRequests chan ids.HostID
+
+	// mu guards the fields below and all flows.
+	mu              sync.Mutex
+	isPacing        bool // false for a rate of zero and after Close
+	buckets         [2]bucket
+	estimator       estimator
+	latencyDetector latencyDetector
+	paths           pathTable
+	probeTimer      *time.Timer // non-nil while paced traffic is active
+	probeRound      int
+	probeDueTime    time.Time
+	counters        [2][ClassCount]int64
+	sentPerPeer     map[ids.HostID]int64
+	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
+	preemptionCounts map[ids.HostID]int
+}
+
+// New returns a scheduler for a link of at most the given rate. Zero disables pacing.
+func New(linkBytesPerSecond int64) *Scheduler {
+	s := &Scheduler{
+		probeRequests:    make(chan ids.HostID, 64),
+		isPacing:         linkBytesPerSecond > 0,
+		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
+		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
+		sentPerPeer:      map[ids.HostID]int64{},
+		preemptionCounts: map[ids.HostID]int{},
+	}
+	s.latencyDetector.initialRate = s.estimator.rate
+	for direction := range s.buckets {
+		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}
+	}
+	return s
+}
+
+// RecordSent counts traffic that was sent without a grant and deducts it from the paced classes.
+func (s *Scheduler) RecordSent(class Class, peer ids.HostID, wireBytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters[Egress][class] += int64(wireBytes)
+	s.recordTransferLocked(Egress, class, peer, wireBytes, wireBytes)
+}
+
+// RecordReceived is RecordSent for received traffic.
+func (s *Scheduler) RecordReceived(class Class, wireBytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters[Ingress][class] += int64(wireBytes)
+	s.recordTransferLocked(Ingress, class, 0, wireBytes, wireBytes)
+}
+
+// recordTransferLocked charges the link with wireBytes, of which ungrantedBytes have not been
+// deducted yet. The caller updates the counter of the class.
+func (s *Scheduler) recordTransferLocked(direction Direction, class Class, peer ids.HostID, wireBytes, ungrantedBytes int) {
+	if direction == Egress {
+		s.sentPerPeer[peer] += int64(wireBytes)
+	}
+	if !s.isPacing {
+		return
+	}
+	now, ackBytes := time.Now(), estimateAckBytes(wireBytes)
+	s.buckets[direction].deductTokens(now, ungrantedBytes)
+	s.buckets[1-direction].deductTokens(now, ackBytes)
+	s.estimator.byteCounts[direction] += wireBytes
+	s.estimator.byteCounts[1-direction] += ackBytes
+	if class.IsPaced() {
+		s.estimator.pacedByteCount += wireBytes
+		s.startProbingLocked(now)
+	}
+	if peer != 0 && s.paths.claimBaselineProbe(now, peer) {
+		s.requestProbe(peer)
+	}
+}
+
+// GetRate returns the estimated link rate in wire bytes per second, or zero if it is unlimited.
+func (s *Scheduler) GetRate() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expireEstimateLocked(time.Now())
+	return int64(s.estimator.rate)
+}
+
+// GetAverageRate returns a moving average of GetRate over about a second. Plans should use it,
+// because GetRate oscillates while it is below the configured rate.
+func (s *Scheduler) GetAverageRate() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	s.expireEstimateLocked(now)
+	s.estimator.updateAverage(now)
+	return int64(s.estimator.averageRate)
+}
+
+// GetSentBytes returns the wire bytes sent in the class.
+func (s *Scheduler) GetSentBytes(class Class) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counters[Egress][class]
+}
+
+// GetReceivedBytes returns the wire bytes received in the class.
+func (s *Scheduler) GetReceivedBytes(class Class) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counters[Ingress][class]
+}
+
+// GetSentBytesByPeer returns the wire bytes sent to each peer.
+func (s *Scheduler) GetSentBytesByPeer() map[ids.HostID]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.sentPerPeer)
+}
+
+// Close stops the timers and grants all pending and later requests at once.
+func (s *Scheduler) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isPacing = false
+	if s.probeTimer != nil {
+		s.probeTimer.Stop()
+	}
+	for direction := range s.buckets {
+		s.buckets[direction].releaseWaiters()
+	}
+}

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"testing"
+
+	"evac/internal/network/pki"
+)
+
+func FuzzDecodedFrameEncodesToItsInput(f *testing.F) {
+	f.Add(append(frame{kind: frameRequest, value: 7, name: "echo", payload: []byte("ab")}.appendHeader(nil), "ab"...))
+	f.Add(bytes.Repeat([]byte{0xff}, 300))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := (&frameReader{source: bytes.NewReader(data)}).readFrame()
+		if encoded := append(decoded.appendHeader(nil), decoded.payload...); err == nil && !bytes.HasPrefix(data, encoded) {
+			t.Errorf("input %x encodes as %x", data, encoded)
+		}
+	})
+}
+
+func TestListenerRequiresClientCertificate(t *testing.T) {
+	authority, err := pki.CreateAuthority(pki.Settings{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server, err := New(Config{Host: 1, Address: netip.MustParseAddrPort("127.0.0.1:0"), Authority: authority})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	for _, hasCertificate := range []bool{true, false} {
+		config := authority.GetNodeTLSConfig(2)
+		config.ServerName, config.NextProtos = pki.GetNodeName(1), []string{peerProtocol}
+		if !hasCertificate {
+			config.GetClientCertificate = nil
+		}
+		socket, err := net.Dial("tcp", server.GetAddress().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn := newSecureConn(socket, config, tls.Client)
+		if err = conn.tls.Handshake(); err == nil {
+			err = conn.writeFrames(frame{kind: frameHello, payload: []byte(socket.LocalAddr().String())}, frame{kind: frameRequest, name: "unknown"})
+		}
+		if err == nil {
+			_, err = conn.readFrame()
+		}
+		if (err == nil) != hasCertificate {
+			t.Errorf("with certificate %t, the request ended with error %v", hasCertificate, err)
+		}
+		conn.Close()
+	}
+}

@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
+)
+
+const (
+	// connectTimeout limits the TCP handshake, which needs only the peer's kernel.
+	connectTimeout = 2 * time.Second
+	// handshakeTimeout limits the TLS handshake. It outlasts a short freeze of the peer's process.
+	handshakeTimeout = 6 * time.Second
+	// acceptRetryDelay follows an error of a listening socket, such as a lack of file descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxPendingHandshakes limits the inbound connections that are not authenticated yet.
+	maxPendingHandshakes = 1024
+)
+
+// dialPeer opens a connection and sends its first frame.
+func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind, name string, class linksched.Class) (*secureConn, error) {
+	socket, err := t.dialSocket(ctx, to)
+	if err != nil {
+		return nil, describeError(ErrUnreachable, to, err)
+	}
+	config := t.tlsConfig.Clone()
+	config.ServerName, config.NextProtos = pki.GetNodeName(to), []string{peerProtocol}
+	conn := newSecureConn(socket, config, tls.Client)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err = conn.tls.HandshakeContext(ctx); err == nil {
+		err = conn.writeFrames(frame{kind: kind, value: uint64(class), name: name, payload: []byte(t.config.Address.String())})
+	}
+	if err != nil {
+		conn.Close()
+		return nil, describeError(ErrUnreachable, to, err)
+	}
+	return conn, nil
+}
+
+// dialSocket returns an in-memory connection for the local host.
+func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, error) {
+	if to == t.config.Host {
+		dialerEnd, acceptorEnd := net.Pipe()
+		if !t.startGoroutine(func() { t.serveSocket(acceptorEnd, func() {}) }) {
+			return nil, ErrClosed
+		}
+		return dialerEnd, nil
+	}
+	address, ok := t.resolveAddress(to)
+	if !ok {
+		return nil, errors.New("its address is unknown")
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return t.config.Network.Dial(ctx, address)
+}
+
+// describeError wraps only sentinel. If it wrapped cause, an internal timeout or io.EOF would be
+// mistaken for the end of the caller's context or of a stream.
+func describeError(sentinel error, peer ids.HostID, cause error) error {
+	return fmt.Errorf("%w: host %s: %s", sentinel, peer, cause.Error())
+}
+
+func (t *Transport) acceptConnections() {
+	pendingHandshakes := make(semaphore, maxPendingHandshakes)
+	for {
+		socket, err := t.listener.Accept()
+		if err != nil {
+			if !t.waitAfterSocketError("accept", err) {
+				return
+			}
+			continue
+		}
+		select {
+		case pendingHandshakes <- struct{}{}:
+		default:
+			socket.Close()
+			continue
+		}
+		t.goroutines.Go(func() { t.serveSocket(socket, pendingHandshakes.release) })
+	}
+}
+
+func (t *Transport) serveSocket(socket net.Conn, onHandshakeEnd func()) {
+	conn := newSecureConn(socket, t.tlsConfig, tls.Server)
+	from, hello, err := t.authenticatePeer(conn)
+	onHandshakeEnd()
+	if err == nil && from != 0 {
+		err = t.servePeer(conn, from, hello)
+	}
+	if err != nil {
+		conn.Close()
+		t.config.Logger.Debug("inbound connection ended", "address", socket.RemoteAddr(), "error", err)
+	}
+}
+
+// waitAfterSocketError reports whether the socket is still open.
+func (t *Transport) waitAfterSocketError(operation string, err error) bool {
+	if errors.Is(err, net.ErrClosed) {
+		return false
+	}
+	t.config.Logger.Warn("socket operation failed", "operation", operation, "error", err)
+	return workqueue.Sleep(t.ctx, acceptRetryDelay) == nil
+}
+
+// authenticatePeer returns the peer and its first frame. It serves a join request by itself and
+// then returns host zero.
+func (t *Transport) authenticatePeer(conn *secureConn) (ids.HostID, frame, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := conn.tls.Handshake(); err != nil {
+		return 0, frame{}, err
+	}
+	state := conn.tls.ConnectionState()
+	if state.NegotiatedProtocol == pki.JoinProtocol {
+		err := t.config.Authority.ServeJoin(conn.tls)
+		t.config.Logger.Info("served join request", "address", conn.socket.RemoteAddr(), "error", err)
+		conn.tls.Close()
+		return 0, frame{}, nil
+	}
+	if state.NegotiatedProtocol != peerProtocol {
+		return 0, frame{}, fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, peerProtocol)
+	}
+	from, err := pki.GetPeerHost(state)
+	if err != nil {
+		return 0, frame{}, err
+	}
+	if from == 0 {
+		return 0, frame{}, errors.New("the peer certificate names host zero")
+	}
+	hello, err := conn.readFrame()
+	return from, hello, err
+}
+
+// servePeer returns nil if it passed the ownership of conn to a Stream.
+func (t *Transport) servePeer(conn *secureConn, from ids.HostID, hello frame) error {
+	class, err := parseClass(hello.value)
+	if err != nil {
+		return err
+	}
+	address, err := netip.ParseAddrPort(string(hello.payload))
+	if err != nil {
+		return fmt.Errorf("parse the listen address of host %s: %w", from, err)
+	}
+	if remote, ok := conn.socket.RemoteAddr().(*net.TCPAddr); ok && address.Addr().IsUnspecified() {
+		address = netip.AddrPortFrom(remote.AddrPort().Addr().Unmap(), address.Port())
+	}
+	t.learnAddress(from, address)
+	switch hello.kind {
+	case frameHello:
+		return t.serveCalls(t.newFrameConn(conn, from, class), from)
+	case frameOpenStream:
+		return t.acceptStream(conn, from, hello.name, class)
+	}
+	return fmt.Errorf("first frame of host %s has kind %d", from, hello.kind)
+}

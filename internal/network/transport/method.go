@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+)
+
+// Method is a typed remote procedure. Requests and responses are wire-encoded, and errors that
+// wrap a wire.NewError sentinel keep it for errors.Is.
+type Method[Request, Response any] struct {
+	Name  string
+	Class linksched.Class
+}
+
+type callHandler func(ctx context.Context, from ids.HostID, request []byte) ([]byte, error)
+
+// Call runs the method on host to, at most once. It returns when the handler does, the connection
+// fails or ctx ends. In the last two cases the handler's context ends too.
+func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to ids.HostID, request Request) (Response, error) {
+	response, err := t.callPeer(ctx, to, m.Name, m.Class, wire.Encode(request))
+	if err != nil {
+		var zero Response
+		return zero, err
+	}
+	return wire.Decode[Response](response)
+}
+
+// Handle registers or replaces the handler. Each call runs in its own goroutine.
+func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context.Context, from ids.HostID, request Request) (Response, error)) {
+	t.callHandlers.setHandler(m.Name, func(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
+		request, err := wire.Decode[Request](payload)
+		if err != nil {
+			return nil, fmt.Errorf("request of %s: %w", m.Name, err)
+		}
+		response, err := handler(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.Encode(response), nil
+	})
+}
+
+func (t *Transport) callPeer(ctx context.Context, to ids.HostID, name string, class linksched.Class, request []byte) ([]byte, error) {
+	if err := validateNameAndClass(name, class); err != nil {
+		return nil, err
+	}
+	if len(request) > MaxPayloadBytes {
+		return nil, fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, name, len(request), MaxPayloadBytes)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if to == t.config.Host {
+		return t.callLocalHandler(ctx, name, request)
+	}
+	connection := t.acquireConnection(connectionKey{to, class})
+	if connection == nil {
+		return nil, ErrClosed
+	}
+	defer connection.userCount.Add(-1)
+	return connection.callMethod(ctx, name, request)
+}
+
+// callLocalHandler has the semantics of a remote call: it does not wait for the handler after ctx
+// ends, and it converts errors.
+func (t *Transport) callLocalHandler(ctx context.Context, name string, request []byte) ([]byte, error) {
+	if t.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	handlerCtx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	result := make(chan frame, 1)
+	go func() {
+		result <- t.runHandler(handlerCtx, t.config.Host, frame{name: name, payload: request})
+	}()
+	select {
+	case response := <-result:
+		return decodeResponse(response)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-t.ctx.Done():
+		return nil, ErrClosed
+	}
+}
+
+// runHandler returns the frame that answers request.
+func (t *Transport) runHandler(ctx context.Context, from ids.HostID, request frame) frame {
+	handler, ok := t.callHandlers.getHandler(request.name)
+	if !ok {
+		return newErrorFrame(request.value, fmt.Errorf("%w %q on host %s", ErrUnknownMethod, request.name, t.config.Host))
+	}
+	response, err := handler(ctx, from, request.payload)
+	if len(response) > MaxPayloadBytes {
+		err = fmt.Errorf("%w: response of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(response), MaxPayloadBytes)
+	}
+	if err != nil {
+		return newErrorFrame(request.value, err)
+	}
+	return frame{kind: frameResponse, value: request.value, payload: response}
+}
+
+func newErrorFrame(callID uint64, err error) frame {
+	const maxMessageBytes = 64 << 10
+	converted := wire.ConvertError(err)
+	converted.Message = converted.Message[:min(len(converted.Message), maxMessageBytes)]
+	return frame{kind: frameError, value: callID, payload: wire.Encode(converted)}
+}
+
+func decodeResponse(response frame) ([]byte, error) {
+	switch response.kind {
+	case frameResponse:
+		return response.payload, nil
+	case frameError:
+		remoteError, err := wire.Decode[wire.Error](response.payload)
+		if err != nil {
+			return nil, err
+		}
+		return nil, &remoteError
+	}
+	return nil, fmt.Errorf("response frame has kind %d", response.kind)
+}
+
+// Send queues a copy of payload for the handler name on host to, in ClassControl. It never blocks.
+// The message is dropped if it is too large, the queue is full or the connection fails.
+func (t *Transport) Send(to ids.HostID, name string, payload []byte) {
+	if len(payload) > MaxPayloadBytes || len(name) > maxNameBytes {
+		t.config.Logger.Error("dropped oversized message", "name", name, "bytes", len(payload), "limit", MaxPayloadBytes)
+		return
+	}
+	message := frame{kind: frameMessage, name: name, payload: bytes.Clone(payload)}
+	if to == t.config.Host {
+		t.localMessages.tryPush(message)
+	} else if connection := t.acquireConnection(connectionKey{to, linksched.ClassControl}); connection != nil {
+		connection.queue.tryPush(message)
+		connection.userCount.Add(-1)
+	}
+}
+
+// HandleMessage registers or replaces a handler. It runs on the reader of the sender's connection,
+// so it must not block. It may retain payload. Messages without a handler are dropped.
+func (t *Transport) HandleMessage(name string, handler func(from ids.HostID, payload []byte)) {
+	t.messageHandlers.setHandler(name, handler)
+}
+
+func (t *Transport) dispatchMessage(from ids.HostID, message frame) {
+	if handler, ok := t.messageHandlers.getHandler(message.name); ok {
+		handler(from, message.payload)
+	}
+}
+
+func (t *Transport) deliverLocalMessages() {
+	var messages []frame
+	for {
+		select {
+		case <-t.localMessages.nonEmpty:
+		case <-t.ctx.Done():
+			return
+		}
+		messages = t.localMessages.takeFrames(messages)
+		for _, message := range messages {
+			t.dispatchMessage(t.config.Host, message)
+		}
+	}
+}

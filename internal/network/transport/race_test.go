@@ -1,0 +1,5 @@
+//go:build race
+
+package transport
+
+import _ "evac/internal/testing/racetest"

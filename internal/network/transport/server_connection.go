@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"evac/internal/base/ids"
+)
+
+// Limits on the running handlers of one connection. Further calls fail with ErrOverloaded.
+const (
+	maxRunningCalls        = 1 << 14
+	maxRunningRequestBytes = 512 << 20
+)
+
+// serverConnection is the accepting end of a multiplexed connection.
+type serverConnection struct {
+	transport *Transport
+	peer      ids.HostID
+	queue     *frameQueue
+
+	mu           sync.Mutex
+	calls        map[uint64]context.CancelFunc
+	requestBytes int
+}
+
+// serveCalls runs until conn fails and returns the error.
+func (t *Transport) serveCalls(conn frameConn, from ids.HostID) error {
+	s := &serverConnection{transport: t, peer: from, queue: newFrameQueue(), calls: map[uint64]context.CancelFunc{}}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	t.goroutines.Go(func() {
+		defer cancel()
+		s.writeResponses(ctx, conn)
+	})
+	for {
+		f, err := conn.readFrame()
+		if err != nil {
+			return err
+		}
+		switch f.kind {
+		case frameMessage:
+			t.dispatchMessage(from, f)
+		case frameRequest:
+			if err := s.startCall(ctx, f); err != nil {
+				s.queue.pushFrame(ctx, nil, newErrorFrame(f.value, err))
+			}
+		case frameCancel:
+			s.cancelCall(f.value)
+		case framePing:
+		default:
+			return fmt.Errorf("host %s sent frame kind %d on a multiplexed connection", from, f.kind)
+		}
+	}
+}
+
+func (s *serverConnection) startCall(ctx context.Context, request frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.calls[request.value] != nil {
+		return fmt.Errorf("call ID %d is in use", request.value)
+	}
+	if len(s.calls) >= maxRunningCalls || s.requestBytes >= maxRunningRequestBytes {
+		return fmt.Errorf("%w: host %s runs %d calls with %d request bytes", ErrOverloaded, s.transport.config.Host, len(s.calls), s.requestBytes)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	s.calls[request.value] = cancel
+	s.requestBytes += len(request.payload)
+	go func() {
+		defer cancel()
+		if response := s.transport.runHandler(ctx, s.peer, request); ctx.Err() == nil {
+			s.queue.pushFrame(ctx, nil, response)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.calls, request.value)
+		s.requestBytes -= len(request.payload)
+	}()
+	return nil
+}
+
+func (s *serverConnection) cancelCall(callID uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cancel := s.calls[callID]; cancel != nil {
+		cancel()
+	}
+}
+
+func (s *serverConnection) writeResponses(ctx context.Context, conn frameConn) {
+	var frames []frame
+	for {
+		select {
+		case <-s.queue.nonEmpty:
+		case <-ctx.Done():
+			return
+		}
+		if frames = s.queue.takeFrames(frames); len(frames) > 0 && conn.writeFrames(frames...) != nil {
+			return
+		}
+		clear(frames)
+	}
+}

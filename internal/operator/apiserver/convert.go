@@ -1,0 +1,162 @@
+package apiserver
+
+import (
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
+	"evac/internal/network/linksched"
+)
+
+// getHostName returns the ID of a host that gossip has forgotten.
+func (s *Server) getHostName(host ids.HostID) string {
+	if host == 0 {
+		return ""
+	}
+	if member, ok := s.Members.GetMember(host); ok {
+		return member.Name
+	}
+	return host.String()
+}
+
+func (s *Server) listHostNames(hosts []ids.HostID) []string {
+	names := make([]string, len(hosts))
+	for index, host := range hosts {
+		names[index] = s.getHostName(host)
+	}
+	return names
+}
+
+func formatBootID(bootID ids.BootID) string {
+	if bootID == 0 {
+		return ""
+	}
+	return bootID.String()
+}
+
+func getVMState(summary catalog.Summary) evacv1.VMState {
+	switch record := summary.Record; {
+	case record.Intent == vmrecord.IntentDeleted:
+		return evacv1.VMState_VM_STATE_DELETING
+	case summary.DiskLost:
+		return evacv1.VMState_VM_STATE_DISK_LOST
+	case record.Intent == vmrecord.IntentStopped && record.HasOwner():
+		return evacv1.VMState_VM_STATE_STOPPING
+	case record.Intent == vmrecord.IntentStopped:
+		return evacv1.VMState_VM_STATE_STOPPED
+	case !record.HasOwner():
+		return evacv1.VMState_VM_STATE_PENDING
+	case !record.Booted:
+		return evacv1.VMState_VM_STATE_STARTING
+	case record.Migration != nil || record.PageSource.Host != 0:
+		return evacv1.VMState_VM_STATE_MIGRATING
+	}
+	return evacv1.VMState_VM_STATE_RUNNING
+}
+
+func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
+	record, spec := summary.Record, summary.Record.Spec
+	vm := &evacv1.VM{
+		Id: record.ID.String(),
+		Spec: &evacv1.VMSpec{
+			Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
+			Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
+		},
+		Address: record.Address.String(), State: getVMState(summary), StateReason: record.WaitReason,
+		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: formatBootID(record.BootID),
+		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),
+		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
+	}
+	if record.Migration != nil {
+		vm.MigrationTarget = record.Migration.Target.Name
+	}
+	for _, replica := range summary.DiskReplicas {
+		member, _ := s.Members.GetMember(replica.Host)
+		vm.DiskReplicas = append(vm.DiskReplicas, &evacv1.DiskReplica{Host: s.getHostName(replica.Host), Zone: member.Zone, Complete: replica.Complete})
+	}
+	return vm
+}
+
+func (s *Server) convertGroup(kind ids.GroupKind, info multiraft.GroupInfo) *evacv1.Group {
+	return &evacv1.Group{Kind: kind.String(), Leader: s.getHostName(info.Leader), Voters: s.listHostNames(info.Voters), Learners: s.listHostNames(info.Learners)}
+}
+
+func convertEvent(event catalog.Event) *evacv1.Event {
+	return &evacv1.Event{
+		Time: timestamppb.New(event.Time), Type: string(event.Type), Vm: event.VM, Host: event.Host, PreviousHost: event.PreviousHost,
+		Cause: string(event.Cause), Message: event.Message, Epoch: uint64(event.Epoch), BootId: formatBootID(event.BootID),
+	}
+}
+
+func getHostState(report hostReport) evacv1.HostState {
+	switch {
+	case !report.isReachable:
+		return evacv1.HostState_HOST_STATE_UNREACHABLE
+	case report.status.Revoked:
+		return evacv1.HostState_HOST_STATE_REVOKED
+	case report.status.Draining:
+		return evacv1.HostState_HOST_STATE_DRAINING
+	case report.status.Cordoned:
+		return evacv1.HostState_HOST_STATE_CORDONED
+	}
+	return evacv1.HostState_HOST_STATE_READY
+}
+
+func convertHost(report hostReport) *evacv1.Host {
+	member, status := report.member, report.status
+	host := &evacv1.Host{
+		Id: member.ID.String(), Name: member.Name, Zone: member.Zone, Role: member.Role.String(), Address: member.Address.String(),
+		State: getHostState(report), MemoryBytes: member.MemoryBytes, DiskBytes: member.DiskBytes, LinkBytesPerSecond: member.LinkBytesPerSecond,
+	}
+	if member.Role != membership.RoleAgent {
+		return host
+	}
+	if host.Lifecycle = "spot"; member.OnDemand {
+		host.Lifecycle = "on-demand"
+	}
+	if !report.isReachable {
+		return host
+	}
+	host.MemoryUsedBytes, host.MemoryReserveBytes, host.DiskUsedBytes = status.Load.Memory.UsedBytes, status.Load.Memory.ReserveBytes, status.Load.DiskUsedBytes
+	host.VmCount, host.DiskReplicaCount = int32(status.VMCount), int32(status.DiskReplicaCount)
+	host.RaftReplicaCount, host.RaftLeaderCount = int32(status.RaftReplicaCount), int32(status.RaftLeaderCount)
+	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)
+	host.VmsEvacuated, host.Released = status.VMsEvacuated, status.Released
+	if status.Revoked {
+		host.TimeToDeadline = durationpb.New(status.TimeToDeadline)
+	}
+	for _, migration := range status.Migrations {
+		host.Migrations = append(host.Migrations, &evacv1.Migration{
+			Vm: migration.VM, Source: migration.Source.Name, Target: migration.Target.Name, Phase: evacv1.MigrationPhase(migration.Phase),
+			Epoch: uint64(migration.Epoch), SentBytes: migration.SentBytes, RemainingBytes: migration.RemainingBytes, Held: migration.Held,
+		})
+	}
+	return host
+}
+
+func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
+	if detail == nil {
+		return nil
+	}
+	sent := detail.SentBytes
+	converted := &evacv1.HostDetail{
+		DiskReplicas: detail.DiskReplicas, StandbyCopies: detail.StandbyCopies,
+		MigrationBytes: sent[linksched.ClassMigration], StandbyBytes: sent[linksched.ClassStandby],
+		DiskRepairBytes: sent[linksched.ClassUrgentRepair] + sent[linksched.ClassRepair], ControlBytes: sent[linksched.ClassControl],
+		GuestIoBytes: sent[linksched.ClassGuestIO], CrossZoneBytes: detail.CrossZoneBytes, StaleWritesRejected: detail.StaleWritesRejected,
+		RaftMessagesSent: detail.RaftMessagesSent, CommitLatencyP99: durationpb.New(detail.CommitLatencyCounts.GetQuantileBound(0.99)),
+		CommitLatencyCounts: detail.CommitLatencyCounts, ElectionCount: detail.ElectionCount,
+	}
+	for _, instance := range detail.Instances {
+		converted.Instances = append(converted.Instances, &evacv1.Instance{
+			Vm: instance.VM, Epoch: uint64(instance.Epoch), Pid: int32(instance.PID), MemoryBytes: instance.MemoryBytes, Running: instance.Running,
+		})
+	}
+	return converted
+}

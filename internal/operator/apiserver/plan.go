@@ -1,0 +1,106 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/control/hostcontrol"
+)
+
+// PlanEvacuation implements the API call of the same name.
+func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuationRequest) (*evacv1.PlanEvacuationResponse, error) {
+	if err := validateNotice(request.Notice.AsDuration()); err != nil {
+		return nil, err
+	}
+	selected, err := s.selectAgents(request.Hosts, request.Zones)
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := s.getFleet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.Catalog.ListEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &evacv1.PlanEvacuationResponse{}
+	for _, report := range s.fetchReports(ctx, selected, hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}) {
+		if !report.isReachable {
+			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.member.Name)
+		}
+		status := report.status
+		response.Hosts = append(response.Hosts, &evacv1.HostPlan{
+			Host: report.member.Name, VmCount: int32(status.VMCount), TransferBytes: status.TransferBytes,
+			ProjectedEvacuationTime: durationpb.New(status.ProjectedTime), Slack: durationpb.New(status.Slack), VmsAtRisk: status.VMsAtRisk,
+		})
+	}
+	addRisks(response, selected, fleet, entries)
+	return response, nil
+}
+
+func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error) {
+	if len(names)+len(zones) == 0 {
+		return nil, newError(connect.CodeInvalidArgument, "name at least one host or zone")
+	}
+	for _, name := range names {
+		if _, err := s.findAgent(name); err != nil {
+			return nil, err
+		}
+	}
+	selected := slices.DeleteFunc(slices.Clone(s.Members.ListMembers()), func(member membership.Member) bool {
+		return member.Role != membership.RoleAgent || (!slices.Contains(names, member.Name) && !slices.Contains(zones, member.Zone))
+	})
+	for _, zone := range zones {
+		if !slices.ContainsFunc(selected, func(member membership.Member) bool { return member.Zone == zone }) {
+			return nil, newError(connect.CodeNotFound, "zone %.80q has no hosts; see evac host list", zone)
+		}
+	}
+	return selected, nil
+}
+
+// addRisks places the selected hosts' VMs as an evacuation would: by priority, largest first, each
+// on the host with the most free memory.
+func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Member, fleet []hostReport, entries []catalog.Entry) {
+	isSelected, isSurvivor := map[ids.HostID]bool{}, map[ids.HostID]bool{}
+	for _, member := range selected {
+		isSelected[member.ID] = true
+	}
+	freeBytes := []int64{0}
+	for _, report := range fleet {
+		status := report.status
+		if report.member.Role == membership.RoleAgent && report.isReachable && !isSelected[report.member.ID] && !status.Revoked && !status.Draining {
+			isSurvivor[report.member.ID] = true
+			if !status.Cordoned {
+				freeBytes = append(freeBytes, status.Load.Memory.GetAvailableBytes(true))
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b catalog.Entry) int {
+		first, second := a.Record.Spec, b.Record.Spec
+		return cmp.Or(cmp.Compare(second.Priority, first.Priority), cmp.Compare(second.MemoryBytes, first.MemoryBytes), cmp.Compare(first.Name, second.Name))
+	})
+	for _, entry := range entries {
+		spec := entry.Record.Spec
+		if !slices.ContainsFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool { return isSurvivor[host] }) {
+			response.DisksAtRisk = append(response.DisksAtRisk, spec.Name)
+		}
+		if !isSelected[entry.Record.Owner.Host] {
+			continue
+		}
+		if index := slices.Index(freeBytes, slices.Max(freeBytes)); freeBytes[index] >= spec.MemoryBytes {
+			freeBytes[index] -= spec.MemoryBytes
+		} else {
+			response.MissingMemoryBytes += spec.MemoryBytes
+			response.VmsWithoutCapacity = append(response.VmsWithoutCapacity, spec.Name)
+		}
+	}
+}

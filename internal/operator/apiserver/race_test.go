@@ -1,0 +1,5 @@
+//go:build race
+
+package apiserver
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,148 @@
+// Package apiserver implements the public API on one agent. It keeps no state of its own beyond a
+// short-lived cache of the hosts' statuses.
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/base/failpoint"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/provision"
+	"evac/internal/control/supervisor"
+	"evac/internal/disk/blockstore"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
+	"evac/internal/vm/driver"
+)
+
+const (
+	maxRequestBytes = 1 << 20
+	// requestTimeout bounds every call but those that wait for a migration or a recovery.
+	requestTimeout = 30 * time.Second
+	// readTimeout bounds a read of one group.
+	readTimeout = 5 * time.Second
+)
+
+// Config holds the server's dependencies.
+type Config struct {
+	Authority   *pki.Authority
+	Transport   *transport.Transport
+	Members     membership.Directory
+	Groups      *multiraft.Node
+	Catalog     *catalog.Client
+	Provisioner *provision.Provisioner
+	Drivers     map[string]driver.Driver
+	// Failpoints is nil unless failpoints are enabled.
+	Failpoints *failpoint.Set
+}
+
+// Server implements evacv1connect.EvacServiceHandler.
+type Server struct {
+	Config
+	fleet          fleetCache
+	refusalLimiter *rate.Limiter
+}
+
+// New returns a server.
+func New(config Config) *Server {
+	return &Server{Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}, refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst)}
+}
+
+// NewHandler returns the path prefix and the authenticating HTTP handler of the API.
+func (s *Server) NewHandler() (string, http.Handler) {
+	return evacv1connect.NewEvacServiceHandler(s,
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(4096),
+		connect.WithInterceptors(streamInterceptor{s.interceptCall, s.authorizeCall}))
+}
+
+func (s *Server) authorizeCall(header http.Header, spec connect.Spec) error {
+	token, _ := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
+	role, err := s.Authority.VerifyBearerToken(token)
+	if err != nil {
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the Authorization header needs a valid bearer token: %w", err))
+	}
+	if role != pki.RoleAdmin && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects {
+		return connect.NewError(connect.CodePermissionDenied, errors.New("this call needs admin credentials"))
+	}
+	return nil
+}
+
+func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := s.authorizeCall(request.Header(), request.Spec()); err != nil {
+			return nil, err
+		}
+		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+		}
+		response, err := next(ctx, request)
+		return response, convertError(err)
+	}
+}
+
+var errHostNotFound = errors.New("no such host")
+
+var errorCodes = []struct {
+	class error
+	code  connect.Code
+}{
+	{vmrecord.ErrInvalidSpec, connect.CodeInvalidArgument},
+	{catalog.ErrNotFound, connect.CodeNotFound},
+	{errHostNotFound, connect.CodeNotFound},
+	{provision.ErrExists, connect.CodeAlreadyExists},
+	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
+	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},
+	{catalog.ErrNoAddresses, connect.CodeResourceExhausted},
+	{supervisor.ErrAborted, connect.CodeAborted},
+	{supervisor.ErrBusy, connect.CodeFailedPrecondition},
+	{vmrecord.ErrConflict, connect.CodeFailedPrecondition},
+}
+
+// convertError classifies what is not the caller's fault as UNAVAILABLE: a host or a group did
+// not answer, and the call may or may not have taken effect.
+func convertError(err error) error {
+	if _, ok := errors.AsType[*connect.Error](err); ok || err == nil {
+		return err
+	}
+	for _, entry := range errorCodes {
+		if errors.Is(err, entry.class) {
+			return connect.NewError(entry.code, err)
+		}
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// SetFailpoint implements the API call of the same name.
+func (s *Server) SetFailpoint(_ context.Context, request *evacv1.SetFailpointRequest) (*evacv1.SetFailpointResponse, error) {
+	if s.Failpoints == nil {
+		return nil, newError(connect.CodeFailedPrecondition, "the agent was not started with --enable-failpoints")
+	}
+	var rule *failpoint.Rule
+	if request.Armed {
+		rule = &failpoint.Rule{VM: request.Vm, TargetHosts: request.TargetHosts, MaxHold: request.MaxHold.AsDuration()}
+	}
+	if err := s.Failpoints.Configure(failpoint.Name(request.Name), rule); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return &evacv1.SetFailpointResponse{}, nil
+}

@@ -1,0 +1,155 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/format/wire"
+)
+
+// shardTimeout is how long GetStatus waits for a catalog shard before it counts it as unavailable.
+const shardTimeout = 3 * time.Second
+
+type shardReport struct {
+	isAvailable bool
+	voters      []ids.HostID
+	entries     []catalog.Entry
+}
+
+func (s *Server) fetchShard(ctx context.Context, shard catalog.Shard) shardReport {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	info, err := s.Groups.GetGroupInfo(ctx, shard.GetGroup())
+	if err != nil {
+		return shardReport{}
+	}
+	entries, err := s.Catalog.ListShardEntries(ctx, shard)
+	return shardReport{isAvailable: err == nil, voters: info.Voters, entries: entries}
+}
+
+// fleetHealth says which agents can be relied on.
+type fleetHealth struct {
+	// staying holds the reachable agents that are not leaving.
+	staying map[ids.HostID]membership.Member
+	// openCount counts those that also accept new replicas.
+	openCount int
+}
+
+func (h fleetHealth) isShort(hosts []ids.HostID, targetCount int) bool {
+	healthyCount := len(slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool { return h.staying[host].ID == 0 }))
+	return healthyCount < min(targetCount, h.openCount)
+}
+
+// GetStatus implements the API call of the same name.
+func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error) {
+	var shards [catalog.ShardCount]shardReport
+	var reads sync.WaitGroup
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		reads.Go(func() { shards[shard] = s.fetchShard(ctx, shard) })
+	}
+	reports, err := s.getFleet(ctx)
+	reads.Wait()
+	if err != nil {
+		return nil, err
+	}
+	status := &evacv1.GetStatusResponse{
+		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount,
+		HostCounts: map[string]int32{}, VmCounts: map[string]int32{},
+	}
+	health := addHosts(status, reports)
+	for _, shard := range shards {
+		if !shard.isAvailable {
+			continue
+		}
+		status.AvailableCatalogShardCount++
+		if health.isShort(shard.voters, catalog.VoterCount) {
+			status.DegradedCatalogShardCount++
+		}
+		for _, entry := range shard.entries {
+			s.addVM(status, entry.Summary, health)
+		}
+	}
+	slices.Sort(status.DegradedDisks)
+	slices.Sort(status.DegradedGroups)
+	return status, nil
+}
+
+func formatState(state, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(state, prefix))
+}
+
+func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealth {
+	health := fleetHealth{staying: map[ids.HostID]membership.Member{}}
+	for _, report := range reports {
+		state := getHostState(report)
+		if report.member.Role == membership.RoleGateway {
+			if report.isReachable {
+				status.GatewayCount++
+			}
+			continue
+		}
+		status.HostCounts[formatState(state.String(), "HOST_STATE_")]++
+		load := report.status.Load
+		status.MemoryBytes += load.Memory.CapacityBytes
+		status.MemoryUsedBytes += load.Memory.UsedBytes
+		status.DiskBytes += load.DiskBytes
+		status.DiskUsedBytes += load.DiskUsedBytes
+		if state == evacv1.HostState_HOST_STATE_READY {
+			health.openCount++
+		}
+		if state == evacv1.HostState_HOST_STATE_READY || state == evacv1.HostState_HOST_STATE_CORDONED {
+			health.staying[report.member.ID] = report.member
+		}
+	}
+	return health
+}
+
+func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary, health fleetHealth) {
+	name, completeHosts := summary.Record.Spec.Name, summary.ListCompleteHosts()
+	status.VmCounts[formatState(getVMState(summary).String(), "VM_STATE_")]++
+	if health.isShort(completeHosts, placement.DiskReplicaCount) {
+		status.DegradedDisks = append(status.DegradedDisks, name)
+	}
+	if !summary.GroupsConverged || health.isShort(summary.Voters, s.Authority.GetSettings().GroupSize) {
+		status.DegradedGroups = append(status.DegradedGroups, name)
+	}
+	if !slices.ContainsFunc(completeHosts, func(host ids.HostID) bool { return health.staying[host].OnDemand }) {
+		status.SpotOnlyDiskCount++
+	}
+}
+
+// ListEvents implements the API call of the same name.
+func (s *Server) ListEvents(ctx context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
+	var cursor catalog.Cursor
+	if request.Cursor != "" {
+		data, err := base64.RawURLEncoding.DecodeString(request.Cursor)
+		if err == nil {
+			cursor, err = wire.Decode[catalog.Cursor](data)
+		}
+		if err != nil {
+			return nil, newError(connect.CodeInvalidArgument, "cursor %.40q is not the next_cursor of a response", request.Cursor)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	events, cursor, err := s.Catalog.ListEvents(ctx, request.Vm, cursor)
+	if err != nil {
+		return nil, err
+	}
+	response := &evacv1.ListEventsResponse{NextCursor: base64.RawURLEncoding.EncodeToString(wire.Encode(cursor))}
+	for _, event := range events {
+		response.Events = append(response.Events, convertEvent(event))
+	}
+	return response, nil
+}

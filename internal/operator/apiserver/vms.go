@@ -1,0 +1,306 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
+	"evac/internal/memory/migration"
+	"evac/internal/vm/driver"
+)
+
+const (
+	defaultDriver = "process"
+	// pollInterval is how often a call that waits for a VM reads its state.
+	pollInterval = 20 * time.Millisecond
+	// publishTimeout bounds the update of the catalog that lets a caller list its own change.
+	publishTimeout = time.Second
+)
+
+func (s *Server) parseSpec(message *evacv1.VMSpec) (vmrecord.Spec, error) {
+	spec := vmrecord.Spec{
+		Name: message.GetName(), MemoryBytes: message.GetMemoryBytes(), DiskBytes: message.GetDiskBytes(),
+		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
+		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(),
+	}
+	if err := spec.Validate(); err != nil {
+		return spec, err
+	}
+	spec.MemoryBytes, spec.DiskBytes = roundUpToBlock(spec.MemoryBytes), roundUpToBlock(spec.DiskBytes)
+	guestDriver, ok := s.Drivers[spec.Driver]
+	if !ok {
+		return spec, fmt.Errorf("%w: driver %.40q is not one of %v", vmrecord.ErrInvalidSpec, spec.Driver, slices.Sorted(maps.Keys(s.Drivers)))
+	}
+	if err := guestDriver.ValidateOptions(spec.MemoryBytes, spec.DriverOptions); err != nil {
+		return spec, fmt.Errorf("%w: %w", vmrecord.ErrInvalidSpec, err)
+	}
+	return spec, nil
+}
+
+func roundUpToBlock(byteCount int64) int64 {
+	return (byteCount + driver.BlockSize - 1) / driver.BlockSize * driver.BlockSize
+}
+
+// findVM returns the catalog entry of an acknowledged VM.
+func (s *Server) findVM(ctx context.Context, name string) (catalog.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	entry, err := s.Catalog.GetEntry(ctx, name)
+	if err == nil && entry.State != catalog.EntryActive {
+		err = fmt.Errorf("VM %q: %w", name, catalog.ErrNotFound)
+	}
+	return entry, err
+}
+
+// readVM returns the VM's entry with its current record.
+func (s *Server) readVM(ctx context.Context, name string) (catalog.Entry, error) {
+	entry, err := s.findVM(ctx, name)
+	if err != nil {
+		return entry, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, entry.Record.ID); err != nil {
+		return entry, fmt.Errorf("the group of VM %s does not answer; if most of its hosts are gone for good, run evac vm recover: %w", name, err)
+	}
+	return entry, nil
+}
+
+// convertAndPublish returns a VM that the caller has changed.
+func (s *Server) convertAndPublish(ctx context.Context, entry catalog.Entry) *evacv1.VM {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	_ = s.Catalog.PublishRecord(ctx, entry.Record) // The group's leader publishes it too.
+	return s.convertVM(entry.Summary)
+}
+
+// CreateVM implements the API call of the same name.
+func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) (*evacv1.CreateVMResponse, error) {
+	spec, err := s.parseSpec(request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	intent := vmrecord.IntentRunning
+	if request.Stopped {
+		intent = vmrecord.IntentStopped
+	}
+	entry, created, err := s.Provisioner.CreateVM(ctx, spec, intent)
+	if err != nil {
+		s.recordRefusal(ctx, spec, err)
+		return nil, err
+	}
+	return &evacv1.CreateVMResponse{Vm: s.convertVM(entry.Summary), Created: created}, nil
+}
+
+// GetVM implements the API call of the same name.
+func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
+	entry, err := s.readVM(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	reads.Go(func() {
+		if disk, err := diskrecord.Type.Read(ctx, s.Groups, entry.Record.ID); err == nil {
+			entry.SetDisk(disk)
+		}
+	})
+	vm := entry.Record.ID
+	kinds := []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
+	groups := make([]*evacv1.Group, len(kinds))
+	for index, kind := range kinds {
+		reads.Go(func() {
+			info, _ := s.Groups.GetGroupInfo(ctx, vm.GetGroup(kind)) // A group that does not answer shows no leader.
+			groups[index] = s.convertGroup(kind, info)
+		})
+	}
+	reads.Wait()
+	converted := s.convertVM(entry.Summary)
+	converted.Groups = groups
+	return &evacv1.GetVMResponse{Vm: converted}, nil
+}
+
+// ListVMs implements the API call of the same name.
+func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	entries, err := s.Catalog.ListEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &evacv1.ListVMsResponse{}
+	for _, entry := range entries {
+		if matchesFilter(entry.Summary, request) {
+			response.Vms = append(response.Vms, s.convertVM(entry.Summary))
+		}
+	}
+	slices.SortFunc(response.Vms, func(a, b *evacv1.VM) int { return strings.Compare(a.Spec.Name, b.Spec.Name) })
+	return response, nil
+}
+
+func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
+	for key, expected := range filter.Labels {
+		if value, ok := summary.Record.Spec.Labels[key]; !ok || value != expected {
+			return false
+		}
+	}
+	return (filter.Host == "" || filter.Host == summary.Record.Owner.Name) &&
+		(filter.State == evacv1.VMState_VM_STATE_UNSPECIFIED || filter.State == getVMState(summary))
+}
+
+// UpdateVM implements the API call of the same name.
+func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) (*evacv1.UpdateVMResponse, error) {
+	spec, err := s.parseSpec(request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.findVM(ctx, spec.Name)
+	if err != nil {
+		return nil, err
+	}
+	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(revision uint64) vmrecord.Command { return vmrecord.UpdateSpec(revision, spec) })
+	if err != nil {
+		return nil, err
+	}
+	return &evacv1.UpdateVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
+}
+
+// changeIntent returns when isSettled accepts the VM's record or the intent has changed again.
+func (s *Server) changeIntent(ctx context.Context, name string, intent vmrecord.Intent, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
+	entry, err := s.findVM(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	vm := entry.Record.ID
+	entry.Record, err = s.Provisioner.SetIntent(ctx, vm, intent)
+	for err == nil && entry.Record.Intent == intent && !isSettled(entry.Record) {
+		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
+			entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("VM %s: %w", name, err)
+	}
+	return s.convertAndPublish(ctx, entry), nil
+}
+
+// StartVM implements the API call of the same name.
+func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
+	vm, err := s.changeIntent(ctx, request.Name, vmrecord.IntentRunning, func(record vmrecord.Record) bool {
+		return record.Booted || record.WaitReason != "" || record.FailureCount > 0
+	})
+	return &evacv1.StartVMResponse{Vm: vm}, err
+}
+
+// StopVM implements the API call of the same name.
+func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
+	vm, err := s.changeIntent(ctx, request.Name, vmrecord.IntentStopped, func(record vmrecord.Record) bool { return !record.HasOwner() })
+	return &evacv1.StopVMResponse{Vm: vm}, err
+}
+
+// DeleteVM implements the API call of the same name. It returns when the name is free again.
+func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
+	entry, err := s.findVM(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	vm := entry.Record.ID
+	if _, err = s.Provisioner.SetIntent(ctx, vm, vmrecord.IntentDeleted); errors.Is(err, multiraft.ErrGroupNotFound) {
+		err = s.Provisioner.DestroyVM(ctx, request.Name, vm)
+	}
+	for err == nil && entry.Record.ID == vm {
+		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
+			entry, err = s.findVM(ctx, request.Name)
+		}
+	}
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return nil, fmt.Errorf("delete VM %s: %w", request.Name, err)
+	}
+	return &evacv1.DeleteVMResponse{}, nil
+}
+
+func (s *Server) readOwnedVM(ctx context.Context, name string) (catalog.Entry, migration.Key, error) {
+	entry, err := s.readVM(ctx, name)
+	if err == nil && !entry.Record.HasOwner() {
+		err = newError(connect.CodeFailedPrecondition, "VM %s is not running; see evac vm show %s", name, name)
+	}
+	return entry, migration.Key{VM: entry.Record.ID, Epoch: entry.Record.Epoch}, err
+}
+
+// MigrateVM implements the API call of the same name.
+func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest) (*evacv1.MigrateVMResponse, error) {
+	entry, key, err := s.readOwnedVM(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	migrateRequest := hostcontrol.MigrateRequest{Key: key}
+	if request.TargetHost != "" {
+		target, err := s.findAgent(request.TargetHost)
+		if err != nil {
+			return nil, err
+		}
+		if target.ID == entry.Record.Owner.Host {
+			return nil, newError(connect.CodeFailedPrecondition, "VM %s already runs on host %s", request.Name, target.Name)
+		}
+		migrateRequest.Target = target.ID
+	}
+	result, err := hostcontrol.MigrateMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, migrateRequest)
+	if err != nil {
+		return nil, err
+	}
+	if entry, err = s.readVM(ctx, request.Name); err != nil {
+		return nil, err
+	}
+	return &evacv1.MigrateVMResponse{
+		Vm: s.convertAndPublish(ctx, entry), Duration: durationpb.New(result.Duration),
+		Pause: durationpb.New(result.Pause), SentBytes: result.SentBytes,
+	}, nil
+}
+
+// CancelMigration implements the API call of the same name.
+func (s *Server) CancelMigration(ctx context.Context, request *evacv1.CancelMigrationRequest) (*evacv1.CancelMigrationResponse, error) {
+	entry, key, err := s.readOwnedVM(ctx, request.Name)
+	if err == nil {
+		_, err = hostcontrol.CancelMigrationMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, key)
+	}
+	return &evacv1.CancelMigrationResponse{}, err
+}
+
+// RecoverGroups implements the API call of the same name.
+func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*requestTimeout)
+	defer cancel()
+	var groups []ids.GroupID
+	var err error
+	if request.Vm == "" {
+		groups, err = s.Provisioner.RecoverCatalog(ctx)
+	} else {
+		var entry catalog.Entry
+		if entry, err = s.findVM(ctx, request.Vm); err == nil {
+			groups, err = s.Provisioner.RecoverVM(ctx, entry.Record.ID)
+		}
+	}
+	response := &evacv1.RecoverGroupsResponse{}
+	for _, group := range groups {
+		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
+	}
+	return response, err
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package dashboard
+
+import _ "evac/internal/testing/racetest"

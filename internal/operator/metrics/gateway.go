@@ -1,0 +1,52 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"evac/internal/route/gateway"
+)
+
+// Gateway is the Source of a gateway.
+type Gateway struct {
+	Name     string
+	GetStats func() gateway.Stats
+}
+
+// CheckReady implements Source.
+func (g Gateway) CheckReady(context.Context) error {
+	if g.GetStats().AgentCount == 0 {
+		return errors.New("the gateway knows no live agent")
+	}
+	return nil
+}
+
+// Collect implements Source.
+func (g Gateway) Collect(samples chan<- prometheus.Metric) {
+	stats := g.GetStats()
+	sendGauge(samples, "evac_gateway_info", "Constant 1.", 1, "host", g.Name)
+	sendGauge(samples, "evac_gateway_agents", "Agents that gossip reports alive.", stats.AgentCount)
+	sendGauge(samples, "evac_gateway_fence_blocked_agents", "Agents that reach the packet port but not the fence port.", stats.FenceBlockedAgentCount)
+	sendGauge(samples, "evac_gateway_leased_routes", "Routes with an owner and a valid lease.", stats.RouteCount)
+	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
+	sendCounter(samples, "evac_gateway_forwarded_bytes_total", "IP bytes forwarded in either direction.", stats.ForwardedBytes)
+	for kind, count := range map[string]int64{"packet": stats.StalePacketsRejected, "announcement": stats.StaleAnnouncementsRejected} {
+		sendStaleRejections(samples, kind, count)
+	}
+	for reason, count := range map[string]int64{
+		"unroutable": stats.UnroutablePackets, "invalid_packet": stats.InvalidPackets,
+		"invalid_datagram": stats.InvalidDatagrams, "send_failure": stats.SendFailures,
+	} {
+		sendDroppedPackets(samples, reason, count)
+	}
+}
+
+func sendStaleRejections(samples chan<- prometheus.Metric, kind string, count int64) {
+	sendCounter(samples, "evac_stale_rejections_total", "Operations of superseded owners that were fenced.", count, "kind", kind)
+}
+
+func sendDroppedPackets(samples chan<- prometheus.Metric, reason string, count int64) {
+	sendCounter(samples, "evac_dropped_packets_total", "Overlay packets that were dropped.", count, "reason", reason)
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package metrics
+
+import _ "evac/internal/testing/racetest"

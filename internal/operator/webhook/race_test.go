@@ -1,0 +1,5 @@
+//go:build race
+
+package webhook
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+const (
+	// fenceDelay is the time from the arrival of a fence until it is applied. It lets the source's last
+	// packets pass a gateway that is only slightly behind.
+	fenceDelay = 30 * time.Millisecond
+	// maxFenceLag is how long after a read of the fence socket packets may be forwarded.
+	maxFenceLag = 10 * time.Millisecond
+	// idleFenceInterval is the period at which a gateway without traffic reads the fence socket.
+	idleFenceInterval = time.Second
+)
+
+// fenceReader applies the announcements and redirects that arrive on the fence socket, which no
+// backlog of packets can delay or fill. Its methods are safe for concurrent use.
+type fenceReader struct {
+	table  *routelease.Table
+	probes *probeMonitor
+	// deadline is maxFenceLag after the start of the last complete read, or nil.
+	deadline atomic.Pointer[time.Time]
+
+	// mu guards the fields below.
+	mu       sync.Mutex
+	receiver *tunnel.Receiver
+	// pending holds the fences that are not due yet, without payloads and with the owner in From.
+	pending []tunnel.Message
+}
+
+// applyFences returns a deadline before which the table reflects every fence that has been in the
+// kernel for fenceDelay + maxFenceLag.
+func (r *fenceReader) applyFences() time.Time {
+	if deadline := r.deadline.Load(); deadline != nil && time.Until(*deadline) > maxFenceLag/2 {
+		return *deadline
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	start := time.Now()
+	r.receiver.ReceiveQueued(func(messages []tunnel.Message) {
+		for _, message := range messages {
+			if message.Kind == tunnel.KindProbe {
+				r.probes.resetAgent(message.From)
+			}
+			isFence := message.Kind == tunnel.KindAnnounce
+			if message.Kind == tunnel.KindRedirect {
+				message.From, isFence = message.GetRedirectOwner()
+			}
+			if message.Payload = nil; isFence {
+				r.pending = append(r.pending, message)
+			}
+		}
+	})
+	r.pending = slices.DeleteFunc(r.pending, func(fence tunnel.Message) bool {
+		isDue := time.Since(fence.ArrivalTime) >= fenceDelay
+		if isDue {
+			r.table.ObserveOwner(fence.VM, fence.From, fence.Epoch)
+		}
+		return isDue
+	})
+	deadline := start.Add(maxFenceLag)
+	r.deadline.Store(&deadline)
+	return deadline
+}
+
+// judgePacket is Table.ObserveOwner for a guest's packet, after the fences that are due.
+func (r *fenceReader) judgePacket(message tunnel.Message) (routelease.Route, routelease.Verdict) {
+	for {
+		deadline := r.applyFences()
+		if route, verdict := r.table.ObserveOwner(message.VM, message.From, message.Epoch); time.Until(deadline) > 0 {
+			return route, verdict
+		}
+	}
+}
+
+// runIdleReads keeps the fence socket from filling while no guest sends, until ctx ends.
+func (r *fenceReader) runIdleReads(ctx context.Context) {
+	for workqueue.Sleep(ctx, idleFenceInterval) == nil {
+		r.applyFences()
+	}
+}

@@ -1,0 +1,167 @@
+// Package gateway forwards IPv4 packets between a TUN device and the owner of each VM address, and
+// fences old owners by epoch.
+//
+// A gateway keeps no connection state and no durable routes. It finds agents by gossip and leases
+// its routes from them (package routelease), so gateways can be added, restarted and lost freely. A
+// packet without a valid route is held for up to 3 s, within 4 MiB per VM and 64 MiB per direction
+// and shard.
+// A packet with a stale epoch is dropped, counted and reported to its sender. Packets between VMs
+// pass the same checks without entering the kernel.
+//
+// A live migration waits for no gateway, so a gateway with a backlog can hold packets whose sender
+// has been superseded, ahead of the announcement. Each announcement therefore also goes to a fence
+// socket, which the gateway reads before it forwards. No packet of an older epoch passes later than
+// 40 ms after the announcement reached the kernel.
+//
+// The lease and the fences are checked for each packet immediately before its write to the device. User
+// space cannot make the check and the write atomic: a process that is stopped within those few
+// instructions completes that one write when it continues.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+// DefaultTUNName is used if Config.TUNName is empty.
+const DefaultTUNName = "evac0"
+
+// Config configures Run.
+type Config struct {
+	Name string
+	// DataDirectory holds the member cache.
+	DataDirectory string
+	Address       netip.AddrPort
+	Seeds         []string
+	Authority     *pki.Authority
+	TUNName       string
+	// OnStart, unless it is nil, is called when the gateway starts to forward.
+	OnStart func(getStats func() Stats)
+	Logger  *slog.Logger
+}
+
+// Stats counts events since the start of the process.
+type Stats struct {
+	// StalePacketsRejected are guest packets with an epoch below the highest known.
+	StalePacketsRejected int64
+	// StaleAnnouncementsRejected are the periodic ownership claims of stale owners.
+	StaleAnnouncementsRejected int64
+	// ForwardedPackets and ForwardedBytes count IP packets in both directions.
+	ForwardedPackets, ForwardedBytes int64
+	// UnroutablePackets were dropped from a hold queue by its time or size limit, or because
+	// their sender lost its epoch or its lease during the hold.
+	UnroutablePackets int64
+	// InvalidPackets were malformed or had another VM's source address.
+	InvalidPackets int64
+	// InvalidDatagrams were malformed, replayed or not authentic.
+	InvalidDatagrams int64
+	SendFailures     int64
+	// RouteCount is the current number of routes with an owner and a valid lease.
+	RouteCount int
+	// AgentCount is the current number of agents that gossip reports alive.
+	AgentCount int
+	// FenceBlockedAgentCount is the current number of agents that reach the packet socket but not the fence socket.
+	FenceBlockedAgentCount int
+}
+
+// StatsMethod returns the Stats of a gateway.
+var StatsMethod = transport.Method[struct{}, Stats]{Name: "gateway.stats", Class: linksched.ClassControl}
+
+// Run runs a gateway until ctx ends, when it returns nil, or until its device or socket fails.
+func Run(ctx context.Context, config Config) error {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	host, vmNetwork := ids.New[ids.HostID](), config.Authority.GetSettings().VMNetwork
+	tunName := cmp.Or(config.TUNName, DefaultTUNName)
+	device, err := createTUN(tunName, vmNetwork, getShardCount())
+	if err != nil {
+		return err
+	}
+	defer device.close()
+	scheduler := linksched.New(0)
+	defer scheduler.Close()
+	members, err := membership.Start(membership.Config{
+		Local: membership.Member{ID: host, Name: config.Name, Role: membership.RoleGateway, OnDemand: true, Address: config.Address},
+		Seeds: config.Seeds, Authority: config.Authority, DataDirectory: config.DataDirectory, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer members.Leave()
+	socketConfig := tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members}
+	socket, err := tunnel.Listen(socketConfig)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	socketConfig.IsFenceSocket = true
+	fenceSocket, err := tunnel.Listen(socketConfig)
+	if err != nil {
+		return err
+	}
+	defer fenceSocket.Close()
+	peers, err := transport.New(transport.Config{
+		Host: host, Address: config.Address, Network: transport.SystemNetwork{}, Authority: config.Authority,
+		Scheduler: scheduler, Resolve: members.Resolve, Logger: logger,
+	})
+	if err != nil {
+		return fmt.Errorf("start transport on %s: %w", config.Address, err)
+	}
+	defer peers.Close()
+	leases := routelease.StartClient(peers, members)
+	defer leases.Close()
+	defer members.Subscribe(leases.DiscoverAgent)()
+
+	probes := &probeMonitor{members: members, logger: logger, missedCounts: map[ids.HostID]int{}}
+	defer members.Subscribe(probes.removeAgentIfDead)()
+
+	f := newForwarder(device, socket, fenceSocket, leases, probes, vmNetwork)
+	getStats := func() Stats {
+		stats := f.getStats()
+		for _, member := range members.ListMembers() {
+			if member.Role == membership.RoleAgent {
+				stats.AgentCount++
+			}
+		}
+		return stats
+	}
+	StatsMethod.Handle(peers, func(context.Context, ids.HostID, struct{}) (Stats, error) { return getStats(), nil })
+	if config.OnStart != nil {
+		config.OnStart(getStats)
+	}
+	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
+	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.Go(func() error {
+		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
+	})
+	for _, shard := range f.shards {
+		workers.Go(func() error { return shard.queue.receive(shard.handleDeviceBatch) })
+		workers.Go(func() error {
+			shard.runOutbound(workerCtx)
+			return nil
+		})
+	}
+	workers.Go(func() error {
+		f.runRetries(workerCtx)
+		return nil
+	})
+	f.fences.runIdleReads(workerCtx)
+	device.stopReceiving()
+	_ = socket.Close()
+	if err := workers.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

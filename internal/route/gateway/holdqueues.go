@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/route/overlay/tunnel"
+)
+
+const (
+	// maxHoldDuration covers a new route and an election in an address group.
+	maxHoldDuration = 3 * time.Second
+	maxQueueBytes   = 4 << 20
+	maxTotalBytes   = 64 << 20
+	// maxQueueCount limits the work of one retry when clients send to unused addresses.
+	maxQueueCount = 16384
+	// heldPacketOverheadBytes approximates the memory of a heldPacket without its payload.
+	heldPacketOverheadBytes = 120
+)
+
+type heldPacket struct {
+	message     tunnel.Message
+	arrivalTime time.Time
+}
+
+func (p heldPacket) getSize() int { return len(p.message.Payload) + heldPacketOverheadBytes }
+
+type holdQueue struct {
+	packets   []heldPacket
+	byteCount int
+}
+
+// holdQueues keeps packets that have no valid route, in order per key. Only droppedCount is safe for
+// concurrent use. The zero value is empty.
+type holdQueues[Key comparable] struct {
+	queues       map[Key]*holdQueue
+	byteCount    int
+	droppedCount atomic.Int64
+}
+
+func (h *holdQueues[Key]) hasPackets(key Key) bool { return h.queues[key] != nil }
+
+// holdPacket queues a copy of message, or drops it if a limit is reached.
+func (h *holdQueues[Key]) holdPacket(key Key, message tunnel.Message) {
+	packet := heldPacket{message, time.Now()}
+	queue, size := h.queues[key], packet.getSize()
+	if h.byteCount+size > maxTotalBytes || (queue == nil && len(h.queues) >= maxQueueCount) ||
+		(queue != nil && queue.byteCount+size > maxQueueBytes) {
+		h.droppedCount.Add(1)
+		return
+	}
+	if queue == nil {
+		if h.queues == nil {
+			h.queues = make(map[Key]*holdQueue)
+		}
+		queue = &holdQueue{}
+		h.queues[key] = queue
+	}
+	packet.message.Payload = bytes.Clone(message.Payload)
+	queue.packets = append(queue.packets, packet)
+	queue.byteCount += size
+	h.byteCount += size
+}
+
+// retryPackets drops expired packets and offers the others to consume, in order, until it returns
+// false for a key. It reports whether packets remain.
+func (h *holdQueues[Key]) retryPackets(consume func(Key, tunnel.Message) bool) bool {
+	now := time.Now()
+	for key, queue := range h.queues {
+		for len(queue.packets) > 0 {
+			packet := queue.packets[0]
+			if now.Sub(packet.arrivalTime) > maxHoldDuration {
+				h.droppedCount.Add(1)
+			} else if !consume(key, packet.message) {
+				break
+			}
+			queue.packets[0] = heldPacket{}
+			queue.packets = queue.packets[1:]
+			queue.byteCount -= packet.getSize()
+			h.byteCount -= packet.getSize()
+		}
+		if len(queue.packets) == 0 {
+			delete(h.queues, key)
+		}
+	}
+	return len(h.queues) > 0
+}

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"net/netip"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+func (s *shard) handleDeviceBatch(packets [][]byte) {
+	s.inboundMu.Lock()
+	defer s.inboundMu.Unlock()
+	for _, packet := range packets {
+		// The kernel also sends IPv6 neighbor discovery to the device.
+		if _, destination, ok := tunnel.ParseAddresses(packet); ok && s.vmNetwork.Contains(destination) {
+			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
+		}
+	}
+	s.writer.Flush()
+}
+
+func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Message) {
+	if s.inboundHeld.hasPackets(destination) || !s.tryInboundLocked(destination, message) {
+		s.inboundHeld.holdPacket(destination, message)
+		workqueue.Notify(s.packetHeld)
+	}
+}
+
+// tryInboundLocked returns false if destination has no valid route.
+func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
+	route, ok := s.table.GetRoute(destination)
+	if ok {
+		s.writer.Append(route.Owner, tunnel.Record{Kind: tunnel.KindToGuest, VM: route.VM, Epoch: route.Epoch, Payload: message.Payload})
+		s.countForwarded(message.Payload)
+	}
+	return ok
+}
+
+// retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
+// delay, so a packet from a guest is dropped unless its epoch is still accepted.
+func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
+	if message.Kind == tunnel.KindFromGuest {
+		if _, verdict := s.fences.judgePacket(message); verdict != routelease.VerdictAccepted {
+			s.inboundHeld.droppedCount.Add(1)
+			return true
+		}
+	}
+	return s.tryInboundLocked(destination, message)
+}
+
+// flushInbound passes to the kernel every packet whose route was looked up before the call.
+func (s *shard) flushInbound() {
+	s.inboundMu.Lock()
+	defer s.inboundMu.Unlock()
+	s.writer.Flush()
+}

@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/vm/driver"
+)
+
+const (
+	tunControlPath = "/dev/net/tun"
+	// tunQueueLength, in packets, is divided among the queues. It covers a scheduling delay of 600 ms
+	// at 50,000 packets/s of many flows. The kernel rejects 32,768.
+	tunQueueLength = 30000
+	tunBatchSize   = 64
+)
+
+// tunDevice is a multi-queue TUN device without offloads. Every packet is written by its own system
+// call, right after its own lease check.
+type tunDevice []*tunQueue
+
+type tunQueue struct {
+	fd   int
+	file *os.File
+	raw  syscall.RawConn
+}
+
+// createTUN creates the device, brings it up and routes network to it. Closing the device removes
+// both.
+func createTUN(name string, network netip.Prefix, queueCount int) (device tunDevice, err error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, fmt.Errorf("TUN name %q: %w", name, err)
+	}
+	for index := range queueCount {
+		flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
+		if index == 0 {
+			flags |= unix.IFF_TUN_EXCL // Otherwise the queues would join the device of another gateway.
+		}
+		request.SetUint16(flags)
+		queue, err := openQueue(request)
+		if err != nil {
+			device.close()
+			return nil, err
+		}
+		device = append(device, queue)
+	}
+	if err := configureLink(request.Name(), network, queueCount); err != nil {
+		device.close()
+		return nil, fmt.Errorf("configure TUN %s: %w", name, err)
+	}
+	return device, nil
+}
+
+func openQueue(request *unix.Ifreq) (*tunQueue, error) {
+	fd, err := unix.Open(tunControlPath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s (a gateway needs access to it and CAP_NET_ADMIN): %w", tunControlPath, err)
+	}
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("create TUN %s (it must not exist, and a gateway needs CAP_NET_ADMIN): %w", request.Name(), err)
+	}
+	queue := &tunQueue{fd: fd, file: os.NewFile(uintptr(fd), request.Name())}
+	queue.raw, _ = queue.file.SyscallConn() // It fails only for a nil file.
+	return queue, nil
+}
+
+func configureLink(name string, network netip.Prefix, queueCount int) error {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return err
+	}
+	if err := netlink.LinkSetMTU(link, driver.MTU); err != nil {
+		return fmt.Errorf("set MTU %d: %w", driver.MTU, err)
+	}
+	if err := netlink.LinkSetTxQLen(link, tunQueueLength/queueCount); err != nil {
+		return fmt.Errorf("set queue length %d: %w", tunQueueLength/queueCount, err)
+	}
+	if err := netlink.LinkSetUp(link); err != nil {
+		return fmt.Errorf("bring up: %w", err)
+	}
+	destination := &net.IPNet{IP: network.Masked().Addr().AsSlice(), Mask: net.CIDRMask(network.Bits(), 32)}
+	if err := netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Scope: netlink.SCOPE_LINK}); err != nil {
+		return fmt.Errorf("add route to %s: %w", network, err)
+	}
+	return nil
+}
+
+// receive passes batches of packets to handleBatch until the device fails or stopReceiving is
+// called. The packets are valid during the call.
+func (q *tunQueue) receive(handleBatch func(packets [][]byte)) error {
+	// The extra byte distinguishes an oversized packet from a full one.
+	var buffers [tunBatchSize][driver.MTU + 1]byte
+	packets := make([][]byte, 0, tunBatchSize)
+	var readErr error
+	readBatch := func(fd uintptr) bool {
+		for len(packets) < tunBatchSize {
+			buffer := buffers[len(packets)][:]
+			switch length, err := unix.Read(int(fd), buffer); err {
+			case nil:
+				packets = append(packets, buffer[:length])
+			case unix.EINTR:
+			case unix.EAGAIN:
+				return len(packets) > 0
+			default:
+				readErr = err
+				return true
+			}
+		}
+		return true
+	}
+	for readErr == nil {
+		packets = packets[:0]
+		if err := q.raw.Read(readBatch); err != nil {
+			return err
+		}
+		handleBatch(packets)
+	}
+	return fmt.Errorf("read TUN %s: %w", q.file.Name(), readErr)
+}
+
+// writePacket never blocks. It bypasses os.File and the Go scheduler, so that nothing can delay it
+// after the caller's lease check. It must not be called during or after close.
+func (q *tunQueue) writePacket(packet []byte) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)))
+	return errno == 0
+}
+
+func (d tunDevice) stopReceiving() {
+	for _, queue := range d {
+		_ = queue.file.SetReadDeadline(time.Unix(1, 0))
+	}
+}
+
+func (d tunDevice) close() {
+	for _, queue := range d {
+		_ = queue.file.Close()
+	}
+}

@@ -1,0 +1,220 @@
+// Package overlay connects the guests of one agent to the gateways. Package tunnel describes the
+// wire format and package routelease the fencing.
+//
+// A Port is one instance's attachment. It holds, delivers or forwards its input, so that a cutover
+// loses no packet:
+//
+//	target: OpenPort (holding)                          Deliver: flush, announce
+//	source:            Hold ... pause ... commit ... Forward: flush to the target, redirect gateways
+//
+// A gateway acknowledges a redirect behind the last packet that it sent to the source, so Forward
+// ends after one round trip. Guest output returns through the gateway from which its flow's input
+// last arrived, while that gateway's heartbeats are arriving. Other flows are spread over such
+// gateways by rendezvous hashing.
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+// TakeoverDelay is how long a forced takeover waits between committing addressrecord.SetOwner, or the
+// Suspend before it, and starting the new instance.
+const TakeoverDelay = routelease.TakeoverDelay
+
+// Config configures Start.
+type Config struct {
+	// Address is the node address; the overlay adds tunnel.PortOffset.
+	Address   netip.AddrPort
+	Authority *pki.Authority
+	Transport *transport.Transport
+	Groups    *multiraft.Node
+	Members   membership.Directory
+	Logger    *slog.Logger
+}
+
+// Stats counts events since Start.
+type Stats struct {
+	// HoldOverflowPackets were dropped because a port's hold queue was full.
+	HoldOverflowPackets int64
+	// UnroutablePackets were dropped for lack of a port or a gateway.
+	UnroutablePackets int64
+	// InvalidPackets are guest output that was malformed or had another source address.
+	InvalidPackets int64
+	// InvalidDatagrams were malformed, replayed or not authentic.
+	InvalidDatagrams int64
+	SendFailures     int64
+}
+
+// Endpoint is an agent's end of the overlay.
+type Endpoint struct {
+	socket   *tunnel.Socket
+	voucher  *routelease.Voucher
+	gateways gatewaySet
+	flows    flowCache
+	receiver sync.WaitGroup
+	// packetRun is the receiver's buffer for consecutive packets of one port.
+	packetRun [][]byte
+
+	holdOverflowCount, unroutableCount, invalidPacketCount atomic.Int64
+
+	mu sync.RWMutex
+	// ports holds the open ports of each VM in order of epoch.
+	ports map[ids.VMID][]*Port
+}
+
+// Start binds the overlay socket and starts vouching for the local address-group replicas.
+func Start(config Config) (*Endpoint, error) {
+	socket, err := tunnel.Listen(tunnel.Config{
+		Host: config.Transport.GetHost(), Address: config.Address, Authority: config.Authority,
+		Members: config.Members, Scheduler: config.Transport.GetScheduler(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{socket: socket, ports: make(map[ids.VMID][]*Port)}
+	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID) {
+		// A new gateway can reach this host before gossip has spread its address.
+		if _, ok := config.Members.GetMember(gateway); !ok {
+			return
+		}
+		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway)
+		if isAnnouncementDue {
+			e.announcePorts(gateway)
+		}
+		if isProbeDue {
+			socket.SendFence([]ids.HostID{gateway}, tunnel.Record{Kind: tunnel.KindProbe})
+		}
+	})
+	e.receiver.Go(func() {
+		if err := socket.Receive(e.handleBatch); !errors.Is(err, net.ErrClosed) {
+			cmp.Or(config.Logger, slog.Default()).Error("overlay stopped receiving", "error", err)
+		}
+	})
+	return e, nil
+}
+
+// Close closes all ports and the socket.
+func (e *Endpoint) Close() error {
+	e.voucher.Close()
+	err := e.socket.Close()
+	e.receiver.Wait()
+	for _, port := range e.listPorts() {
+		port.Close()
+	}
+	return err
+}
+
+// GetStats returns the current counters.
+func (e *Endpoint) GetStats() Stats {
+	return Stats{
+		HoldOverflowPackets: e.holdOverflowCount.Load(),
+		UnroutablePackets:   e.unroutableCount.Load(),
+		InvalidPackets:      e.invalidPacketCount.Load(),
+		InvalidDatagrams:    e.socket.GetInvalidDatagramCount(),
+		SendFailures:        e.socket.GetSendFailureCount(),
+	}
+}
+
+// OpenPort returns a port that holds its input and is not announced. Ports of one VM with different
+// epochs may coexist.
+func (e *Endpoint) OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) *Port {
+	port := &Port{
+		endpoint: e, vm: vm, address: address, epoch: epoch,
+		stale: make(chan struct{}), redirectAcknowledged: make(chan struct{}, 1),
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	ports := append([]*Port{port}, e.ports[vm]...)
+	slices.SortStableFunc(ports, func(a, b *Port) int { return cmp.Compare(a.epoch, b.epoch) })
+	e.ports[vm] = ports
+	return port
+}
+
+// removePort, like OpenPort, replaces the slice, because getPorts hands it out.
+func (e *Endpoint) removePort(port *Port) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.ports[port.vm] = slices.DeleteFunc(slices.Clone(e.ports[port.vm]), func(other *Port) bool { return other == port })
+	if len(e.ports[port.vm]) == 0 {
+		delete(e.ports, port.vm)
+	}
+}
+
+func (e *Endpoint) getPorts(vm ids.VMID) []*Port {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.ports[vm]
+}
+
+func (e *Endpoint) listPorts() []*Port {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	all := make([]*Port, 0, len(e.ports))
+	for _, ports := range e.ports {
+		all = append(all, ports...)
+	}
+	return all
+}
+
+// announcePorts repeats the announcements. That corrects a gateway which is ahead of the address
+// group after a restart, and makes an idle stale owner receive KindStale.
+func (e *Endpoint) announcePorts(gateway ids.HostID) {
+	writer := e.socket.AcquireWriter()
+	defer writer.Release()
+	for _, port := range e.listPorts() {
+		if port.isDelivering() {
+			writer.Append(gateway, port.buildAnnouncement())
+		}
+	}
+}
+
+func (e *Endpoint) handleBatch(messages []tunnel.Message) {
+	for i, message := range messages {
+		switch message.Kind {
+		case tunnel.KindToGuest:
+			e.flows.recordInput(message.From, message.Payload)
+			e.packetRun = append(e.packetRun, message.Payload)
+			if i+1 < len(messages) {
+				if next := &messages[i+1]; next.Kind == message.Kind && next.VM == message.VM && next.Epoch == message.Epoch {
+					continue
+				}
+			}
+			e.dispatchPackets(message.VM, message.Epoch, e.packetRun)
+			e.packetRun = e.packetRun[:0]
+		case tunnel.KindRedirectAck:
+			for _, port := range e.getPorts(message.VM) {
+				port.handleRedirectAck(message.From, message.Epoch)
+			}
+		case tunnel.KindStale:
+			for _, port := range e.getPorts(message.VM) {
+				port.handleStaleReport(message.Epoch)
+			}
+		}
+	}
+}
+
+// dispatchPackets chooses the oldest port that is not older than routeEpoch. While a VM migrates
+// back to this host, the packets of its old route thus still reach the current owner.
+func (e *Endpoint) dispatchPackets(vm ids.VMID, routeEpoch ids.Epoch, packets [][]byte) {
+	for _, port := range e.getPorts(vm) {
+		if port.epoch >= routeEpoch && port.receivePackets(packets) {
+			return
+		}
+	}
+	e.unroutableCount.Add(int64(len(packets)))
+}

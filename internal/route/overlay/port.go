@@ -1,0 +1,238 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+const (
+	// announcementRepeatDelay is when Deliver repeats its announcement, in case the first was lost.
+	announcementRepeatDelay = 20 * time.Millisecond
+	// Redirects are repeated with exponential backoff between these intervals. A gateway that does not
+	// answer may be overloaded, and receives the repetitions of every migration of a wave.
+	minRedirectInterval = 5 * time.Millisecond
+	maxRedirectInterval = routelease.HeartbeatInterval
+	// forwardTimeout ends Forward if a gateway sends heartbeats but never acknowledges.
+	forwardTimeout = 2 * routelease.LeaseDuration
+	// deliveryBatchSize limits one call of the deliver function during a flush.
+	deliveryBatchSize = 256
+	// typicalGatewayCount sizes a stack buffer; more gateways cost an allocation per batch.
+	typicalGatewayCount = 32
+)
+
+// Port is the network attachment of one instance. Its methods are safe for concurrent use.
+type Port struct {
+	endpoint             *Endpoint
+	vm                   ids.VMID
+	address              netip.Addr
+	epoch                ids.Epoch
+	stale                chan struct{}
+	redirectAcknowledged chan struct{}
+	closed               atomic.Bool
+
+	// mu guards the fields below. It is held while deliver runs.
+	mu sync.Mutex
+	// The port delivers if deliver is set, forwards if target is set, and otherwise holds.
+	deliver     func(packets [][]byte)
+	target      ids.HostID
+	targetEpoch ids.Epoch
+	held        holdQueue
+	// redirectedGateways have acknowledged targetEpoch.
+	redirectedGateways []ids.HostID
+	announcementTimer  *time.Timer
+	isStale            bool
+}
+
+// SendPackets passes guest output to the kernel before it returns, whether or not the port holds
+// its input. It drops packets with another source address.
+func (p *Port) SendPackets(packets [][]byte) {
+	if p.closed.Load() {
+		return
+	}
+	e := p.endpoint
+	gateways := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount))
+	if len(gateways) == 0 {
+		e.unroutableCount.Add(int64(len(packets)))
+		return
+	}
+	writer := e.socket.AcquireWriter()
+	defer writer.Release()
+	for _, packet := range packets {
+		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address {
+			e.invalidPacketCount.Add(1)
+			continue
+		}
+		gateway := e.flows.selectReturnGateway(gateways, packet)
+		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
+	}
+}
+
+// Deliver passes the held packets and all later ones to deliver, in order, and announces the port to
+// every gateway. The port's epoch must be committed. The function must not block or retain the
+// packets, and may call no method of the port but SendPackets. Deliver does nothing after Forward.
+func (p *Port) Deliver(deliver func(packets [][]byte)) {
+	p.mu.Lock()
+	if p.closed.Load() || p.target != 0 {
+		p.mu.Unlock()
+		return
+	}
+	p.deliver = deliver
+	for packets := range slices.Chunk(p.held.takePackets(), deliveryBatchSize) {
+		deliver(packets)
+	}
+	p.stopAnnouncementLocked()
+	p.announcementTimer = time.AfterFunc(announcementRepeatDelay, p.sendAnnouncement)
+	p.mu.Unlock()
+	p.sendAnnouncement()
+}
+
+// Hold queues input, up to 16 MiB. After it returns, the deliver function is not running and will
+// not be called.
+func (p *Port) Hold() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.deliver = nil
+}
+
+// Forward sends the held packets, and later ones until Close, to target, which must have been
+// committed as the owner at epoch. It returns nil when every gateway has acknowledged the new route
+// or has not reached this host for a lease duration. After an error the port still forwards.
+func (p *Port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error {
+	if target == 0 || epoch <= p.epoch {
+		return fmt.Errorf("forward VM %s: target %s must be non-zero and epoch %d greater than port epoch %d", p.vm, target, epoch, p.epoch)
+	}
+	p.mu.Lock()
+	p.deliver = nil
+	if epoch > p.targetEpoch {
+		p.target, p.targetEpoch, p.redirectedGateways = target, epoch, nil
+	}
+	p.forwardPacketsLocked(p.held.takePackets())
+	redirect := tunnel.NewRedirect(p.vm, p.target, p.targetEpoch)
+	p.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	interval := minRedirectInterval
+	p.endpoint.socket.SendFence(p.listUnredirectedGateways(), redirect)
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		pending := p.listUnredirectedGateways()
+		if p.closed.Load() {
+			return fmt.Errorf("forward VM %s: %w", p.vm, net.ErrClosed)
+		} else if len(pending) == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("forward VM %s: gateways %v have not acknowledged epoch %d: %w", p.vm, pending, epoch, ctx.Err())
+		case <-p.redirectAcknowledged:
+		case <-timer.C:
+			p.endpoint.socket.SendFence(pending, redirect)
+			interval = min(2*interval, maxRedirectInterval)
+			timer.Reset(interval)
+		}
+	}
+}
+
+// Stale returns a channel that is closed when a gateway reports a higher epoch while the port
+// delivers. A port that holds or forwards expects its successor and ignores such reports.
+func (p *Port) Stale() <-chan struct{} { return p.stale }
+
+// Close discards the held packets. After it returns, the deliver function is not running.
+func (p *Port) Close() {
+	p.mu.Lock()
+	p.closed.Store(true)
+	p.deliver, p.held = nil, holdQueue{}
+	p.stopAnnouncementLocked()
+	p.mu.Unlock()
+	p.endpoint.removePort(p)
+}
+
+// receivePackets returns false if the port is closed.
+func (p *Port) receivePackets(packets [][]byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.closed.Load():
+		return false
+	case p.deliver != nil:
+		p.deliver(packets)
+	case p.target != 0:
+		p.forwardPacketsLocked(packets)
+	default:
+		for _, packet := range packets {
+			if !p.held.pushPacket(packet) {
+				p.endpoint.holdOverflowCount.Add(1)
+			}
+		}
+	}
+	return true
+}
+
+func (p *Port) forwardPacketsLocked(packets [][]byte) {
+	writer := p.endpoint.socket.AcquireWriter()
+	defer writer.Release()
+	for _, packet := range packets {
+		writer.Append(p.target, tunnel.Record{Kind: tunnel.KindToGuest, VM: p.vm, Epoch: p.targetEpoch, Payload: packet})
+	}
+}
+
+func (p *Port) listUnredirectedGateways() []ids.HostID {
+	gateways := p.endpoint.gateways.appendHeardWithin(nil, routelease.LeaseDuration)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(gateways, func(gateway ids.HostID) bool { return slices.Contains(p.redirectedGateways, gateway) })
+}
+
+func (p *Port) handleRedirectAck(gateway ids.HostID, epoch ids.Epoch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if epoch != p.targetEpoch || slices.Contains(p.redirectedGateways, gateway) {
+		return
+	}
+	p.redirectedGateways = append(p.redirectedGateways, gateway)
+	workqueue.Notify(p.redirectAcknowledged)
+}
+
+func (p *Port) handleStaleReport(currentEpoch ids.Epoch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if currentEpoch > p.epoch && p.deliver != nil && !p.isStale {
+		p.isStale = true
+		close(p.stale)
+	}
+}
+
+func (p *Port) isDelivering() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.deliver != nil
+}
+
+func (p *Port) buildAnnouncement() tunnel.Record {
+	return tunnel.Record{Kind: tunnel.KindAnnounce, VM: p.vm, Epoch: p.epoch}
+}
+
+func (p *Port) sendAnnouncement() {
+	if p.isDelivering() {
+		p.endpoint.socket.SendFence(p.endpoint.gateways.appendHeardWithin(nil, gatewayRetention), p.buildAnnouncement())
+	}
+}
+
+func (p *Port) stopAnnouncementLocked() {
+	if p.announcementTimer != nil {
+		p.announcementTimer.Stop()
+	}
+}

@@ -1,0 +1,118 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+// The tests of package gateway exercise ports over real sockets.
+
+func buildTCPPacket(port uint16) []byte {
+	packet := make([]byte, 40)
+	packet[0], packet[9] = 0x45, 6
+	binary.BigEndian.PutUint16(packet[22:], port)
+	return packet
+}
+
+func TestFlowsSpreadEvenlyAndOnlyLeaveLostGateway(t *testing.T) {
+	gateways, flowCounts := []ids.HostID{1, 2, 3, 4}, make(map[ids.HostID]int)
+	for port := range uint16(4000) {
+		selected := selectGateway(gateways, buildTCPPacket(port))
+		flowCounts[selected]++
+		if after := selectGateway(gateways[1:], buildTCPPacket(port)); selected != 1 && after != selected {
+			t.Fatalf("flow %d moved from gateway %s to %s", port, selected, after)
+		}
+	}
+	for _, gateway := range gateways {
+		if count := flowCounts[gateway]; count < 850 || count > 1150 {
+			t.Errorf("gateway %s has %d of 4000 flows", gateway, count)
+		}
+	}
+}
+
+func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var set gatewaySet
+		set.recordHeartbeat(1)
+		set.recordHeartbeat(2)
+		expectUsable := func(expected ...ids.HostID) {
+			t.Helper()
+			if usable := set.appendUsable(nil); !slices.Equal(usable, expected) {
+				t.Errorf("usable gateways are %v, expected %v", usable, expected)
+			}
+		}
+		expectUsable(1, 2)
+		time.Sleep(gatewayTimeout)
+		set.recordHeartbeat(1)
+		expectUsable(1)
+		time.Sleep(time.Minute)
+		expectUsable(1)
+	})
+}
+
+func TestPacketsGoToOldestPortThatIsNotOlderThanRoute(t *testing.T) {
+	e := &Endpoint{ports: make(map[ids.VMID][]*Port)}
+	newer, older := e.OpenPort(1, netip.Addr{}, 5), e.OpenPort(1, netip.Addr{}, 2)
+	dispatch := func(epoch ids.Epoch) { e.dispatchPackets(1, epoch, [][]byte{{byte(epoch)}}) }
+	for epoch := range ids.Epoch(7) {
+		dispatch(epoch)
+	}
+	if held := slices.Concat(older.held.packets...); !slices.Equal(held, []byte{0, 1, 2}) {
+		t.Errorf("older port holds epochs %v", held)
+	}
+	older.Close()
+	dispatch(2)
+	if held := slices.Concat(newer.held.packets...); !slices.Equal(held, []byte{3, 4, 5, 2}) || e.unroutableCount.Load() != 1 {
+		t.Errorf("newer port holds epochs %v, and %d packets were unroutable", held, e.unroutableCount.Load())
+	}
+}
+
+func TestHoldQueueDropsOnlyBeyondItsLimit(t *testing.T) {
+	e := &Endpoint{ports: make(map[ids.VMID][]*Port)}
+	port, packet := e.OpenPort(1, netip.Addr{}, 1), make([]byte, 1024)
+	for index := range uint32(maxHeldBytes/1024 + 3) {
+		binary.BigEndian.PutUint32(packet, index)
+		port.receivePackets([][]byte{packet})
+	}
+	for index, held := range port.held.takePackets() {
+		if number := binary.BigEndian.Uint32(held); number != uint32(index) {
+			t.Fatalf("packet %d is at index %d", number, index)
+		}
+	}
+	if count := e.holdOverflowCount.Load(); count != 3 {
+		t.Errorf("%d packets overflowed, expected 3", count)
+	}
+}
+
+func FuzzSelectGateway(f *testing.F) {
+	f.Add(buildTCPPacket(1))
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		if len(packet) >= 20 && selectGateway([]ids.HostID{1, 2}, packet) == 0 {
+			t.Fatalf("packet %x has no gateway", packet)
+		}
+	})
+}
+
+func TestRepliesReturnThroughTheGatewayOfTheirFlow(t *testing.T) {
+	gateways := []ids.HostID{1, 2, 3}
+	var flows flowCache
+	for port := range uint16(100) {
+		reply := buildTCPPacket(port)
+		request := slices.Concat(reply[:12], reply[16:20], reply[12:16], reply[22:24], reply[20:22], reply[24:])
+		for _, sender := range gateways {
+			flows.recordInput(sender, request)
+			if selected := flows.selectReturnGateway(gateways, reply); selected != sender {
+				t.Fatalf("port %d: selected gateway %d, expected the sender %d", port, selected, sender)
+			}
+		}
+		if selected := flows.selectReturnGateway(gateways[:2], reply); selected != selectGateway(gateways[:2], reply) {
+			t.Fatalf("port %d: selected gateway %d after the loss of gateway 3, expected the hashed one", port, selected)
+		}
+	}
+}

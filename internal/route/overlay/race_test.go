@@ -1,0 +1,5 @@
+//go:build race
+
+package overlay
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,125 @@
+// Package tunnel is the UDP protocol between agents and gateways.
+//
+// A datagram is sealed by package datagram. Its plaintext is a version byte followed by records,
+// so that the small packets of one batch share a seal and a pass through the kernel:
+//
+//	kind (1) | VMID (8) | epoch (8) | payload length (2) | payload        little-endian
+//
+// A datagram fits a 1,500-byte link over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
+// from one Writer to one host are sent in order. Delivery is best effort.
+//
+// A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
+// KindRedirect of a change of owner, each KindProbe, and no packets.
+package tunnel
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/vm/driver"
+)
+
+const (
+	formatVersion    = 1
+	recordHeaderSize = 1 + 8 + 8 + 2
+	// maxPlaintextSize leaves 48 bytes for the seal and 48 for the IPv6 and UDP headers.
+	maxPlaintextSize = 1 + recordHeaderSize + driver.MTU
+	maxDatagramSize  = 1500
+	ipv4HeaderSize   = 20
+)
+
+// Kind is the type of a record. Receivers ignore kinds that they do not know.
+type Kind uint8
+
+// The values are part of the wire format.
+const (
+	// KindToGuest carries an IPv4 packet from a gateway or a previous owner. Epoch is that of the
+	// sender's route.
+	KindToGuest Kind = iota + 1
+	// KindFromGuest carries an IPv4 packet from the owner at Epoch to a gateway.
+	KindFromGuest
+	// KindAnnounce tells a gateway that the sender is the owner at Epoch.
+	KindAnnounce
+	// KindRedirect tells a gateway that the host in the payload (8 bytes) is the owner at Epoch.
+	KindRedirect
+	// KindRedirectAck answers KindRedirect with the same Epoch. It follows every packet that the
+	// gateway sent to the receiver under an older route.
+	KindRedirectAck
+	// KindStale tells an agent that the gateway rejects the epochs below Epoch.
+	KindStale
+	// KindProbe goes to both sockets of a gateway, which thereby detects a blocked fence socket.
+	KindProbe
+)
+
+// Record is one message.
+type Record struct {
+	Kind    Kind
+	VM      ids.VMID
+	Epoch   ids.Epoch
+	Payload []byte
+}
+
+// NewRedirect returns a KindRedirect record.
+func NewRedirect(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) Record {
+	return Record{Kind: KindRedirect, VM: vm, Epoch: epoch, Payload: binary.LittleEndian.AppendUint64(nil, uint64(owner))}
+}
+
+// GetRedirectOwner returns the new owner in a KindRedirect record.
+func (r Record) GetRedirectOwner() (ids.HostID, bool) {
+	if len(r.Payload) < 8 {
+		return 0, false
+	}
+	return ids.HostID(binary.LittleEndian.Uint64(r.Payload)), true
+}
+
+func appendRecord(plaintext []byte, record Record) []byte {
+	plaintext = append(plaintext, byte(record.Kind))
+	plaintext = binary.LittleEndian.AppendUint64(plaintext, uint64(record.VM))
+	plaintext = binary.LittleEndian.AppendUint64(plaintext, uint64(record.Epoch))
+	plaintext = binary.LittleEndian.AppendUint16(plaintext, uint16(len(record.Payload)))
+	return append(plaintext, record.Payload...)
+}
+
+// Message is a received record.
+type Message struct {
+	From ids.HostID
+	// ArrivalTime is when the kernel received the datagram, on a fence socket.
+	ArrivalTime time.Time
+	Record
+}
+
+// decodeMessages appends the records of plaintext, whose payloads alias it, or none on an error.
+func decodeMessages(messages []Message, from ids.HostID, arrivalTime time.Time, plaintext []byte) ([]Message, error) {
+	if len(plaintext) == 0 || plaintext[0] != formatVersion {
+		return messages, fmt.Errorf("datagram of %d bytes does not start with format version %d", len(plaintext), formatVersion)
+	}
+	initialCount := len(messages)
+	for rest := plaintext[1:]; len(rest) > 0; {
+		if len(rest) < recordHeaderSize {
+			return messages[:initialCount], fmt.Errorf("record header has %d bytes, expected %d", len(rest), recordHeaderSize)
+		}
+		end := recordHeaderSize + int(binary.LittleEndian.Uint16(rest[17:]))
+		if end > len(rest) {
+			return messages[:initialCount], fmt.Errorf("record has %d bytes, expected %d", len(rest), end)
+		}
+		messages = append(messages, Message{from, arrivalTime, Record{
+			Kind:    Kind(rest[0]),
+			VM:      ids.VMID(binary.LittleEndian.Uint64(rest[1:])),
+			Epoch:   ids.Epoch(binary.LittleEndian.Uint64(rest[9:])),
+			Payload: rest[recordHeaderSize:end:end],
+		}})
+		rest = rest[end:]
+	}
+	return messages, nil
+}
+
+// ParseAddresses returns the addresses of an IPv4 packet of at most driver.MTU bytes.
+func ParseAddresses(packet []byte) (source, destination netip.Addr, ok bool) {
+	if len(packet) < ipv4HeaderSize || len(packet) > driver.MTU || packet[0]>>4 != 4 {
+		return netip.Addr{}, netip.Addr{}, false
+	}
+	return netip.AddrFrom4([4]byte(packet[12:])), netip.AddrFrom4([4]byte(packet[16:])), true
+}

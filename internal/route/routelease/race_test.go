@@ -1,0 +1,5 @@
+//go:build race
+
+package routelease
+
+import _ "evac/internal/testing/racetest"

@@ -1,0 +1,262 @@
+package routelease
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	// freezeThreshold is the gap between two ticks that voids all leases. Packets that waited in a
+	// frozen gateway may predate a planned handoff, so they are judged by fresh vouches.
+	freezeThreshold = 2 * HeartbeatInterval
+	// routeRetention is how long the epoch of a route without vouches or packets is remembered.
+	routeRetention = time.Minute
+)
+
+// Route says where the packets of one VM go.
+type Route struct {
+	VM      ids.VMID
+	Address netip.Addr
+	// Owner is zero while the VM runs nowhere.
+	Owner ids.HostID
+	// Epoch is the highest epoch seen in a vouch, a packet or an announcement.
+	Epoch ids.Epoch
+}
+
+// Verdict is the result of Table.ObserveOwner.
+type Verdict uint8
+
+const (
+	// VerdictAccepted means that the epoch is current and the lease is valid.
+	VerdictAccepted Verdict = iota
+	// VerdictStale means that a higher epoch is known.
+	VerdictStale
+	// VerdictNoLease means that no higher epoch is known, but the lease is not valid.
+	VerdictNoLease
+)
+
+type routeState struct {
+	Route
+	// leaseStart never decreases. It is zero until the first majority.
+	leaseStart time.Time
+	vouches    map[ids.HostID]*vouch
+	// lastUse is the Table.lastTick of the latest vouch or observation.
+	lastUse time.Time
+}
+
+type agentState struct {
+	known cursor
+	// sendTime is the send time of the heartbeat whose reply was applied last.
+	sendTime time.Time
+	// routes has the routes that hold a vouch of this agent.
+	routes map[ids.VMID]*routeState
+}
+
+// Table holds a gateway's routes. Its methods are safe for concurrent use and do not allocate for
+// known routes.
+type Table struct {
+	mu     sync.Mutex
+	agents map[ids.HostID]*agentState
+	routes map[ids.VMID]*routeState
+	// routesByAddress holds the route with the latest leaseStart. An address is reused only after
+	// its previous group was destroyed, so that is the route of the newest VM.
+	routesByAddress map[netip.Addr]*routeState
+	lastTick        time.Time
+	// minLeaseStart is the end of the last freeze.
+	minLeaseStart time.Time
+}
+
+func newTable() *Table {
+	return &Table{
+		agents:          make(map[ids.HostID]*agentState),
+		routes:          make(map[ids.VMID]*routeState),
+		routesByAddress: make(map[netip.Addr]*routeState),
+		lastTick:        time.Now(),
+	}
+}
+
+// GetRoute returns the route of address if it has an owner and a valid lease.
+func (t *Table) GetRoute(address netip.Addr) (Route, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if route := t.routesByAddress[address]; route != nil && route.Owner != 0 && t.isLeaseValidLocked(route) {
+		return route.Route, true
+	}
+	return Route{}, false
+}
+
+// ObserveOwner judges authenticated evidence that owner runs vm under epoch. Unless the epoch is
+// stale, the route switches to owner at once: a host uses an epoch only after the VM group has
+// committed it. The verdict holds for the moment of the call, so the caller must act on it
+// immediately.
+func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Route, Verdict) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	route := t.ensureRouteLocked(vm)
+	if epoch < route.Epoch {
+		return route.Route, VerdictStale
+	}
+	route.Owner, route.Epoch = owner, epoch
+	if t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
+		return route.Route, VerdictNoLease
+	}
+	return route.Route, VerdictAccepted
+}
+
+// CountValidRoutes returns the number of addresses for which GetRoute succeeds.
+func (t *Table) CountValidRoutes() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	count := 0
+	for _, route := range t.routesByAddress {
+		if route.Owner != 0 && t.isLeaseValidLocked(route) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Table) isLeaseValidLocked(route *routeState) bool {
+	now := time.Now()
+	return getElapsed(route.leaseStart, now) < LeaseDuration &&
+		!route.leaseStart.Before(t.minLeaseStart) && now.Sub(t.lastTick) < freezeThreshold
+}
+
+// getElapsed returns the larger of the monotonic and the wall-clock interval. The monotonic clock
+// counts through a stopped process and ignores clock steps; the wall clock also counts through a
+// suspended machine.
+func getElapsed(start, now time.Time) time.Duration {
+	return max(now.Sub(start), now.Round(0).Sub(start.Round(0)))
+}
+
+func (t *Table) ensureRouteLocked(vm ids.VMID) *routeState {
+	route := t.routes[vm]
+	if route == nil {
+		route = &routeState{Route: Route{VM: vm}, vouches: make(map[ids.HostID]*vouch)}
+		t.routes[vm] = route
+	}
+	route.lastUse = t.lastTick
+	return route
+}
+
+// recordTick must be called every HeartbeatInterval. It reports whether it has voided the leases,
+// which only heartbeats that are sent after the call renew.
+func (t *Table) recordTick() (wasFrozen bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if wasFrozen = now.Sub(t.lastTick) >= freezeThreshold; wasFrozen {
+		t.minLeaseStart = now
+	}
+	t.lastTick = now
+	for vm, route := range t.routes {
+		if len(route.vouches) == 0 && now.Sub(route.lastUse) > routeRetention {
+			delete(t.routes, vm)
+			if t.routesByAddress[route.Address] == route {
+				delete(t.routesByAddress, route.Address)
+			}
+		}
+	}
+	return wasFrozen
+}
+
+func (t *Table) buildRequest(host ids.HostID) heartbeatRequest {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if agent := t.agents[host]; agent != nil {
+		return heartbeatRequest{Known: agent.known}
+	}
+	return heartbeatRequest{}
+}
+
+// applyReply applies the reply to the latest buildRequest for host. The heartbeats of one host must
+// not overlap.
+func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatReply) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	agent := t.agents[host]
+	if agent == nil {
+		agent = &agentState{routes: make(map[ids.VMID]*routeState)}
+		t.agents[host] = agent
+	}
+	if reply.IsSnapshot {
+		for vm := range agent.routes {
+			t.withdrawVouchLocked(host, vm)
+		}
+	}
+	for _, vm := range reply.Withdrawn {
+		t.withdrawVouchLocked(host, vm)
+	}
+	for _, updated := range reply.Updated {
+		route := t.ensureRouteLocked(updated.VM)
+		route.vouches[host] = &updated
+		agent.routes[updated.VM] = route
+		route.Address = updated.Address
+		// Applied state is committed, so one vouch suffices to raise the epoch.
+		if updated.Epoch > route.Epoch || (updated.Epoch == route.Epoch && updated.Owner == 0) {
+			route.Owner, route.Epoch = updated.Owner, updated.Epoch
+		}
+	}
+	agent.known, agent.sendTime = reply.Current, sendTime
+	for _, route := range agent.routes {
+		t.renewLeaseLocked(route, route.vouches[host])
+	}
+}
+
+func (t *Table) removeAgent(host ids.HostID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if agent := t.agents[host]; agent != nil {
+		for vm := range agent.routes {
+			t.withdrawVouchLocked(host, vm)
+		}
+		delete(t.agents, host)
+	}
+}
+
+func (t *Table) withdrawVouchLocked(host ids.HostID, vm ids.VMID) {
+	routes := t.agents[host].routes
+	if route := routes[vm]; route != nil {
+		delete(route.vouches, host)
+		delete(routes, vm)
+		route.lastUse = t.lastTick
+	}
+}
+
+// renewLeaseLocked extends the lease by the vouches that agree with reference.
+func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
+	start := t.getMajorityTimeLocked(route, reference, reference.Voters)
+	if len(reference.OutgoingVoters) > 0 {
+		if outgoing := t.getMajorityTimeLocked(route, reference, reference.OutgoingVoters); outgoing.Before(start) {
+			start = outgoing
+		}
+	}
+	if !start.After(route.leaseStart) {
+		return
+	}
+	route.leaseStart = start
+	if current := t.routesByAddress[route.Address]; current == nil || !start.Before(current.leaseStart) {
+		t.routesByAddress[route.Address] = route
+	}
+}
+
+// getMajorityTimeLocked returns the latest time at or after which a majority of voters were sent a
+// heartbeat that they answered in agreement with reference, or zero if there is no such majority.
+func (t *Table) getMajorityTimeLocked(route *routeState, reference *vouch, voters []ids.HostID) time.Time {
+	sendTimes := make([]time.Time, 0, 8)
+	for _, voter := range voters {
+		if v := route.vouches[voter]; v != nil && v.agreesWith(reference) {
+			sendTimes = append(sendTimes, t.agents[voter].sendTime)
+		}
+	}
+	majority := len(voters)/2 + 1
+	if len(sendTimes) < majority {
+		return time.Time{}
+	}
+	slices.SortFunc(sendTimes, time.Time.Compare)
+	return sendTimes[len(sendTimes)-majority]
+}

@@ -1,0 +1,151 @@
+package routelease
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/network/transport"
+)
+
+// minNudgeInterval batches the changes of many groups into one heartbeat per gateway.
+const minNudgeInterval = 10 * time.Millisecond
+
+var errVoucherClosed = errors.New("route voucher is closed")
+
+// Voucher answers the gateways' heartbeats for the local replicas of address groups.
+type Voucher struct {
+	transport   *transport.Transport
+	groups      *multiraft.Node
+	onHeartbeat func(gateway ids.HostID)
+	unsubscribe func()
+	ctx         context.Context
+	cancel      context.CancelFunc
+	worker      sync.WaitGroup
+	changed     chan struct{}
+	// dirty has the VMIDs whose replicas changed since they were read into log. A key is added
+	// before the replica acknowledges an append, and buildReply runs only after a refresh, so no
+	// heartbeat sent after that acknowledgement renews the old vouch.
+	dirty sync.Map
+
+	// mu guards the fields below. It is held while a replica is read.
+	mu  sync.Mutex
+	log *vouchLog
+	// contacts holds the arrival time of each active gateway's latest heartbeat.
+	contacts map[ids.HostID]time.Time
+	// needsNudge is true if log has a vouch that the gateways have not been nudged about.
+	needsNudge bool
+}
+
+// StartVoucher registers the heartbeat handler on t. If onHeartbeat is not nil, it is called for
+// every heartbeat, possibly concurrently.
+func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat func(gateway ids.HostID)) *Voucher {
+	v := &Voucher{
+		transport:   t,
+		groups:      groups,
+		onHeartbeat: onHeartbeat,
+		changed:     make(chan struct{}, 1),
+		log:         newVouchLog(),
+		contacts:    make(map[ids.HostID]time.Time),
+	}
+	v.ctx, v.cancel = context.WithCancel(context.Background())
+	v.unsubscribe = groups.OnChange(ids.KindAddress, v.markDirty)
+	for _, info := range groups.ListLocalGroups() {
+		if info.Group.Kind == ids.KindAddress {
+			v.markDirty(info.Group)
+		}
+	}
+	heartbeatMethod.Handle(t, v.handleHeartbeat)
+	v.worker.Go(v.runNudges)
+	return v
+}
+
+// Close stops vouching.
+func (v *Voucher) Close() {
+	v.cancel()
+	v.unsubscribe()
+	v.worker.Wait()
+}
+
+func (v *Voucher) markDirty(group ids.GroupID) {
+	v.dirty.Store(ids.VMID(group.Key), nil)
+	workqueue.Notify(v.changed)
+}
+
+func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request heartbeatRequest) (heartbeatReply, error) {
+	if v.ctx.Err() != nil {
+		return heartbeatReply{}, errVoucherClosed // Changes are no longer observed.
+	}
+	v.mu.Lock()
+	v.refreshLocked()
+	reply := v.log.buildReply(request.Known)
+	now := time.Now()
+	v.contacts[gateway] = now
+	for other, contactTime := range v.contacts {
+		if now.Sub(contactTime) > LeaseDuration {
+			delete(v.contacts, other)
+		}
+	}
+	v.mu.Unlock()
+	if v.onHeartbeat != nil {
+		v.onHeartbeat(gateway)
+	}
+	return reply, nil
+}
+
+func (v *Voucher) refreshLocked() {
+	for key := range v.dirty.Range {
+		v.dirty.Delete(key)
+		vm := key.(ids.VMID)
+		record, info, ok := addressrecord.Type.GetLocal(v.groups, vm)
+		if !ok || !info.Settled || record.Suspended {
+			v.log.withdrawVouch(vm)
+			continue
+		}
+		isNew := v.log.putVouch(vouch{
+			VM: vm, Address: record.Address, Owner: record.Owner, Epoch: record.Epoch,
+			Voters:         slices.Sorted(slices.Values(info.Voters)),
+			OutgoingVoters: slices.Sorted(slices.Values(info.OutgoingVoters)),
+			ConfigIndex:    info.ConfigIndex,
+		})
+		if isNew {
+			v.needsNudge = true
+			workqueue.Notify(v.changed)
+		}
+	}
+}
+
+func (v *Voucher) runNudges() {
+	for {
+		select {
+		case <-v.ctx.Done():
+			return
+		case <-v.changed:
+		}
+		v.mu.Lock()
+		v.refreshLocked()
+		var gateways []ids.HostID
+		if v.needsNudge {
+			gateways = slices.Collect(maps.Keys(v.contacts))
+		}
+		v.needsNudge = false
+		v.mu.Unlock()
+		if len(gateways) == 0 {
+			continue
+		}
+		for _, gateway := range gateways {
+			v.transport.Send(gateway, nudgeMessage, nil)
+		}
+		select {
+		case <-v.ctx.Done():
+		case <-time.After(minNudgeInterval):
+		}
+	}
+}

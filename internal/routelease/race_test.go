@@ -1,5 +1,0 @@
-//go:build race
-
-package routelease
-
-import _ "evac/internal/racetest"

@@ -1,5 +1,0 @@
-//go:build race
-
-package simulation
-
-import _ "evac/internal/racetest"

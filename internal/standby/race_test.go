@@ -1,5 +1,0 @@
-//go:build race
-
-package standby
-
-import _ "evac/internal/racetest"

@@ -1,0 +1,106 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/api/client"
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/testing/drill/checker"
+	"evac/internal/testing/drill/history"
+)
+
+const (
+	maxConvergenceTime = 10 * time.Minute
+	// repairStallTimeout ends the wait if no problem is resolved and no repair data moves for this long.
+	repairStallTimeout = time.Minute
+	// minRepairProgressBytes is more than the retries of a repair that is stuck send.
+	minRepairProgressBytes = 1 << 20
+)
+
+// waitUntilConverged waits while repair makes progress, and records the final state.
+func (r *runner) waitUntilConverged(ctx context.Context) error {
+	r.progress.setPhase("converging", time.Time{})
+	startTime := time.Now()
+	progressTime := startTime
+	minProblemCount, progressBytes := math.MaxInt, int64(0)
+	for {
+		state := r.gatherFinalState(ctx)
+		problems := checker.ListConvergenceProblems(r.plan.GroupSize, &state)
+		var repairBytes int64
+		for _, host := range state.Hosts {
+			repairBytes += host.Counters.DiskRepairBytes
+		}
+		if len(problems) < minProblemCount || repairBytes >= progressBytes+minRepairProgressBytes {
+			progressTime, progressBytes, minProblemCount = time.Now(), repairBytes, min(minProblemCount, len(problems))
+		}
+		if len(problems) == 0 || time.Since(progressTime) > repairStallTimeout || time.Since(startTime) > maxConvergenceTime {
+			r.history.Append(state)
+			return nil
+		}
+		r.progress.setPhase(fmt.Sprintf("converging (%d problems, such as: %s)", len(problems), problems[0]), time.Time{})
+		if !sleepFor(ctx, slowPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *runner) gatherFinalState(ctx context.Context) history.FinalState {
+	var state history.FinalState
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(r.getCallLimit())
+	// startQuery runs query, and then the function that it returns with mu held.
+	startQuery := func(description string, query func() (store func(), err error)) {
+		group.Go(func() error {
+			store, err := query()
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				state.Errors = append(state.Errors, fmt.Sprintf("%s: %v", description, err))
+			} else {
+				store()
+			}
+			return nil
+		})
+	}
+	startTime := history.Now()
+	listing, listErr := callObserver(ctx, r, (*client.Client).ListVMs, &evacv1.ListVMsRequest{})
+	if listErr == nil {
+		r.history.Append(history.Call{Name: history.CallListVMs, Start: startTime, End: history.Now()})
+	}
+	startQuery("list VMs", func() (func(), error) { return func() {}, listErr })
+	for _, vm := range listing.GetVms() {
+		startQuery("get VM "+vm.Spec.GetName(), func() (func(), error) {
+			response, err := callCluster(ctx, r, callTimeout, (*client.Client).GetVM, &evacv1.GetVMRequest{Name: vm.Spec.GetName()})
+			return func() { state.VMs = append(state.VMs, history.NewVMStatus(response.Vm)) }, err
+		})
+	}
+	startQuery("get status", func() (func(), error) {
+		status, err := r.recordClusterStatus(ctx)
+		return func() { state.Cluster = status }, err
+	})
+	hosts := r.listNodes(func(n *node) bool { return n.isRunning && !n.isGateway })
+	for _, host := range hosts {
+		startQuery("get host "+host.name, func() (func(), error) {
+			response, err := r.recordHostStatus(ctx, host)
+			return func() { state.Hosts = append(state.Hosts, history.NewHostStatus(history.Now(), response)) }, err
+		})
+	}
+	startQuery("inspect processes and files", func() (func(), error) {
+		usages, err := r.recordUsages(hosts)
+		return func() { state.Usages = usages }, err
+	})
+	_ = group.Wait() // queries report through state.Errors
+	slices.SortFunc(state.VMs, func(a, b history.VMStatus) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(state.Hosts, func(a, b history.HostStatus) int { return strings.Compare(a.Host, b.Host) })
+	state.Time = history.Now()
+	return state
+}

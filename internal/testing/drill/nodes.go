@@ -1,0 +1,193 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/api/client"
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/scenario"
+)
+
+// callTimeout bounds an API call that needs no consensus round with a timeout of its own.
+const callTimeout = 5 * time.Second
+
+var errNoReachableHost = errors.New("no host is running and connected")
+
+// node is the runner's view of a host or gateway.
+type node struct {
+	name, zone         string
+	isGateway          bool
+	linkBytesPerSecond int64
+	// pollRequests makes the node's poller ask again at once.
+	pollRequests chan struct{}
+
+	// The fields below are guarded by runner.mu.
+	isRunning bool
+	// isStarting is true from a restart until the API answers.
+	isStarting bool
+	// isGone is true once the node has been reclaimed after a notice. It cannot restart.
+	isGone bool
+	// pauseCount and partitionCount are the numbers of such faults in force.
+	pauseCount, partitionCount int
+	// stopCount tells a fault's end whether the node has crashed meanwhile.
+	stopCount int
+	// staleHoldCount is the number of faults that need the stale-instance failpoint.
+	staleHoldCount int
+	// triggerCount is the number of steps in progress that a migration from this host triggered.
+	triggerCount int
+	// status is the latest reply to GetHost; nil while the node is not running.
+	status *evacv1.GetHostResponse
+	// notice is nil until the node is revoked.
+	notice *notice
+
+	// failpointMu guards armedPhases and is held across the calls that change it.
+	failpointMu sync.Mutex
+	// armedPhases maps each armed migration failpoint to the VM that it is restricted to.
+	armedPhases map[scenario.Phase]string
+}
+
+// notice is the revocation of one host.
+type notice struct {
+	startTime, deadline time.Time
+	initialVMCount      int
+	// evacuatedTime and releasedTime are when the host first claimed so.
+	evacuatedTime, releasedTime time.Time
+}
+
+// isAnswering reports whether the node's process can answer a call.
+func (n *node) isAnswering() bool { return n.isRunning && n.pauseCount == 0 }
+
+// isConnectedHost reports whether the node can answer calls about the cluster.
+func (n *node) isConnectedHost() bool {
+	return !n.isGateway && n.isAnswering() && !n.isStarting && n.partitionCount == 0
+}
+
+func (n *node) requestPoll() {
+	select {
+	case n.pollRequests <- struct{}{}:
+	default:
+	}
+}
+
+func getNames(nodes []*node) []string {
+	names := make([]string, len(nodes))
+	for index, n := range nodes {
+		names[index] = n.name
+	}
+	return names
+}
+
+// forEachNode calls function for all nodes concurrently and joins the errors.
+func forEachNode(nodes []*node, function func(*node) error) error {
+	errs := make([]error, len(nodes))
+	var group sync.WaitGroup
+	for index, n := range nodes {
+		group.Go(func() { errs[index] = function(n) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// listNodes returns the nodes that satisfy predicate, which is called with r.mu held.
+func (r *runner) listNodes(predicate func(*node) bool) []*node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var nodes []*node
+	for _, n := range r.nodes {
+		if predicate(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// updateNodes calls update for each of nodes with r.mu held.
+func (r *runner) updateNodes(nodes []*node, update func(*node)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range nodes {
+		update(n)
+	}
+}
+
+func (r *runner) markStopped(nodes []*node) {
+	r.updateNodes(nodes, func(n *node) {
+		n.isRunning, n.status, n.pauseCount = false, nil, 0
+		n.stopCount++
+	})
+}
+
+func (r *runner) recordHost(host scenario.Host) {
+	r.history.Append(history.Host{
+		Time: history.Now(), Name: host.Name, Zone: host.Zone,
+		MemoryBytes: host.MemoryBytes, DiskBytes: host.DiskBytes, LinkBytesPerSecond: host.LinkBytesPerSecond,
+	})
+}
+
+// watchNode registers a running node and starts its poller. A gateway has no zone.
+func (r *runner) watchNode(ctx context.Context, name, zone string, linkBytesPerSecond int64) *node {
+	n := &node{
+		name: name, zone: zone, isGateway: zone == "", linkBytesPerSecond: linkBytesPerSecond, isRunning: true,
+		pollRequests: make(chan struct{}, 1), armedPhases: map[scenario.Phase]string{},
+	}
+	r.mu.Lock()
+	r.nodes = append(r.nodes, n)
+	r.mu.Unlock()
+	r.observers.Go(func() { r.pollNode(ctx, n) })
+	return n
+}
+
+// listPreferredHosts returns the hosts that are best asked about the cluster, in rotating order.
+func (r *runner) listPreferredHosts() []*node {
+	hosts := r.listNodes(func(n *node) bool { return n.isConnectedHost() && n.notice == nil })
+	if len(hosts) == 0 {
+		hosts = r.listNodes((*node).isConnectedHost)
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	offset := int(r.nextHostIndex.Add(1) % uint64(len(hosts)))
+	return append(hosts[offset:], hosts[:offset]...)
+}
+
+// callCluster makes one API call to a connected host.
+func callCluster[Request, Response any](
+	ctx context.Context, r *runner, timeout time.Duration,
+	method func(*client.Client, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	hosts := r.listPreferredHosts()
+	if len(hosts) == 0 {
+		return nil, errNoReachableHost
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return method(r.cluster.GetClient(hosts[0].name), ctx, request)
+}
+
+// callObserver is callCluster for periodic calls. It keeps to one host while that host is
+// preferred, so that the drill does not make every host connect to every other.
+func callObserver[Request, Response any](
+	ctx context.Context, r *runner, method func(*client.Client, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	hosts := r.listPreferredHosts()
+	if len(hosts) == 0 {
+		return nil, errNoReachableHost
+	}
+	observer := r.observer.Load()
+	if !slices.Contains(hosts, observer) {
+		observer = hosts[0]
+		r.observer.Store(observer)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := method(r.cluster.GetClient(observer.name), ctx, request)
+	if err != nil {
+		r.observer.CompareAndSwap(observer, nil)
+	}
+	return response, err
+}

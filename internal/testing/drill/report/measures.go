@@ -1,0 +1,83 @@
+package report
+
+import (
+	"fmt"
+
+	"evac/internal/base/units"
+	"evac/internal/testing/drill/checker"
+)
+
+const notMeasured = "not measured"
+
+// measure is one row of the summary that the terminal verdict and the HTML page share.
+type measure struct{ Name, Value, Detail string }
+
+func formatOptional(format string, value *float64) string {
+	if value == nil {
+		return notMeasured
+	}
+	return fmt.Sprintf(format, *value)
+}
+
+func describeDistribution(name string, distribution checker.Distribution, samples string) measure {
+	if distribution.Count == 0 {
+		return measure{Name: name, Value: notMeasured}
+	}
+	return measure{name, fmt.Sprintf("%.1f ms", distribution.P99), fmt.Sprintf("p50 %.1f ms, max %.1f ms, %d %s", distribution.P50, distribution.Max, distribution.Count, samples)}
+}
+
+func describeRun(r *checker.Result) string {
+	standby := "off"
+	if r.Standby {
+		standby = "on"
+	}
+	description := fmt.Sprintf("%d hosts, %d VMs, scale 1/%d, seed %d, standby %s", r.Counts.Hosts, r.Counts.VMs, r.Scale, r.Seed, standby)
+	if r.ZoneRTTMS > 0 {
+		description += fmt.Sprintf(", zone round trip %g ms", r.ZoneRTTMS)
+		if !r.ZoneRTTApplied {
+			description += " (not applied)"
+		}
+	}
+	return description
+}
+
+func listMeasures(r *checker.Result) []measure {
+	control := r.ControlPlane
+	return []measure{
+		{"Live fraction", formatOptional("%.3f", r.LiveFraction), fmt.Sprintf("%d of %d VMs on revoked hosts", r.Counts.LiveVMs, r.Counts.EvacuatedVMs)},
+		{"Evacuation time", formatOptional("%.2f s", r.EvacuationSeconds), fmt.Sprintf("worst of %d hosts", len(r.Evacuations))},
+		{"Evacuation ratio", formatOptional("%.3f", r.EvacuationRatio), "1 is a full copy at line rate"},
+		describeDistribution("Pause p99", r.PauseMS, "migrations"),
+		{"Request latency p99", formatOptional("%.1f ms", r.LatencyP99MS), "while evacuating"},
+		describeDistribution("Disk write p99", r.DiskWriteMS, "writes"),
+		{"Restart time", formatOptional("%.2f s", r.RestartSeconds), fmt.Sprintf("worst of %d restarts", len(r.Restarts))},
+		{"Redundancy time", formatOptional("%.1f s", r.RedundancySeconds), "from the last host loss"},
+		{"Guest write fraction", formatOptional("%.3f", r.GuestWriteFraction), "while evacuating"},
+		{"Refused placements", fmt.Sprint(r.RefusedPlacements), fmt.Sprintf("of %d creates", r.Counts.Creates)},
+		{"Migration traffic", units.FormatBytes(r.Bytes.Migration), fmt.Sprintf("standby %s, disk repair %s, control %s",
+			units.FormatBytes(r.Bytes.Standby), units.FormatBytes(r.Bytes.DiskRepair), units.FormatBytes(r.Bytes.Control))},
+		{"Control link share", formatOptional("%.4f", control.ControlLinkFraction), fmt.Sprintf("worst revoked host; %d Raft replicas left on them", control.ReplicasAtDeadline)},
+		{"Commit latency p99", formatOptional("%.1f ms", control.CommitLatencyP99MS), fmt.Sprintf("%d commits while evacuating; %d elections from time 0", control.CommitCount, control.ElectionCount)},
+		{"Create time", formatOptional("%.1f s", control.CreateSeconds), "all initial VMs"},
+		describeDistribution("Status call p99", control.StatusMS, "calls"),
+		describeDistribution("VM list call p99", control.ListVMsMS, "calls"),
+	}
+}
+
+// finding is a titled list of messages.
+type finding struct {
+	Title    string
+	Messages []string
+}
+
+func listFindings(r *checker.Result) []finding {
+	var findings []finding
+	for _, candidate := range []finding{
+		{"Violations", r.Violations}, {"Failed expectations", r.FailedExpectations}, {"Untested events", r.Untested}, {"Warnings", r.Warnings},
+	} {
+		if len(candidate.Messages) > 0 {
+			findings = append(findings, candidate)
+		}
+	}
+	return findings
+}

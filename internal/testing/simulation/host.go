@@ -1,0 +1,338 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"evac/internal/agent"
+	"evac/internal/base/failpoint"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/placement"
+	"evac/internal/memory"
+	"evac/internal/network/linksched"
+	"evac/internal/vm/driver"
+)
+
+const (
+	dataDirectory = "/data"
+	driverName    = "simulated"
+	// gossipTimeout is how long membership shows a crashed host as alive.
+	gossipTimeout = 14 * time.Second
+)
+
+// Host is one machine. Its name and zone outlast restarts; its ID follows its data directory.
+type Host struct {
+	Name, Zone string
+	cluster    *Cluster
+	// process is nil while the host is down.
+	process atomic.Pointer[process]
+
+	// mu serializes starts and crashes, neither of which waits for the clock.
+	mu sync.Mutex
+	fs *vfs.MemFS
+	id ids.HostID
+}
+
+// process is one start of a host's agent.
+type process struct {
+	host       *Host
+	cluster    *Cluster
+	id         ids.HostID
+	node       *agent.Node
+	failpoints failpoint.Set
+	// ctx ends at the crash. The node then shuts down without any effect on the cluster.
+	ctx                              context.Context
+	crash                            context.CancelFunc
+	isLogStalled, areReplicasStalled atomic.Bool
+	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
+	lastStepTime, simultaneousStepCount atomic.Int64
+	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
+	// keeps concurrent starts from exchanging their regions.
+	newRegions chan *memory.Region
+
+	mu      sync.Mutex
+	regions []*memory.Region
+	ports   map[*port]struct{}
+}
+
+// AddHost starts a new host in the next zone.
+func (c *Cluster) AddHost() *Host {
+	c.mu.Lock()
+	index := len(c.hosts)
+	h := &Host{Name: fmt.Sprintf("host-%d", index), Zone: fmt.Sprintf("zone-%d", index%c.options.ZoneCount), cluster: c, fs: vfs.NewCrashableMem()}
+	c.hosts = append(c.hosts, h)
+	c.mu.Unlock()
+	if index == 0 {
+		c.RequireNoError(agent.BootstrapCatalog(h.fs, dataDirectory))
+	}
+	h.Start()
+	return h
+}
+
+// IsRunning reports whether the host is up.
+func (h *Host) IsRunning() bool { return h.process.Load() != nil }
+
+// GetID returns the identity of the host's latest start.
+func (h *Host) GetID() ids.HostID {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.id
+}
+
+// GetNode returns the agent of a running host.
+func (h *Host) GetNode() *agent.Node { return h.process.Load().node }
+
+// SetFailpoint arms a failpoint of a running host, or releases it if rule is nil.
+func (h *Host) SetFailpoint(name failpoint.Name, rule *failpoint.Rule) {
+	h.cluster.RequireNoError(h.process.Load().failpoints.Configure(name, rule))
+}
+
+// Start starts the host on its data directory, unless it is running.
+func (h *Host) Start() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.startLocked()
+}
+
+// Crash cuts the host's power: its traffic stops, its guests end and unsynced data is lost.
+func (h *Host) Crash() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.crashLocked()
+}
+
+// CopyData returns the synced content of the data directory, for ReplaceData.
+func (h *Host) CopyData() *vfs.MemFS {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// ReplaceData crashes the host and replaces its data directory by a copy of data.
+func (h *Host) ReplaceData(data *vfs.MemFS) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.crashLocked()
+	h.cluster.Logf("replace the data of %s", h.Name)
+	h.fs = data.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// EraseData crashes the host and empties its data directory.
+func (h *Host) EraseData() { h.ReplaceData(vfs.NewCrashableMem()) }
+
+// SetDiskStalled blocks or unblocks the syncs of a running host's Raft log and disk replicas.
+func (h *Host) SetDiskStalled(isStalled bool) {
+	h.cluster.Logf("Raft log of %s stalled: %t", h.Name, isStalled)
+	h.process.Load().isLogStalled.Store(isStalled)
+	h.SetReplicasStalled(isStalled)
+}
+
+// SetReplicasStalled is SetDiskStalled for the disk replicas alone.
+func (h *Host) SetReplicasStalled(isStalled bool) {
+	h.cluster.Logf("disk replicas of %s stalled: %t", h.Name, isStalled)
+	h.process.Load().areReplicasStalled.Store(isStalled)
+}
+
+func (h *Host) crashLocked() {
+	p, c := h.process.Swap(nil), h.cluster
+	if p == nil {
+		return
+	}
+	c.Logf("crash %s", h.Name)
+	c.network.Crash(p.id)
+	c.oracle.recordCrash(p)
+	h.fs = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * int(c.options.Seed%3), RNG: c.NewRandom(uint64(time.Now().UnixNano()))})
+	startCount := c.oracle.getStartCount(h)
+	c.tasks.Go(func() {
+		if c.sleepUnlessClosed(gossipTimeout) && c.oracle.getStartCount(h) == startCount {
+			c.members.SetAlive(p.id, false)
+			c.notifyFleetChange()
+		}
+	})
+}
+
+func (h *Host) startLocked() {
+	select {
+	case <-h.cluster.closed:
+		return
+	default:
+	}
+	if h.IsRunning() {
+		return
+	}
+	if err := h.startProcessLocked(); err != nil {
+		h.cluster.reportViolation("start %s: %v", h.Name, err)
+	}
+}
+
+func (h *Host) startProcessLocked() error {
+	c := h.cluster
+	id, err := agent.LoadHostID(h.fs, dataDirectory)
+	if err != nil {
+		return err
+	}
+	c.Logf("start %s with ID %s", h.Name, id)
+	c.members.SetAlive(h.id, false)
+	h.id = id
+	link := linksched.New(c.options.LinkBytesPerSecond)
+	peers, err := c.network.NewPacedTransport(id, link)
+	if err != nil {
+		return err
+	}
+	p := &process{host: h, cluster: c, id: id, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
+	p.ctx, p.crash = context.WithCancel(context.Background())
+	c.oracle.recordStart(h)
+	member := membership.Member{
+		ID: id, Name: h.Name, Zone: h.Zone,
+		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
+	}
+	if c.options.ConfigureMember != nil {
+		c.options.ConfigureMember(&member)
+	}
+	directory := c.members.Join(member)
+	config := agent.NodeConfig{
+		FS: errorfs.Wrap(h.fs, errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
+		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
+		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion,
+		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
+		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: 30 * time.Second, JournalSegmentBytes: 128 << 10,
+		Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
+	}
+	if c.options.ConfigureNode != nil {
+		c.options.ConfigureNode(h, &config)
+	}
+	if p.node, err = agent.StartNode(config); err != nil {
+		link.Close()
+		return err
+	}
+	h.process.Store(p)
+	c.notifyFleetChange()
+	c.tasks.Go(func() {
+		p.waitUntilStopped()
+		if count := p.node.Groups.GetStats().DisabledCount; count > 0 {
+			c.reportViolation("%s disabled %d Raft replicas", h.Name, count)
+		}
+		if err := p.node.Close(); err != nil {
+			c.reportViolation("close %s: %v", h.Name, err)
+		}
+		peers.Close()
+		link.Close()
+	})
+	return nil
+}
+
+// waitUntilStopped handles a rollback as agent.Run does: the host rejoins with empty data.
+func (p *process) waitUntilStopped() {
+	select {
+	case <-p.ctx.Done():
+		return
+	case <-p.node.Groups.Failed():
+	}
+	h := p.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.process.Load() != p {
+		return
+	}
+	if err := p.node.Groups.Err(); !errors.Is(err, multiraft.ErrRolledBack) {
+		p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, err)
+	}
+	h.crashLocked()
+	h.fs = vfs.NewCrashableMem()
+	h.startLocked()
+}
+
+// observeFileOperation reports the steps of a host's storage and stalls its syncs.
+func (p *process) observeFileOperation(operation errorfs.Op) error {
+	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+	isRaft := strings.HasPrefix(operation.Path, dataDirectory+"/raft/")
+	isRaftLog := isRaft && strings.HasSuffix(operation.Path, ".log")
+	switch {
+	case isSync && isRaftLog:
+		p.recordStep("Raft sync")
+	case !isRaft && (operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpRemoveAll):
+		p.recordStep("replica file change")
+	}
+	// Pebble holds a mutex during its other syncs, so a delay there would stop the clock.
+	isReplicaSync := !isRaft && operation.Kind == errorfs.OpFileSyncData
+	for p.ctx.Err() == nil && (isSync && isRaftLog && p.isLogStalled.Load() || isReplicaSync && p.areReplicasStalled.Load()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return nil
+}
+
+// createRegion checks the host's memory independently of its ledger.
+func (p *process) createRegion(_ string, sizeBytes int64) (*memory.Region, error) {
+	region := memory.NewSimulatedRegion(sizeBytes)
+	p.mu.Lock()
+	p.regions = append(p.regions, region)
+	p.mu.Unlock()
+	if usedBytes, capacity := p.getRegionBytes(), p.cluster.options.MemoryBytes; usedBytes > capacity {
+		p.cluster.reportViolation("%s holds %d bytes of guest memory, more than its capacity of %d", p.host.Name, usedBytes, capacity)
+	}
+	p.newRegions <- region
+	return region, nil
+}
+
+// getRegionBytes returns the size of the regions that have not been freed.
+func (p *process) getRegionBytes() (byteCount int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	held := p.regions[:0]
+	for _, region := range p.regions {
+		select {
+		case <-region.Released():
+		default:
+			held, byteCount = append(held, region), byteCount+region.GetSize()
+		}
+	}
+	p.regions = held
+	return byteCount
+}
+
+// monitorDiskCapacity samples each host's replicas, with the sizes that the guests were given.
+func (c *Cluster) monitorDiskCapacity() {
+	for c.sleepUnlessClosed(250 * time.Millisecond) {
+		for _, host := range c.ListHosts() {
+			p := host.process.Load()
+			if p == nil {
+				continue
+			}
+			usage := p.node.Disks.GetUsage()
+			if usedBytes := max(usage.UsedBytes, c.oracle.sumDiskBytes(usage.Replicas)); usedBytes > c.options.DiskBytes {
+				c.reportViolation("%s holds %d bytes of disks, more than its capacity of %d", host.Name, usedBytes, c.options.DiskBytes)
+			}
+		}
+	}
+}
+
+// gossipDirectory tells the other hosts of updates, and drops those of a crashed process.
+type gossipDirectory struct {
+	membership.Directory
+	process *process
+}
+
+func (d gossipDirectory) UpdateLocal(update func(*membership.Member)) {
+	if d.process.ctx.Err() == nil {
+		d.Directory.UpdateLocal(update)
+		d.process.cluster.notifyFleetChange()
+	}
+}
+
+func (c *Cluster) notifyFleetChange() {
+	for _, host := range c.ListHosts() {
+		if p := host.process.Load(); p != nil {
+			p.node.Reconciler.NoteFleetChange()
+		}
+	}
+}

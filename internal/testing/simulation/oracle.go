@@ -1,0 +1,225 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/memory"
+	"evac/internal/route/routelease"
+	"evac/internal/vm/driver"
+)
+
+// oracle holds what the guests have done and what left the gateways. It shares no state with the
+// agents.
+type oracle struct {
+	cluster *Cluster
+	// noise is the source of incompressible page content.
+	noise []byte
+	// packetMu orders the verdicts of all gateways. It is acquired before mu.
+	packetMu sync.Mutex
+
+	// mu guards the fields below, and those of every vmModel and guest.
+	mu          sync.Mutex
+	vms         map[ids.VMID]*vmModel
+	workloads   map[string]Workload
+	startCounts map[*Host]int
+	// faulty holds the processes that a fault has affected since the last convergence.
+	faulty map[*process]bool
+}
+
+// vmModel is the expected state of one VM. It exists from the start of the VM's first guest.
+type vmModel struct {
+	name   string
+	guests map[*guest]struct{}
+	boots  []*bootModel
+	disk   diskModel
+	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
+	mayRestart bool
+	// ignoresPause makes Pause wait until its context ends.
+	ignoresPause atomic.Bool
+
+	packetEpoch    ids.Epoch
+	lastPacketTime time.Time
+	stats          VMStats
+}
+
+// bootModel is the expected state of one boot, on whichever host it runs.
+type bootModel struct {
+	id ids.BootID
+	// pageVersions counts the writes to each page.
+	pageVersions []uint32
+	running      *guest
+	// pauseCount identifies the only device state from which the boot may continue.
+	pauseCount uint64
+}
+
+// VMStats describes a VM as its guests and the gateways saw it.
+type VMStats struct {
+	BootCount int
+	// MaxPacketGap is the longest time between two packets that passed a gateway.
+	MaxPacketGap time.Duration
+	// StalePacketCount and FailedWriteCount count the rejections by gateways and by the disk.
+	StalePacketCount, FailedWriteCount int
+	AcknowledgedWriteCount             int
+}
+
+func newOracle(c *Cluster) *oracle {
+	o := &oracle{
+		cluster: c, noise: make([]byte, 256*memory.PageSize), vms: map[ids.VMID]*vmModel{},
+		workloads: map[string]Workload{}, startCounts: map[*Host]int{}, faulty: map[*process]bool{},
+	}
+	random := c.NewRandom(0)
+	for index := range o.noise {
+		o.noise[index] = byte(random.Uint32())
+	}
+	return o
+}
+
+func (o *oracle) recordStart(host *Host) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.startCounts[host]++
+}
+
+func (o *oracle) getStartCount(host *Host) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.startCounts[host]
+}
+
+func (o *oracle) listGuestsLocked(include func(*guest) bool) (guests []*guest) {
+	for _, vm := range o.vms {
+		for g := range vm.guests {
+			if include(g) {
+				guests = append(guests, g)
+			}
+		}
+	}
+	return guests
+}
+
+func (o *oracle) recordFault(p *process) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.faulty[p] = true
+	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
+		g.vm.mayRestart = true
+	}
+}
+
+// recordCrash ends p and its guests in one step.
+func (o *oracle) recordCrash(p *process) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p.crash()
+	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
+		g.vm.mayRestart = true
+		g.terminateLocked()
+	}
+}
+
+func (o *oracle) recordConvergence() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	clear(o.faulty)
+	for _, vm := range o.vms {
+		vm.mayRestart = len(vm.guests) == 0
+	}
+}
+
+func (o *oracle) recordPacket(id ids.VMID, epoch ids.Epoch, verdict routelease.Verdict) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch vm := o.vms[id]; {
+	case verdict == routelease.VerdictStale:
+		vm.stats.StalePacketCount++
+	case verdict != routelease.VerdictAccepted:
+	case epoch < vm.packetEpoch:
+		o.cluster.reportViolation("VM %s: a packet of epoch %d passed a gateway after one of epoch %d", vm.name, epoch, vm.packetEpoch)
+	default:
+		if !vm.lastPacketTime.IsZero() {
+			vm.stats.MaxPacketGap = max(vm.stats.MaxPacketGap, time.Since(vm.lastPacketTime))
+		}
+		vm.packetEpoch, vm.lastPacketTime = epoch, time.Now()
+	}
+}
+
+func (o *oracle) sumDiskBytes(disks []ids.VMID) (byteCount int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, disk := range disks {
+		if vm := o.vms[disk]; vm != nil {
+			byteCount += int64(len(vm.disk.blocks)) * driver.BlockSize
+		}
+	}
+	return byteCount
+}
+
+// forEachVM calls visit under the mutex for every VM that has had the name.
+func (o *oracle) forEachVM(name string, visit func(*vmModel)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, vm := range o.vms {
+		if vm.name == name {
+			visit(vm)
+		}
+	}
+}
+
+// AllowRestart permits new boots of a VM until the cluster has converged.
+func (c *Cluster) AllowRestart(name string) {
+	c.oracle.forEachVM(name, func(vm *vmModel) { vm.mayRestart = true })
+}
+
+// KillGuests ends the VM's guest processes, on host only unless host is nil.
+func (c *Cluster) KillGuests(name string, host *Host) {
+	c.Logf("kill the guests of %s", name)
+	c.oracle.forEachVM(name, func(vm *vmModel) {
+		for _, g := range slices.Collect(maps.Keys(vm.guests)) {
+			if host == nil || g.process.host == host {
+				vm.mayRestart = true
+				g.terminateLocked()
+			}
+		}
+	})
+}
+
+// SetWorkload changes the workload of the VM, from its next tick on.
+func (c *Cluster) SetWorkload(name string, workload Workload) {
+	c.oracle.mu.Lock()
+	defer c.oracle.mu.Unlock()
+	c.oracle.workloads[name] = workload
+}
+
+// GetVMStats returns the statistics of the VM whose packets passed last under name.
+func (c *Cluster) GetVMStats(name string) (stats VMStats) {
+	var latest time.Time
+	c.oracle.forEachVM(name, func(vm *vmModel) {
+		if !vm.lastPacketTime.Before(latest) {
+			latest, stats = vm.lastPacketTime, vm.stats
+			stats.BootCount = len(vm.boots)
+		}
+	})
+	return stats
+}
+
+// ListGuestHosts returns the hosts on which a guest of the VM is executing.
+func (c *Cluster) ListGuestHosts(name string) (hosts []*Host) {
+	c.oracle.forEachVM(name, func(vm *vmModel) {
+		for g := range vm.guests {
+			if g.isRunningLocked() {
+				hosts = append(hosts, g.process.host)
+			}
+		}
+	})
+	return hosts
+}
+
+// SetPauseIgnored makes the guests of a VM keep running when they are asked to pause.
+func (c *Cluster) SetPauseIgnored(name string, isIgnored bool) {
+	c.oracle.forEachVM(name, func(vm *vmModel) { vm.ignoresPause.Store(isIgnored) })
+}

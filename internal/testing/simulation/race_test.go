@@ -1,0 +1,5 @@
+//go:build race
+
+package simulation
+
+import _ "evac/internal/testing/racetest"

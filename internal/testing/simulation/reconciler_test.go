@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+func TestVMEvictedBeforeItsBootMayUseReserve(t *testing.T) {
+	// Each host has room for one VM, and for a second in its reserve.
+	runParallelCluster(t, Options{HostCount: 4, MemoryBytes: 2 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 4)
+		owner := getVMHosts(c, subjectVM).owner
+		apiHost := getAPIHost(c, owner)
+		c.RequireNoError(apiHost.StopVM(subjectVM))
+		c.WaitUntilConverged()
+		// The only host with room gets the VM and crashes before the boot commits.
+		go func() { _ = apiHost.StartVM(subjectVM) }()
+		for start := time.Now(); len(owner.GetNode().Supervisor.ListInstances()) == 0 && time.Since(start) < time.Second; {
+			time.Sleep(20 * time.Microsecond)
+		}
+		owner.Crash()
+		waitUntilEvent(c, subjectVM, vmrecord.EventEvicted, vmrecord.CauseHostFailure)
+		waitUntilBootCount(c, subjectVM, 2, restartLimit)
+		restoreCluster(c)
+	})
+}
+
+func TestNewLeaderPostponesSummaryWhileVoterIsUnderNotice(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		hosts := createVMApartFromVoters(c)
+		getPublishedLeader := func() ids.HostID {
+			entry, err := (&catalog.Client{Groups: hosts.owner.GetNode().Groups}).GetEntry(t.Context(), subjectVM)
+			c.RequireNoError(err)
+			return entry.Leader
+		}
+		// A constant latency delivers the heartbeat with the notice before the leadership.
+		c.network.SetLatency(time.Millisecond, time.Millisecond)
+		revoked := hosts.leader.GetID()
+		c.RequireNoError(hosts.leader.Revoke(2 * time.Minute))
+		time.Sleep(2 * time.Second)
+		if leader := getVMHosts(c, subjectVM).leader; leader == hosts.leader || getPublishedLeader() != revoked {
+			t.Errorf("the leader is %s and the catalog has %s, expected a new leader and still %s", leader.GetID(), getPublishedLeader(), revoked)
+		}
+		c.WaitUntil(6*time.Second, func() error {
+			if getPublishedLeader() == revoked {
+				return fmt.Errorf("the catalog still has leader %s", revoked)
+			}
+			return nil
+		})
+	})
+}

@@ -1,5 +1,0 @@
-//go:build race
-
-package transport
-
-import _ "evac/internal/racetest"

@@ -1,0 +1,99 @@
+// Package driver is the boundary between the agent and a guest. The agent sees a guest only as
+// pages, packets and blocks.
+package driver
+
+import (
+	"context"
+	"net/netip"
+	"os"
+
+	"evac/internal/base/ids"
+)
+
+// BlockSize is the unit of disk I/O in bytes.
+const BlockSize = 4096
+
+// MTU is the size limit in bytes of an IP packet to or from a guest. With the overlay's headers
+// it fits a 1,500-byte link.
+const MTU = 1380
+
+// Driver starts guests of one type.
+type Driver interface {
+	// ValidateOptions reports whether Start would accept options for a guest of memoryBytes.
+	ValidateOptions(memoryBytes int64, options map[string]string) error
+	// Start returns a paused instance that has mapped Config.Memory without accessing it.
+	// The guest process ends when the calling process does.
+	Start(ctx context.Context, config Config) (Instance, error)
+}
+
+// Config describes one instance.
+type Config struct {
+	Name     string
+	HostName string
+	Address  netip.Addr
+	// Epoch is the epoch under which the instance runs. It is constant for one instance.
+	Epoch ids.Epoch
+	// Memory is a memfd of MemoryBytes that the caller owns.
+	Memory      *os.File
+	MemoryBytes int64
+	Disk        BlockDevice
+	DiskBytes   int64
+	// SendPackets receives the guest's IPv4 packets. It must not retain or block on them.
+	SendPackets func(packets [][]byte)
+	Options     map[string]string
+	// IsMigrationTarget is true if the instance will be resumed, and false if it will be booted.
+	IsMigrationTarget bool
+}
+
+// BlockDevice is the guest's disk. Calls may be concurrent, and offsets and lengths are
+// multiples of BlockSize. A call blocks while the disk is unavailable. It fails only when the
+// instance has lost the disk for good, the data is lost, or ctx ends.
+type BlockDevice interface {
+	ReadAt(ctx context.Context, data []byte, offset int64) error
+	// WriteAt returns nil only when data is durable.
+	WriteAt(ctx context.Context, data []byte, offset int64) error
+}
+
+// Mapping locates the guest's mapping of its memory, for dirty tracking and post-copy.
+type Mapping struct {
+	PID     int
+	Address uintptr
+	// Userfaultfd was created by the guest process, which keeps its own reference. No
+	// UFFDIO_API call has been made on it. The instance owns the file.
+	Userfaultfd *os.File
+}
+
+// Instance is one guest process.
+type Instance interface {
+	GetMapping() Mapping
+	// Boot starts the guest on zeroed memory.
+	Boot(ctx context.Context, bootID ids.BootID) error
+	// Pause returns when the guest has parked at a consistent point and every packet that it
+	// sent has been passed to SendPackets. The guest then writes no memory. Memory and
+	// deviceState together hold all of its state, including incomplete disk requests, which
+	// it issues again after Resume, and packets that DeliverPackets accepted before the call.
+	// Pause does not wait for the disk. After an error the guest has ended or still runs; Resume
+	// without deviceState succeeds only in the second case.
+	Pause(ctx context.Context) (deviceState []byte, err error)
+	// Resume continues from the memory and the deviceState of a Pause of this or another
+	// instance. It does not wait for the guest to access memory.
+	Resume(ctx context.Context, deviceState []byte) error
+	// DeliverPackets queues IPv4 packets for a guest that is not paused. It neither blocks nor
+	// retains packets; it drops them only when megabytes are already queued.
+	DeliverPackets(packets [][]byte)
+	// SetThrottle keeps the guest from running for the given fraction of time, from 0 to 0.99.
+	SetThrottle(fraction float64)
+	// Done is closed when the guest process has ended. Err then returns the cause.
+	Done() <-chan struct{}
+	Err() error
+	// Close kills the guest and returns when it can no longer send packets or disk requests.
+	Close() error
+}
+
+// Console is implemented by an Instance whose guest has a serial console.
+type Console interface {
+	// ReadConsole waits for output after the first offset bytes of this boot, and returns what
+	// is still stored of it, with the offset of its end. Offsets stay valid across a migration.
+	ReadConsole(ctx context.Context, offset int64) (output []byte, endOffset int64, err error)
+	WriteConsole(input []byte) error
+}

@@ -1,0 +1,198 @@
+package process
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"evac/internal/base/ids"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/guest/protocol"
+	"evac/internal/vm/guest/workload"
+)
+
+const maximumThrottle = 0.99
+
+var errClosed = errors.New("guest instance was closed")
+
+type runState uint8
+
+const (
+	stateNew runState = iota
+	stateRunning
+	statePausing
+	statePaused
+)
+
+// instance implements driver.Instance.
+type instance struct {
+	config  driver.Config
+	options workload.Options
+	mapping driver.Mapping
+	child   *child
+	socket  *net.UnixConn
+	sender  *sender
+
+	// ctx ends, with the first cause, when the instance starts to terminate.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// workers counts the goroutines that can call Config.SendPackets or Config.Disk.
+	workers  sync.WaitGroup
+	done     chan struct{}
+	busySlot [protocol.DiskSlotCount]atomic.Bool
+
+	mutex sync.Mutex
+	state runState
+	// pauseReplies has one channel for each KindPause that the guest has not answered, in order.
+	pauseReplies []chan protocol.DeviceState
+	lastPause    protocol.DeviceState
+}
+
+func newInstance(config driver.Config, options workload.Options, guest *child, socket *net.UnixConn, mapping driver.Mapping) (*instance, error) {
+	frameSender, err := newSender(socket)
+	if err != nil {
+		return nil, err
+	}
+	i := &instance{
+		config: config, options: options, mapping: mapping, child: guest, socket: socket, sender: frameSender,
+		done: make(chan struct{}),
+	}
+	i.ctx, i.cancel = context.WithCancelCause(context.Background())
+	i.workers.Go(func() { frameSender.run(i.ctx) })
+	i.workers.Go(i.runReceiver)
+	go func() {
+		<-i.ctx.Done()
+		guest.killProcess()
+		socket.Close()
+		<-guest.exited
+		close(i.done)
+	}()
+	return i, nil
+}
+
+func (i *instance) GetMapping() driver.Mapping      { return i.mapping }
+func (i *instance) DeliverPackets(packets [][]byte) { i.sender.sendPackets(packets) }
+func (i *instance) Done() <-chan struct{}           { return i.done }
+
+func (i *instance) SetThrottle(fraction float64) {
+	if !(fraction > 0) { // Includes NaN.
+		fraction = 0
+	}
+	i.sender.setThrottle(min(fraction, maximumThrottle))
+}
+
+func (i *instance) Err() error {
+	select {
+	case <-i.done:
+		return context.Cause(i.ctx)
+	default:
+		return nil
+	}
+}
+
+// Close also waits for the process to exit, which releases its mapping of the memory.
+func (i *instance) Close() error {
+	i.cancel(errClosed)
+	i.workers.Wait()
+	<-i.done
+	i.mapping.Userfaultfd.Close()
+	return nil
+}
+
+func (i *instance) Boot(_ context.Context, bootID ids.BootID) error {
+	payload, err := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(bootID)), binary.LittleEndian, i.options)
+	if err != nil {
+		return fmt.Errorf("encode options of guest %s: %w", i.config.Name, err)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err := i.checkStateLocked("boot", i.state == stateNew); err != nil {
+		return err
+	}
+	i.state = stateRunning
+	i.sender.sendStart(protocol.KindBoot, payload)
+	return nil
+}
+
+// Pause leaves the guest running if ctx ends first. On a paused guest it returns the same state again.
+func (i *instance) Pause(ctx context.Context) ([]byte, error) {
+	reply, err := i.requestPause()
+	if err != nil {
+		return nil, err
+	}
+	var deviceState protocol.DeviceState
+	select {
+	case deviceState = <-reply:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-i.ctx.Done():
+		err = context.Cause(i.ctx)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err != nil {
+		if i.state == statePausing {
+			i.state = stateRunning
+			i.sender.sendStart(protocol.KindResume, nil)
+		}
+		return nil, fmt.Errorf("pause guest %s: %w", i.config.Name, err)
+	}
+	if i.state == statePausing {
+		i.state, i.lastPause = statePaused, deviceState
+	}
+	return deviceState.AppendTo(nil), nil
+}
+
+func (i *instance) requestPause() (<-chan protocol.DeviceState, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err := i.checkStateLocked("pause", i.state == stateRunning || i.state == statePaused); err != nil {
+		return nil, err
+	}
+	reply := make(chan protocol.DeviceState, 1)
+	if i.state == statePaused {
+		reply <- i.lastPause
+		return reply, nil
+	}
+	i.state, i.pauseReplies = statePausing, append(i.pauseReplies, reply)
+	i.sender.sendPause()
+	return reply, nil
+}
+
+// Resume of an instance that has run accepts only the state of its own last Pause. It does nothing
+// if deviceState is empty and the guest is running, as after a Pause that failed.
+func (i *instance) Resume(_ context.Context, deviceState []byte) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	isNoOperation := i.state == stateRunning && len(deviceState) == 0
+	if err := i.checkStateLocked("resume", i.state == stateNew || i.state == statePaused || isNoOperation); err != nil || isNoOperation {
+		return err
+	}
+	parsed, err := protocol.ParseDeviceState(deviceState)
+	switch {
+	case err != nil:
+		return fmt.Errorf("resume guest %s: %w", i.config.Name, err)
+	case parsed.MemoryBytes != uint64(i.config.MemoryBytes):
+		return fmt.Errorf("resume guest %s: device state is for %d bytes of memory, not %d", i.config.Name, parsed.MemoryBytes, i.config.MemoryBytes)
+	case i.state == statePaused && parsed != i.lastPause:
+		return fmt.Errorf("resume guest %s: device state %+v is not that of its last pause, %+v", i.config.Name, parsed, i.lastPause)
+	}
+	i.state = stateRunning
+	i.sender.sendStart(protocol.KindResume, deviceState)
+	return nil
+}
+
+func (i *instance) checkStateLocked(operation string, isAllowed bool) error {
+	if i.ctx.Err() != nil {
+		return fmt.Errorf("%s guest %s: %w", operation, i.config.Name, context.Cause(i.ctx))
+	}
+	if !isAllowed {
+		names := [...]string{stateNew: "not started", stateRunning: "running", statePausing: "pausing", statePaused: "paused"}
+		return fmt.Errorf("%s guest %s: it is %s", operation, i.config.Name, names[i.state])
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+// Package qemu is the driver that runs an x86-64 guest under QEMU 10 or later.
+//
+// Options, all optional:
+//
+//	kernel     name of a bzImage in the image directory; without it the guest boots from its disk
+//	initramfs  name of an initramfs in the image directory
+//	append     kernel command line (console=ttyS0)
+//	cpus       number of virtual CPUs (1)
+//	migration  who moves memory: agent, or qemu through its own migration stream (agent)
+//
+// Options come from API users, so none is a path or becomes part of a QEMU option list.
+//
+// QEMU maps the agent's memfd and by default leaves it out of its migration stream, which is then
+// the device state. It reaches the agent only through socket pairs: QMP, NBD, Ethernet frames and the serial
+// console. The guest is untrusted, and every queue that it can fill is bounded.
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/vm/driver"
+)
+
+const (
+	// minMajorVersion excludes QEMU 7.2, which corrupts guests under software emulation during a
+	// migration and reports success. Versions 8 and 9 lack machineType.
+	minMajorVersion = 10
+	// machineType is fixed, so that hosts with different QEMU versions exchange device state.
+	machineType = "pc-q35-10.0"
+
+	minMemoryBytes  = 64 << 20
+	memoryAlignment = 1 << 20
+	maxCPUCount     = 64
+	versionTimeout  = 10 * time.Second
+)
+
+// The accelerators.
+const (
+	// AcceleratorTCG is software emulation.
+	AcceleratorTCG = "tcg"
+	// AcceleratorKVM runs guests at native speed. It is not the default because it has never been
+	// run with this driver; see journal/qemu-driver.md.
+	AcceleratorKVM = "kvm"
+)
+
+var (
+	imageNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._+-]{0,127}$`)
+	versionPattern   = regexp.MustCompile(`^QEMU emulator version (\d+)\.[\d.]+`)
+)
+
+// Settings are the operator's. All hosts need the same accelerator and the same images.
+type Settings struct {
+	// BinaryPath is looked up in PATH if it has no slash.
+	BinaryPath string
+	// ImageDirectory holds the kernels and initramfs archives that options may name.
+	ImageDirectory string
+	Accelerator    string
+}
+
+type qemuDriver struct {
+	Settings
+	isVersionVerified atomic.Bool
+}
+
+// New returns the driver.
+func New(settings Settings) driver.Driver { return &qemuDriver{Settings: settings} }
+
+type options struct {
+	kernelPath, initramfsPath, commandLine string
+	cpuCount                               int
+	// isStreamed is migration=qemu. It is off by default because it is slower and less safe, and
+	// exists for comparison and as a fallback; see journal/qemu-migration.md.
+	isStreamed bool
+}
+
+func (d *qemuDriver) ValidateOptions(memoryBytes int64, values map[string]string) error {
+	if _, err := d.parseOptions(memoryBytes, values); err != nil {
+		return err
+	}
+	return d.verifyVersion()
+}
+
+func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (parsed options, err error) {
+	if memoryBytes < minMemoryBytes || memoryBytes%memoryAlignment != 0 {
+		return parsed, fmt.Errorf("memory size is %d bytes, expected a multiple of 1 MiB and at least 64 MiB", memoryBytes)
+	}
+	parsed = options{commandLine: "console=ttyS0", cpuCount: 1}
+	for key, value := range values {
+		switch key {
+		case "kernel":
+			parsed.kernelPath, err = d.findImage(value)
+		case "initramfs":
+			parsed.initramfsPath, err = d.findImage(value)
+		case "append":
+			if parsed.commandLine = value; strings.ContainsRune(value, 0) {
+				err = errors.New("it contains a NUL byte")
+			}
+		case "cpus":
+			if parsed.cpuCount, err = strconv.Atoi(value); err != nil || parsed.cpuCount < 1 || parsed.cpuCount > maxCPUCount {
+				err = fmt.Errorf("expected an integer from 1 to %d", maxCPUCount)
+			}
+		case "migration":
+			if parsed.isStreamed = value == "qemu"; value != "qemu" && value != "agent" {
+				err = errors.New("expected agent or qemu")
+			}
+		default:
+			err = errors.New("the qemu driver has the options kernel, initramfs, append, cpus and migration")
+		}
+		if err != nil {
+			return parsed, fmt.Errorf("option %.40s=%.80q: %w", key, value, err)
+		}
+	}
+	if _, hasCommandLine := values["append"]; parsed.kernelPath == "" && (hasCommandLine || parsed.initramfsPath != "") {
+		return parsed, errors.New("the options initramfs and append need the option kernel")
+	}
+	return parsed, nil
+}
+
+func (d *qemuDriver) findImage(name string) (string, error) {
+	if !imageNamePattern.MatchString(name) {
+		return "", errors.New("expected the name of a file in the agent's --qemu-image-dir, not a path")
+	}
+	path := filepath.Join(d.ImageDirectory, name)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", fmt.Errorf("the agent's --qemu-image-dir %s has no such file", d.ImageDirectory)
+	}
+	return path, nil
+}
+
+func (d *qemuDriver) verifyVersion() error {
+	if d.isVersionVerified.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, d.BinaryPath, "--version").Output()
+	if err != nil {
+		return fmt.Errorf("the qemu driver needs QEMU %d or later on every host: run %s: %w", minMajorVersion, d.BinaryPath, err)
+	}
+	match := versionPattern.FindSubmatch(output)
+	if match == nil {
+		return fmt.Errorf("%s --version printed %.80q, expected a QEMU version", d.BinaryPath, output)
+	}
+	if major, _ := strconv.Atoi(string(match[1])); major < minMajorVersion {
+		return fmt.Errorf("%s is %s, expected %d or later: version 7.2 corrupts guest memory during migrations", d.BinaryPath, match[0], minMajorVersion)
+	}
+	d.isVersionVerified.Store(true)
+	return nil
+}
+
+// The descriptors that QEMU inherits, in the order of exec.Cmd.ExtraFiles.
+const (
+	memoryDescriptor = 3 + iota
+	monitorDescriptor
+	diskDescriptor
+	networkDescriptor
+	consoleDescriptor
+)
+
+func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []string {
+	accelerator := d.Accelerator
+	if accelerator == AcceleratorTCG {
+		accelerator += ",thread=multi,tb-size=128"
+	}
+	arguments := []string{
+		"-name", fmt.Sprintf("guest=%s.%d", config.Name, config.Epoch),
+		"-nodefaults", "-no-user-config", "-display", "none", "-no-reboot",
+		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
+		"-accel", accelerator, "-cpu", "qemu64", "-smp", strconv.Itoa(parsed.cpuCount),
+		"-machine", machineType + ",memory-backend=ram,suppress-vmdesc=on,sata=off,smbus=off,vmport=off",
+		"-m", fmt.Sprintf("%dB", config.MemoryBytes),
+		// With memory-backend-memfd, QEMU 10.0 sends all memory in spite of x-ignore-shared.
+		"-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,dump=off,size=%d,mem-path=/proc/self/fd/%d", config.MemoryBytes, memoryDescriptor),
+		// The target must run after loading although the source was stopped.
+		"-global", "migration.store-global-state=off",
+		// Nothing would wake a suspended guest.
+		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1",
+		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorDescriptor), "-mon", "chardev=monitor,mode=control",
+		"-chardev", fmt.Sprintf("socket,id=console,fd=%d", consoleDescriptor), "-serial", "chardev:console",
+		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d", diskDescriptor),
+		// A request that fails with ENOSPC becomes part of the device state and is issued again.
+		// The geometry is given because QEMU would otherwise read the disk, which a migration
+		// target cannot do yet.
+		"-device", fmt.Sprintf("virtio-blk-pci,drive=disk,num-queues=1,werror=enospc,rerror=enospc,write-cache=off,config-wce=off,"+
+			"discard=off,physical_block_size=%d,cyls=16383,heads=16,secs=63", driver.BlockSize),
+		"-netdev", fmt.Sprintf("dgram,id=network,local.type=fd,local.str=%d", networkDescriptor),
+		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
+	}
+	if parsed.kernelPath != "" {
+		arguments = append(arguments, "-kernel", parsed.kernelPath, "-append", parsed.commandLine)
+	}
+	if parsed.initramfsPath != "" {
+		arguments = append(arguments, "-initrd", parsed.initramfsPath)
+	}
+	if config.IsMigrationTarget {
+		arguments = append(arguments, "-incoming", "defer")
+	}
+	// QEMU gets a device state only after the commit, so it may run as soon as it has loaded one.
+	if !config.IsMigrationTarget || parsed.isStreamed {
+		arguments = append(arguments, "-S")
+	}
+	return arguments
+}
+
+func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.Instance, error) {
+	parsed, err := d.parseOptions(config.MemoryBytes, config.Options)
+	if err == nil {
+		err = d.verifyVersion()
+	}
+	if err == nil && !config.Address.Is4() {
+		err = fmt.Errorf("address %s is not an IPv4 address", config.Address)
+	}
+	var started *instance
+	if err == nil {
+		started, err = startInstance(ctx, config, parsed.isStreamed, exec.Command(d.BinaryPath, d.buildArguments(config, parsed)...))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start guest %s: %w", config.Name, err)
+	}
+	if parsed.isStreamed {
+		return streamInstance{started}, nil
+	}
+	return started, nil
+}

@@ -1,0 +1,194 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/nbd"
+)
+
+// exitTimeout is how long a QEMU that has closed a socket gets to exit with its own status.
+const exitTimeout = time.Second
+
+var errClosed = errors.New("guest instance was closed")
+
+// instance implements driver.Instance and driver.Console.
+type instance struct {
+	*console
+	config     driver.Config
+	isStreamed bool
+	mapping    driver.Mapping
+	process    *process
+	monitor    *monitor
+	disk       *nbd.Server
+	link       *link
+	throttle   *throttle
+	// incoming is the migration stream of a target.
+	incoming *net.UnixConn
+
+	// ctx ends, with the first cause, when the instance starts to terminate.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+	done    chan struct{}
+	// resources are closed after the process has been killed.
+	resources []io.Closer
+
+	// turn serializes Boot, Pause and Resume, and guards state and pausedState.
+	turn        chan struct{}
+	state       runState
+	pausedState []byte
+}
+
+func startInstance(ctx context.Context, config driver.Config, isStreamed bool, qemu *exec.Cmd) (*instance, error) {
+	i := &instance{config: config, isStreamed: isStreamed, disk: nbd.NewServer(config.Disk, config.DiskBytes), done: make(chan struct{}), turn: make(chan struct{}, 1)}
+	diskConnection, err := i.launchProcess(qemu)
+	if err != nil {
+		i.closeResources()
+		return nil, err
+	}
+	i.mapping = driver.Mapping{PID: qemu.Process.Pid, Userfaultfd: i.process.userfaultfd}
+	i.throttle = &throttle{process: i.process, started: make(chan struct{}, 1)}
+	i.ctx, i.cancel = context.WithCancelCause(context.Background())
+	i.workers.Go(func() { i.failInstance(i.monitor.readMessages()) })
+	i.workers.Go(func() {
+		i.failInstance(errors.Join(errors.New("the NBD connection has ended"), i.disk.ServeConnection(i.ctx, diskConnection)))
+	})
+	i.workers.Go(func() { i.failInstance(i.link.readFrames()) })
+	i.workers.Go(func() { i.failInstance(i.link.writeBacklog(i.ctx)) })
+	i.workers.Go(func() { i.throttle.runCycles(i.ctx) })
+	i.workers.Go(i.recordOutput)
+	go func() {
+		<-i.ctx.Done()
+		i.process.sendSignal(syscall.SIGKILL)
+		i.closeResources()
+		<-i.process.exited
+		close(i.done)
+	}()
+	if err := i.configureMachine(ctx); err != nil {
+		if ctx.Err() == nil {
+			i.failInstance(err)
+		}
+		i.cancel(err)
+		return nil, errors.Join(context.Cause(i.ctx), i.Close())
+	}
+	return i, nil
+}
+
+// launchProcess returns the agent's end of the NBD connection.
+func (i *instance) launchProcess(qemu *exec.Cmd) (diskConnection *net.UnixConn, err error) {
+	connections := map[int]*net.UnixConn{}
+	var linkRemote *os.File
+	qemu.ExtraFiles = []*os.File{i.config.Memory}
+	for descriptor := monitorDescriptor; descriptor <= consoleDescriptor; descriptor++ {
+		socketType := unix.SOCK_STREAM
+		if descriptor == networkDescriptor {
+			socketType = unix.SOCK_DGRAM
+		}
+		connection, remote, err := createSocketPair(socketType)
+		if err != nil {
+			return nil, err
+		}
+		if descriptor == networkDescriptor {
+			linkRemote = remote
+		} else {
+			defer remote.Close()
+		}
+		connections[descriptor], qemu.ExtraFiles, i.resources = connection, append(qemu.ExtraFiles, remote), append(i.resources, connection)
+	}
+	i.resources = append(i.resources, linkRemote)
+	i.monitor = newMonitor(connections[monitorDescriptor])
+	if i.link, err = newLink(i.config, connections[networkDescriptor], linkRemote); err != nil {
+		return nil, err
+	}
+	if i.console, err = newConsole(connections[consoleDescriptor]); err != nil {
+		return nil, err
+	}
+	i.process, err = startProcess(qemu)
+	return connections[diskDescriptor], err
+}
+
+func (i *instance) closeResources() {
+	for _, resource := range i.resources {
+		_ = resource.Close()
+	}
+}
+
+func (i *instance) configureMachine(ctx context.Context) (err error) {
+	capabilities := newCapabilitiesCommand("events", "x-ignore-shared")
+	parameters := arguments{"max-bandwidth": int64(1) << 40, "announce-rounds": 0}
+	if i.isStreamed {
+		capabilities = newCapabilitiesCommand("events", "postcopy-ram", "pause-before-switchover")
+		parameters["downtime-limit"] = downtimeLimitMilliseconds
+	}
+	err = i.monitor.executeCommands(ctx, command{Name: "qmp_capabilities"}, capabilities, command{Name: "migrate-set-parameters", Arguments: parameters})
+	if err != nil {
+		return err
+	}
+	if i.mapping.Address, err = i.process.findMapping(i.config.Memory, i.config.MemoryBytes); err != nil {
+		return err
+	}
+	// Dirty tracking starts after this call and would miss an earlier write.
+	if _, err := unix.Seek(int(i.config.Memory.Fd()), 0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO) {
+		return errors.New("QEMU wrote guest memory before the boot; the kernel must be a bzImage")
+	}
+	if i.config.IsMigrationTarget {
+		i.incoming, err = i.monitor.openStream(ctx, "migrate-incoming")
+	}
+	return err
+}
+
+// failInstance ends the instance. If QEMU is exiting, its own report is the better cause.
+func (i *instance) failInstance(cause error) {
+	select {
+	case <-i.process.exited:
+		cause = i.process.waitForExit()
+	case <-time.After(exitTimeout):
+	case <-i.ctx.Done():
+	}
+	i.cancel(cause)
+}
+
+func (i *instance) GetMapping() driver.Mapping      { return i.mapping }
+func (i *instance) DeliverPackets(packets [][]byte) { i.link.deliverPackets(packets) }
+func (i *instance) SetThrottle(fraction float64)    { i.throttle.setFraction(fraction) }
+func (i *instance) Done() <-chan struct{}           { return i.done }
+
+func (i *instance) Err() error {
+	select {
+	case <-i.done:
+		return context.Cause(i.ctx)
+	default:
+		return nil
+	}
+}
+
+// Close also waits for the process to exit, which releases its mapping of the memory.
+func (i *instance) Close() error {
+	i.cancel(errClosed)
+	i.workers.Wait()
+	<-i.done
+	if i.incoming != nil {
+		i.incoming.Close()
+	}
+	i.mapping.Userfaultfd.Close()
+	return nil
+}
+
+func (i *instance) wrapError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s guest %s: %w", operation, i.config.Name, err)
+}

@@ -1,0 +1,267 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/vm/driver"
+)
+
+const (
+	maxQueuedBytes = 4 << 20
+	// inputBufferBytes limits the unread frames in the socket to fewer than historyLength: the
+	// kernel doubles it and charges at least 512 bytes for a datagram.
+	inputBufferBytes = 64 << 10
+	historyLength    = 512
+	// outputBufferBytes keeps QEMU from queueing the guest's output, which it discards at a stop.
+	outputBufferBytes = 8 << 20
+	receiveBatchSize  = 32
+	frameBufferBytes  = 2048
+
+	// discardedFrameCount is how many frames QEMU can read without passing them to the guest
+	// around a stop: one that waited for a receive buffer, and the one that it reads next.
+	discardedFrameCount = 2
+	// inputDrainTimeout bounds a wait that only makes duplicates rare.
+	inputDrainTimeout = time.Millisecond
+	retryInterval     = 50 * time.Microsecond
+)
+
+// link carries the guest's frames over a datagram socket pair, and loses none at a pause.
+//
+// QEMU reads a frame only after it has passed the previous one to the guest. After a stop, every
+// frame is therefore in guest memory except those still in the socket and the discardedFrameCount
+// before them. These are delivered again. Filler frames that precede the stop normally take their
+// position; if QEMU was behind, the guest can receive up to two frames twice.
+type link struct {
+	router      router
+	sendPackets func(packets [][]byte)
+	connection  *net.UnixConn
+	socket      syscall.RawConn
+	// remote is QEMU's end, through which the link takes back unread input and sends marker.
+	remote syscall.RawConn
+	// marker is a datagram that follows the last output of a stopped guest.
+	marker     []byte
+	markerSeen chan struct{}
+	queued     chan struct{}
+
+	mu          sync.Mutex
+	isOpen      bool
+	queue       [][]byte
+	queuedBytes int
+	// history holds the last frames that were written to the socket, with nil for a filler.
+	history [][]byte
+}
+
+func newLink(config driver.Config, connection *net.UnixConn, remote *os.File) (*link, error) {
+	socket, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if err := connection.SetWriteBuffer(inputBufferBytes); err != nil {
+		return nil, err
+	}
+	if unix.SetsockoptInt(int(remote.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, outputBufferBytes) != nil {
+		// Without CAP_NET_ADMIN, net.core.wmem_max limits the size.
+		_ = unix.SetsockoptInt(int(remote.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUF, outputBufferBytes)
+	}
+	remoteSocket, err := remote.SyscallConn()
+	return &link{
+		router: newRouter(config.Name, config.Address), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,
+		marker: []byte(rand.Text()), markerSeen: make(chan struct{}, 1), queued: make(chan struct{}, 1),
+	}, err
+}
+
+func (l *link) deliverPackets(packets [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, packet := range packets {
+		if len(packet) <= driver.MTU {
+			l.enqueueLocked(l.router.buildFrame(etherTypeIPv4, packet))
+		}
+	}
+	l.flushOrNotifyLocked()
+}
+
+func (l *link) enqueueLocked(frame []byte) {
+	if l.queuedBytes < maxQueuedBytes {
+		l.queue, l.queuedBytes = append(l.queue, frame), l.queuedBytes+len(frame)
+	}
+}
+
+func (l *link) flushOrNotifyLocked() {
+	_ = l.socket.Control(func(descriptor uintptr) { // It fails only after the instance has ended.
+		if !l.flushLocked(descriptor) {
+			workqueue.Notify(l.queued)
+		}
+	})
+}
+
+// flushLocked returns false if the socket is full.
+func (l *link) flushLocked(descriptor uintptr) bool {
+	for l.isOpen && len(l.queue) > 0 {
+		frame := l.queue[0]
+		_, err := unix.Write(int(descriptor), frame)
+		if errors.Is(err, unix.EAGAIN) {
+			return false
+		}
+		if err == nil {
+			l.recordLocked(frame)
+		}
+		l.queue[0], l.queue, l.queuedBytes = nil, l.queue[1:], l.queuedBytes-len(frame)
+	}
+	return true
+}
+
+func (l *link) recordLocked(frame []byte) {
+	l.history = append(l.history[max(0, len(l.history)+1-historyLength):], frame)
+}
+
+// writeBacklog writes the frames that did not fit into the socket at once.
+func (l *link) writeBacklog(ctx context.Context) error {
+	for {
+		select {
+		case <-l.queued:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		err := l.socket.Write(func(descriptor uintptr) bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return l.flushLocked(descriptor)
+		})
+		if err != nil {
+			return fmt.Errorf("write a frame to QEMU: %w", err)
+		}
+	}
+}
+
+// readFrames returns when the connection is closed.
+func (l *link) readFrames() error {
+	buffers := slices.Collect(slices.Chunk(make([]byte, receiveBatchSize*frameBufferBytes), frameBufferBytes))
+	var frames, packets [][]byte
+	for {
+		frames, packets = frames[:0], packets[:0]
+		err := l.socket.Read(func(descriptor uintptr) bool {
+			for _, buffer := range buffers {
+				length, err := unix.Read(int(descriptor), buffer)
+				if err != nil {
+					break
+				}
+				frames = append(frames, buffer[:length])
+			}
+			return len(frames) > 0
+		})
+		if err != nil {
+			return fmt.Errorf("read a frame from QEMU: %w", err)
+		}
+		hasMarker := false
+		for _, frame := range frames {
+			hasMarker = hasMarker || bytes.Equal(frame, l.marker)
+			if packet, reply := l.router.handleFrame(frame); packet != nil {
+				packets = append(packets, packet)
+			} else if reply != nil {
+				l.mu.Lock()
+				l.enqueueLocked(reply)
+				l.flushOrNotifyLocked()
+				l.mu.Unlock()
+			}
+		}
+		if len(packets) > 0 {
+			l.sendPackets(packets)
+		}
+		if hasMarker {
+			workqueue.Notify(l.markerSeen)
+		}
+	}
+}
+
+// openInput starts to deliver frames, and then what has been queued.
+func (l *link) openInput(frames [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, frame := range frames {
+		l.queuedBytes += len(frame)
+	}
+	l.queue, l.isOpen = slices.Concat(frames, l.queue), true
+	l.flushOrNotifyLocked()
+}
+
+// closeInput must precede the stop of the guest.
+func (l *link) closeInput() {
+	_ = l.socket.Control(func(descriptor uintptr) { // It fails only after the instance has ended.
+		l.mu.Lock()
+		l.isOpen = false
+		for range discardedFrameCount {
+			if _, err := unix.Write(int(descriptor), l.router.buildFrame(etherTypeFiller, make([]byte, 46))); err == nil {
+				l.recordLocked(nil)
+			}
+		}
+		l.mu.Unlock()
+		for deadline := time.Now().Add(inputDrainTimeout); time.Now().Before(deadline); {
+			if unreadBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ); err != nil || unreadBytes == 0 {
+				return
+			}
+			sleepBriefly()
+		}
+	})
+}
+
+// sleepBriefly avoids time.Sleep, which takes at least a millisecond in an idle process.
+func sleepBriefly() { _ = unix.Nanosleep(&unix.Timespec{Nsec: retryInterval.Nanoseconds()}, nil) }
+
+// collectFrames must follow the stop of the guest. It returns the input that the guest may not
+// have received, after the guest's output has been passed on.
+func (l *link) collectFrames(ctx context.Context) ([][]byte, error) {
+	for {
+		err := l.useRemote(func(descriptor int) error { return unix.Send(descriptor, l.marker, unix.MSG_DONTWAIT) })
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, unix.EAGAIN) {
+			return nil, fmt.Errorf("send the end marker of the guest's output: %w", err)
+		}
+		if err := workqueue.Sleep(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
+	select {
+	case <-l.markerSeen:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	unreadCount := 0
+	err := l.useRemote(func(descriptor int) error {
+		for ; ; unreadCount++ {
+			if _, _, err := unix.Recvfrom(descriptor, make([]byte, 1), unix.MSG_DONTWAIT); err != nil {
+				return err
+			}
+		}
+	})
+	if !errors.Is(err, unix.EAGAIN) {
+		return nil, fmt.Errorf("take back the guest's unread input: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frames := slices.Concat(l.history[max(0, len(l.history)-unreadCount-discardedFrameCount):], l.queue)
+	l.history, l.queue, l.queuedBytes = nil, nil, 0
+	return slices.DeleteFunc(frames, func(frame []byte) bool { return frame == nil }), nil
+}
+
+func (l *link) useRemote(operate func(descriptor int) error) (err error) {
+	if err := l.remote.Control(func(descriptor uintptr) { err = operate(int(descriptor)) }); err != nil {
+		return err
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+package qemu
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"evac/internal/vm/driver"
+)
+
+const (
+	// downtimeLimitMilliseconds is the remaining transfer time at which QEMU stops the guest.
+	downtimeLimitMilliseconds = 10
+	// returnHeaderBytes are the type and the length of a message from the target.
+	returnHeaderBytes   = 4
+	finalizationTimeout = 10 * time.Second
+)
+
+// returnSuccess is MIG_RP_MSG_SHUT without an error, with which a target ends a migration.
+var returnSuccess = []byte{0, 1, 0, 4, 0, 0, 0, 0}
+
+// streamInstance is an instance with the option migration=qemu. It implements driver.StreamMigrator.
+type streamInstance struct{ *instance }
+
+func (i streamInstance) OpenOutgoingStream(ctx context.Context) (driver.OutgoingStream, error) {
+	if err := i.acquireTurn(ctx); err != nil {
+		return nil, i.wrapError("migrate", err)
+	}
+	defer i.releaseTurn()
+	// A call that ended early would leave a migration that nobody cancels.
+	connection, err := i.monitor.openStream(i.ctx, "migrate")
+	if err != nil {
+		return nil, i.wrapError("migrate", err)
+	}
+	return &outgoingStream{instance: i.instance, connection: connection}, nil
+}
+
+func (i streamInstance) GetIncomingStream() driver.IncomingStream {
+	return incomingStream{i.incoming, i.monitor}
+}
+
+type outgoingStream struct {
+	instance   *instance
+	connection *net.UnixConn
+	// isSwitchingOver is set once QEMU may have begun a post-copy, which it cannot cancel.
+	isSwitchingOver bool
+
+	mu       sync.Mutex
+	isClosed bool
+	// partial is the start of a message from the target. QEMU gets whole messages only, so that
+	// Close can add one.
+	partial []byte
+}
+
+func (s *outgoingStream) Read(data []byte) (int, error) { return s.connection.Read(data) }
+
+func (s *outgoingStream) Write(data []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isClosed {
+		return 0, net.ErrClosed
+	}
+	for s.partial = append(s.partial, data...); len(s.partial) >= returnHeaderBytes; {
+		length := returnHeaderBytes + int(binary.BigEndian.Uint16(s.partial[2:]))
+		if length > len(s.partial) {
+			break
+		}
+		if _, err := s.connection.Write(s.partial[:length]); err != nil {
+			return 0, err
+		}
+		s.partial = s.partial[length:]
+	}
+	return len(data), nil
+}
+
+func (s *outgoingStream) GetProgress(ctx context.Context) (driver.StreamProgress, error) {
+	var info struct {
+		RAM struct {
+			Remaining int64
+			SyncCount int `json:"dirty-sync-count"`
+		}
+	}
+	err := s.instance.monitor.executeCommands(ctx, command{Name: "query-migrate", result: &info})
+	return driver.StreamProgress{RemainingBytes: info.RAM.Remaining, PassCount: info.RAM.SyncCount}, err
+}
+
+// waitForStep fails if the migration ends before isReached holds.
+func (s *outgoingStream) waitForStep(ctx context.Context, isReached func(machineState) bool) (machineState, error) {
+	state, err := s.instance.monitor.waitForState(ctx, func(state machineState) bool { return isReached(state) || state.isMigrationOver() })
+	if err == nil && state.isMigrationOver() {
+		err = s.WaitUntilComplete(ctx)
+	}
+	return state, err
+}
+
+func (s *outgoingStream) WaitUntilConverged(ctx context.Context) error {
+	// QEMU reports the stop before it waits for the disk, from which Pause then releases it.
+	_, err := s.waitForStep(ctx, func(state machineState) bool { return !state.isRunning })
+	return err
+}
+
+func (s *outgoingStream) SwitchOver(ctx context.Context) (bool, error) {
+	monitor := s.instance.monitor
+	// This has no effect if QEMU has already decided to finish the pre-copy.
+	if err := monitor.executeCommands(ctx, command{Name: "migrate-start-postcopy"}); err != nil {
+		return false, err
+	}
+	if _, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "pre-switchover" }); err != nil {
+		return false, err
+	}
+	s.isSwitchingOver = true
+	if err := monitor.executeCommands(ctx, command{Name: "migrate-continue", Arguments: arguments{"state": "pre-switchover"}}); err != nil {
+		return false, err
+	}
+	state, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "postcopy-active" })
+	return !state.isMigrationOver(), err
+}
+
+func (s *outgoingStream) WaitUntilComplete(ctx context.Context) error {
+	return s.instance.monitor.waitForMigration(ctx)
+}
+
+// Close lets a migration that is switching over complete, by discarding the stream and answering
+// in the name of the target. QEMU resumes a guest after a completed post-copy, but not after a
+// broken one.
+func (s *outgoingStream) Close() {
+	defer s.connection.Close()
+	i := s.instance
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		_, _ = io.Copy(io.Discard, s.connection)
+	}()
+	s.mu.Lock()
+	s.isClosed = true
+	s.mu.Unlock()
+	// Both fail only if the migration or the process has ended.
+	if s.isSwitchingOver {
+		_, _ = s.connection.Write(returnSuccess)
+	} else {
+		_ = i.monitor.executeCommands(i.ctx, command{Name: "migrate_cancel"})
+	}
+	<-drained
+	_, _ = i.monitor.waitForState(i.ctx, machineState.isMigrationOver)
+	// A canceled migration can report its end while QEMU still refuses to continue the guest.
+	ctx, cancel := context.WithTimeout(i.ctx, finalizationTimeout)
+	defer cancel()
+	if _, err := i.monitor.waitForRunStateChange(ctx, "finish-migrate"); err != nil {
+		i.cancel(fmt.Errorf("wait for QEMU to end its migration: %w", err))
+	}
+}
+
+type incomingStream struct {
+	*net.UnixConn
+	monitor *monitor
+}
+
+// WaitUntilLoaded polls, because no event marks the end of the load in a post-copy.
+func (s incomingStream) WaitUntilLoaded(ctx context.Context) error {
+	runState, err := s.monitor.waitForRunStateChange(ctx, "inmigrate")
+	if err == nil && runState != "paused" {
+		err = fmt.Errorf("QEMU has run state %s after the load, expected paused", runState)
+	}
+	return err
+}
+
+func (s incomingStream) WaitUntilComplete(ctx context.Context) error {
+	if err := s.monitor.waitForMigration(ctx); err != nil {
+		return errors.Join(errors.New("QEMU has not received all memory"), err)
+	}
+	return nil
+}

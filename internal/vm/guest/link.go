@@ -1,0 +1,123 @@
+package guest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/vm/guest/protocol"
+)
+
+// flushThresholdBytes is the amount of output at which the next frame first flushes the buffer.
+const flushThresholdBytes = 32 << 10
+
+// link is the guest's end of the socket to the driver. It waits in the Go network poller and
+// makes only raw, non-blocking system calls, which do not wake the runtime's monitor thread.
+type link struct {
+	file       *os.File
+	connection syscall.RawConn
+	decoder    protocol.Decoder
+	deadline   time.Time
+	output     []byte
+	sentBytes  int
+	err        error // The first I/O error.
+
+	// Method values, which would allocate if they were created per call.
+	readCallback, writeCallback func(descriptor uintptr) bool
+}
+
+func openLink() (*link, error) {
+	if err := unix.SetNonblock(protocol.SocketDescriptor, true); err != nil {
+		return nil, fmt.Errorf("make the driver socket non-blocking: %w", err)
+	}
+	l := &link{
+		file:   os.NewFile(protocol.SocketDescriptor, "driver"),
+		output: make([]byte, 0, flushThresholdBytes+protocol.MaximumFrameSize),
+	}
+	l.readCallback, l.writeCallback = l.tryRead, l.tryWrite
+	var err error
+	l.connection, err = l.file.SyscallConn()
+	return l, err
+}
+
+// receiveBytes returns when it has added bytes to the decoder, or at or before a non-zero deadline.
+func (l *link) receiveBytes(deadline time.Time) error {
+	// An earlier deadline is left in effect: a spurious return costs less than a timer update per packet.
+	if !deadline.IsZero() && (l.deadline.IsZero() || deadline.Before(l.deadline)) {
+		if err := l.setDeadline(deadline); err != nil {
+			return err
+		}
+	}
+	err := l.connection.Read(l.readCallback)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		l.tryRead(protocol.SocketDescriptor) // Input takes precedence over timers.
+		err = l.setDeadline(time.Time{})
+	}
+	if err != nil {
+		return err
+	}
+	return l.err
+}
+
+func (l *link) setDeadline(deadline time.Time) error {
+	l.deadline = deadline
+	return l.file.SetReadDeadline(deadline)
+}
+
+func (l *link) tryRead(descriptor uintptr) (isDone bool) {
+	buffer := l.decoder.GetBuffer()
+	count, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	switch {
+	case errno == unix.EAGAIN:
+		return false
+	case errno != 0:
+		l.err = fmt.Errorf("read from the driver: %w", errno)
+	case count == 0:
+		l.err = io.EOF
+	default:
+		l.decoder.CommitBytes(int(count))
+	}
+	return true
+}
+
+// appendFrame returns the uninitialized payload of a new frame.
+func (l *link) appendFrame(kind protocol.Kind, payloadSize int) []byte {
+	if len(l.output) >= flushThresholdBytes {
+		_ = l.flushOutput() // The flush at the end of the iteration returns the error.
+	}
+	l.output = protocol.AppendHeader(l.output, kind, payloadSize)
+	l.output = l.output[:len(l.output)+payloadSize]
+	return l.output[len(l.output)-payloadSize:]
+}
+
+func (l *link) flushOutput() error {
+	if len(l.output) > 0 && l.err == nil {
+		if err := l.connection.Write(l.writeCallback); err != nil {
+			l.err = err
+		}
+	}
+	l.output, l.sentBytes = l.output[:0], 0
+	return l.err
+}
+
+func (l *link) tryWrite(descriptor uintptr) (isDone bool) {
+	for l.sentBytes < len(l.output) && l.err == nil {
+		rest := l.output[l.sentBytes:]
+		count, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)))
+		switch errno {
+		case unix.EAGAIN:
+			return false
+		case 0:
+			l.sentBytes += int(count)
+		default:
+			l.err = fmt.Errorf("write to the driver: %w", errno)
+		}
+	}
+	return true
+}

@@ -1,5 +1,0 @@
-//go:build race
-
-package webhook
-
-import _ "evac/internal/racetest"
