@@ -51,3 +51,10 @@ func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error
 	}
 	return d.device.WriteAt(ctx, data, offset)
 }
+
+func (d *lazyDisk) DiscardRange(ctx context.Context, offset, length int64) error {
+	if err := d.waitUntilAttached(ctx); err != nil {
+		return err
+	}
+	return d.device.DiscardRange(ctx, offset, length)
+}

@@ -109,6 +109,7 @@ func (s *Store) registerHandlers() {
 	verifyMethod.Handle(t, s.handleVerify)
 	writeMethod.Handle(t, s.handleWrite)
 	readMethod.Handle(t, s.handleRead)
+	allocationMethod.Handle(t, s.handleAllocation)
 	lastBatchMethod.Handle(t, s.handleLastBatch)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)
 	t.HandleStream(copyStreamName, s.handleCopyStream)
