@@ -48,6 +48,8 @@ type Member struct {
 	Cordoned      bool   `cbor:"12,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
+	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.
+	LastResort bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Directory is one node's view of the cluster.

@@ -86,6 +86,9 @@ func IsUsable(member membership.Member) bool {
 	return member.Role == membership.RoleAgent && member.Alive && !member.Leaving && !member.Cordoned
 }
 
+// IsPreferred reports whether member is usable and not a last resort.
+func IsPreferred(member membership.Member) bool { return IsUsable(member) && !member.LastResort }
+
 // listUsableHosts returns the usable hosts that include accepts.
 func (p *Placer) listUsableHosts(include func(membership.Member) bool) []membership.Member {
 	var hosts []membership.Member

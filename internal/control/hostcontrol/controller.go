@@ -170,7 +170,9 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Evacuator.SetNotice(state.IsLeaving(), deadline)
 	c.Standby.SetLeaving(state.IsLeaving())
 	c.Liveness.SetLeaving(state.IsLeaving(), deadline)
-	c.Members.UpdateLocal(func(member *membership.Member) { member.Leaving, member.Cordoned = state.IsLeaving(), state.Cordoned })
+	c.Members.UpdateLocal(func(member *membership.Member) {
+		member.Leaving, member.Cordoned, member.LastResort = state.IsLeaving(), state.Cordoned && !state.IsLastResort, state.IsLastResort
+	})
 }
 
 func (c *Controller) reportEvent(eventType vmrecord.EventType, message string) {

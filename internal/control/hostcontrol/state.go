@@ -41,7 +41,9 @@ type Change struct {
 // State is a host's operational state.
 type State struct {
 	Cordoned bool
-	Draining bool
+	// IsLastResort is set if only the cloud's advice cordons the host; see membership.Member.LastResort.
+	IsLastResort bool
+	Draining     bool
 	// Deadline is zero unless the host is under notice.
 	Deadline time.Time
 }
@@ -55,7 +57,7 @@ func (s State) getClosedReason() string {
 		return "under notice"
 	case s.Draining:
 		return "draining"
-	case s.Cordoned:
+	case s.Cordoned && !s.IsLastResort:
 		return "cordoned"
 	}
 	return ""
@@ -85,9 +87,10 @@ func selectEarlier(first, second time.Time) time.Time {
 
 func (s stateInputs) getState() State {
 	return State{
-		Cordoned: s.Cordoned || s.isCordonedByCloud,
-		Draining: s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
-		Deadline: selectEarlier(s.InjectedDeadline, s.CloudDeadline),
+		Cordoned:     s.Cordoned || s.isCordonedByCloud,
+		IsLastResort: s.isCordonedByCloud && !s.Cordoned,
+		Draining:     s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
+		Deadline:     selectEarlier(s.InjectedDeadline, s.CloudDeadline),
 	}
 }
 

@@ -33,6 +33,8 @@ func TestEachSourceWithdrawsOnlyItsOwnState(t *testing.T) {
 		"cloud reschedules":           {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90)}}}, State{Deadline: addSeconds(90)}},
 		"estimate does not extend":    {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90), IsEstimate: true}}}, State{Deadline: addSeconds(30)}},
 		"uncordon ends a cloud drain": {[]Change{{Cloud: &notice.Notice{Drain: true}}, {Uncordon: true}}, State{}},
+		"cloud cordon is advisory":    {[]Change{{Cloud: &notice.Notice{Cordon: true}}}, State{Cordoned: true, IsLastResort: true}},
+		"operator cordon is binding":  {[]Change{{Cloud: &notice.Notice{Cordon: true}}, {Cordon: true}}, State{Cordoned: true}},
 		"shutdown cannot be undone":   {[]Change{shutdown, {Uncordon: true}, withdrawn}, State{Draining: true}},
 	} {
 		if state := applyChanges(test.changes...).getState(); state != test.expected {
