@@ -16,6 +16,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
@@ -76,6 +77,8 @@ type NodeConfig struct {
 	MigrationOptions    migration.Options
 	StandbyOptions      standby.Options
 	Failpoints          *failpoint.Set
+	// Removals authorizes every removal of a disk replica or a Raft replica.
+	Removals removal.Gate
 	// Webhook is nil unless events are posted to a receiver.
 	Webhook *webhook.Config
 	Logger  *slog.Logger

@@ -7,10 +7,15 @@ package durable
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
+	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/base/removal"
 )
 
 // SyncDirectory makes the entries of the directory at path durable.
@@ -52,10 +57,20 @@ func OpenFile(files vfs.FS, path string) (vfs.File, error) {
 	return file, nil
 }
 
+// ReadFile returns the content of a file.
+func ReadFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
 // ReplaceFile atomically creates or replaces a file. Calls for one path must not overlap.
 func ReplaceFile(files vfs.FS, path string, data []byte) error {
 	temporaryPath := path + ".tmp"
-	if err := files.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := removal.TemporaryFiles.RemoveFile(files, temporaryPath); err != nil {
 		return err
 	}
 	file, err := OpenFile(files, temporaryPath)
@@ -75,4 +90,19 @@ func RenameFile(files vfs.FS, oldPath, newPath string) error {
 		return err
 	}
 	return SyncDirectory(files, files.PathDir(newPath))
+}
+
+// RenameFileExclusive gives a file of the class removal.TemporaryFiles its final name. If path
+// exists, it changes nothing and returns an error that wraps fs.ErrExist.
+func RenameFileExclusive(temporaryPath, path string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, temporaryPath, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
+	if errors.Is(err, unix.EINVAL) { // NFS lacks the flag, but has hard links.
+		if err = os.Link(temporaryPath, path); err == nil {
+			err = removal.TemporaryFiles.RemoveFile(vfs.Default, temporaryPath)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("rename %s to %s: %w", temporaryPath, path, err)
+	}
+	return SyncDirectory(vfs.Default, filepath.Dir(path))
 }

@@ -1,7 +1,8 @@
 package durable
 
 import (
-	"io"
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -20,10 +21,7 @@ func requireNoError(t *testing.T, err error) {
 
 func readFile(t *testing.T, files vfs.FS, path string) string {
 	t.Helper()
-	file, err := files.Open(path)
-	requireNoError(t, err)
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := ReadFile(files, path)
 	requireNoError(t, err)
 	return string(data)
 }
@@ -57,5 +55,16 @@ func TestReplacementIsPrivateAndIgnoresStaleTemporaryFile(t *testing.T) {
 	requireNoError(t, err)
 	if content := readFile(t, vfs.Default, path); content != "new" || info.Mode().Perm() != 0o600 {
 		t.Errorf("file has content %q and mode %v, expected \"new\" and 0600", content, info.Mode())
+	}
+}
+
+func TestExclusiveRenameKeepsExistingFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	requireNoError(t, os.WriteFile(path+".tmp", []byte("first"), 0o600))
+	requireNoError(t, RenameFileExclusive(path+".tmp", path))
+	requireNoError(t, os.WriteFile(path+".tmp", []byte("second"), 0o600))
+	err := RenameFileExclusive(path+".tmp", path)
+	if content := readFile(t, vfs.Default, path); !errors.Is(err, fs.ErrExist) || content != "first" {
+		t.Errorf("content is %q with error %v, expected \"first\" and fs.ErrExist", content, err)
 	}
 }

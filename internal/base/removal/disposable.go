@@ -1,0 +1,65 @@
+package removal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Disposable is a class of files that evac created and whose contents exist elsewhere or were never
+// used. Its methods refuse every name outside the class, and never descend into a directory.
+type Disposable struct{ namePattern *regexp.Regexp }
+
+// The classes of disposable files.
+var (
+	// TemporaryFiles have not been renamed to their final names, so nothing has read them.
+	TemporaryFiles = Disposable{regexp.MustCompile(`^.+\.(tmp|partial-\d+)$`)}
+	// StandbyFiles are caches of guest memory, which never outlive the agent's process.
+	StandbyFiles = Disposable{regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}\.v\d+$`)}
+)
+
+func (d Disposable) validateName(name string) error {
+	if !d.namePattern.MatchString(name) {
+		return fmt.Errorf("%w: file name %q does not match %s", ErrNoEvidence, name, d.namePattern)
+	}
+	return nil
+}
+
+// RemoveFile removes one file of the class. A missing file is no error.
+func (d Disposable) RemoveFile(files vfs.FS, path string) error {
+	if err := d.validateName(files.PathBase(path)); err != nil {
+		return err
+	}
+	return removeFile(files, path)
+}
+
+// TruncateFile shortens one file of the class. It returns errors.ErrUnsupported for a file without
+// a descriptor.
+func (d Disposable) TruncateFile(file vfs.File, sizeBytes int64) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := d.validateName(info.Name()); err != nil {
+		return err
+	}
+	return truncateFile(file, sizeBytes)
+}
+
+// RemoveFiles removes the files of the class from directory, if it exists, and keeps all others.
+func (d Disposable) RemoveFiles(files vfs.FS, directory string) error {
+	names, err := files.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		path := files.PathJoin(directory, name)
+		if info, statErr := files.Stat(path); statErr == nil && !info.IsDir() && d.validateName(name) == nil {
+			err = errors.Join(err, removeFile(files, path))
+		}
+	}
+	return err
+}
