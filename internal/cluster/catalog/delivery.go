@@ -12,10 +12,10 @@ const deliveryCursorKey = "delivery-cursor"
 
 // Demand is the capacity that an event asks for.
 type Demand struct {
-	MemoryBytes int64 `cbor:",omitempty"`
-	DiskBytes   int64 `cbor:",omitempty"`
+	MemoryBytes int64 `cbor:"1,keyasint,omitempty" v1:"MemoryBytes"`
+	DiskBytes   int64 `cbor:"2,keyasint,omitempty" v1:"DiskBytes"`
 	// Zone is set if the demand comes from a host.
-	Zone string `cbor:",omitempty"`
+	Zone string `cbor:"3,keyasint,omitempty" v1:"Zone"`
 }
 
 // Batch holds consecutive events of one shard, from its delivery cursor on.

@@ -65,23 +65,23 @@ const (
 
 // Entry is the catalog's knowledge of one VM.
 type Entry struct {
-	State EntryState
-	Summary
+	State   EntryState `cbor:"1,keyasint" v1:"State"`
+	Summary `cbor:"2,keyasint" v1:"*"`
 	// EventSequence is the sequence number of the VM's latest event in the shard's history.
-	EventSequence uint64
+	EventSequence uint64 `cbor:"3,keyasint" v1:"EventSequence"`
 }
 
 // Summary is a copy of the state of a VM's groups.
 type Summary struct {
-	Record vmrecord.Record
+	Record vmrecord.Record `cbor:"1,keyasint" v1:"Record"`
 	// Leader and Voters describe the VM group. The other two groups converge to the same hosts.
-	Leader       ids.HostID `cbor:",omitempty"`
-	Voters       []ids.HostID
-	ConfigIndex  uint64        `cbor:",omitempty"`
-	DiskReplicas []DiskReplica `cbor:",omitempty"`
-	DiskLost     bool          `cbor:",omitempty"`
+	Leader       ids.HostID    `cbor:"2,keyasint,omitempty" v1:"Leader"`
+	Voters       []ids.HostID  `cbor:"3,keyasint" v1:"Voters"`
+	ConfigIndex  uint64        `cbor:"4,keyasint,omitempty" v1:"ConfigIndex"`
+	DiskReplicas []DiskReplica `cbor:"5,keyasint,omitempty" v1:"DiskReplicas"`
+	DiskLost     bool          `cbor:"6,keyasint,omitempty" v1:"DiskLost"`
 	// GroupsConverged is true if all three groups have exactly Voters and no learners.
-	GroupsConverged bool `cbor:",omitempty"`
+	GroupsConverged bool `cbor:"7,keyasint,omitempty" v1:"GroupsConverged"`
 }
 
 // DiskReplica summarizes one replica.
@@ -93,10 +93,10 @@ type DiskReplica struct {
 
 // Event is an event in a shard's history. VM is empty for host events.
 type Event struct {
-	VM string `cbor:",omitempty"`
-	vmrecord.Event
+	VM             string `cbor:"1,keyasint,omitempty" v1:"VM"`
+	vmrecord.Event `cbor:"2,keyasint" v1:"*"`
 	// Demand is set for capacity_needed and host_revoked.
-	Demand *Demand `cbor:",omitempty"`
+	Demand *Demand `cbor:"3,keyasint,omitempty" v1:"Demand"`
 }
 
 func newVMEvent(spec vmrecord.Spec, event vmrecord.Event) Event {

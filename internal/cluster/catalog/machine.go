@@ -32,30 +32,30 @@ const (
 
 // command has exactly one operation field set.
 type command struct {
-	Register  *registerCommand `cbor:",omitempty"`
-	SetState  *stateCommand    `cbor:",omitempty"`
-	Publish   *Summary         `cbor:",omitempty"`
-	Remove    *entryKey        `cbor:",omitempty"`
-	HostEvent *Event           `cbor:",omitempty"`
+	Register  *registerCommand `cbor:"1,keyasint,omitempty" v1:"Register"`
+	SetState  *stateCommand    `cbor:"2,keyasint,omitempty" v1:"SetState"`
+	Publish   *Summary         `cbor:"3,keyasint,omitempty" v1:"Publish"`
+	Remove    *entryKey        `cbor:"4,keyasint,omitempty" v1:"Remove"`
+	HostEvent *Event           `cbor:"5,keyasint,omitempty" v1:"HostEvent"`
 	// PublishBatch is the encoding of a []Summary, compressed with DEFLATE.
-	PublishBatch []byte `cbor:",omitempty"`
+	PublishBatch []byte `cbor:"6,keyasint,omitempty" v1:"PublishBatch"`
 	// DeliveryCursor is the index of the first event that the webhook has not acknowledged.
-	DeliveryCursor *uint64 `cbor:",omitempty"`
+	DeliveryCursor *uint64 `cbor:"7,keyasint,omitempty" v1:"DeliveryCursor"`
 }
 
 type entryKey struct {
-	Name string
-	VM   ids.VMID
+	Name string   `cbor:"1,keyasint" v1:"Name"`
+	VM   ids.VMID `cbor:"2,keyasint" v1:"VM"`
 }
 
 type registerCommand struct {
-	Summary Summary
-	Network netip.Prefix
+	Summary Summary      `cbor:"1,keyasint" v1:"Summary"`
+	Network netip.Prefix `cbor:"2,keyasint" v1:"Network"`
 }
 
 type stateCommand struct {
-	Key   entryKey
-	State EntryState
+	Key   entryKey   `cbor:"1,keyasint" v1:"Key"`
+	State EntryState `cbor:"2,keyasint" v1:"State"`
 }
 
 // query has exactly one operation field set.
@@ -107,7 +107,7 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		shard.appendHostEvent(*request.HostEvent)
 		return nil, nil
 	}
-	return nil, errors.New("catalog command has no known operation")
+	return nil, fmt.Errorf("catalog command has no known operation: %w", wire.ErrUnknownFormat)
 }
 
 // Query implements multiraft.Machine. Results are compressed, because listings repeat much text.
@@ -286,7 +286,9 @@ func (s shardState) appendEvent(event Event) {
 
 // appendHostEvent drops an immediate repetition, as a retried proposal is.
 func (s shardState) appendHostEvent(event Event) {
-	if encoded := wire.Encode(event); string(encoded) != string(s.Get(lastHostEventKey)) {
+	// Replicas can hold the same event in the encodings of different versions.
+	last, _ := wire.Decode[Event](s.Get(lastHostEventKey)) // An absent event is zero.
+	if encoded := wire.Encode(event); string(encoded) != string(wire.Encode(last)) {
 		s.Put(lastHostEventKey, encoded)
 		s.appendEvent(event)
 	}

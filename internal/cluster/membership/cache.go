@@ -18,13 +18,13 @@ const cacheFileName = "members"
 // cacheFile is the CBOR content of the cache. It is synced, because after a power loss of every host
 // it may be the only way to find the cluster: the seeds may have been replaced long ago.
 type cacheFile struct {
-	Version int
-	Members []cachedMember
+	Version int            `cbor:"1,keyasint" v1:"Version"`
+	Members []cachedMember `cbor:"2,keyasint" v1:"Members"`
 }
 
 type cachedMember struct {
-	Member    Member
-	DeathTime time.Time
+	Member    Member    `cbor:"1,keyasint" v1:"Member"`
+	DeathTime time.Time `cbor:"2,keyasint" v1:"DeathTime"`
 }
 
 // loadCache adds the cached members as dead ones with generation zero, which any gossip replaces.

@@ -30,7 +30,7 @@ func decodeMetadata(data []byte) (metadata, error) {
 	if len(data) == 0 || data[0] != formatVersion {
 		return metadata{}, fmt.Errorf("metadata of %d bytes does not start with format version %d", len(data), formatVersion)
 	}
-	decoded, err := wire.Decode[metadata](data[1:])
+	decoded, err := wire.DecodeKnownFields[metadata](data[1:])
 	if err == nil && (decoded.Member.ID == 0 || !decoded.Member.Address.IsValid()) {
 		err = fmt.Errorf("metadata has invalid ID %s or address %s", decoded.Member.ID, decoded.Member.Address)
 	}

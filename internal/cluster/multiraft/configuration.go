@@ -51,10 +51,10 @@ func (p logPosition) isBefore(other logPosition) bool {
 type configuration struct {
 	// Position is the entry that installed the configuration. In a proposal it is the position of
 	// the configuration that the proposal replaces.
-	Position logPosition
-	Members  []member
+	Position logPosition `cbor:"1,keyasint" v1:"Position"`
+	Members  []member    `cbor:"2,keyasint" v1:"Members"`
 	// NextReplicaID exceeds every ID that the group has used.
-	NextReplicaID uint64
+	NextReplicaID uint64 `cbor:"3,keyasint" v1:"NextReplicaID"`
 }
 
 // initialIndex is the index of a new group's snapshot. Because no log contains it, a member without

@@ -12,9 +12,9 @@ import (
 
 // snapshot is the complete applied state of a group.
 type snapshot struct {
-	Position logPosition
-	Config   configuration
-	Items    []item
+	Position logPosition   `cbor:"1,keyasint"`
+	Config   configuration `cbor:"2,keyasint"`
+	Items    []item        `cbor:"3,keyasint"`
 }
 
 func (s snapshot) validateFields() error {

@@ -43,25 +43,27 @@ const (
 )
 
 type hostRecord struct {
-	Version int
-	Host    ids.HostID
+	Version int        `cbor:"1,keyasint" v1:"Version"`
+	Host    ids.HostID `cbor:"2,keyasint" v1:"Host"`
 	// Boots holds the final sequence number of every boot except the last one.
-	Boots      []watermark
-	RolledBack bool
+	Boots      []watermark `cbor:"3,keyasint" v1:"Boots"`
+	RolledBack bool        `cbor:"4,keyasint" v1:"RolledBack"`
 }
 
 type replicaRecord struct {
-	ID                 uint64
-	Term, Vote, Commit uint64
-	Applied            logPosition
-	Config             configuration
+	ID      uint64        `cbor:"1,keyasint" v1:"ID"`
+	Term    uint64        `cbor:"2,keyasint" v1:"Term"`
+	Vote    uint64        `cbor:"3,keyasint" v1:"Vote"`
+	Commit  uint64        `cbor:"4,keyasint" v1:"Commit"`
+	Applied logPosition   `cbor:"5,keyasint" v1:"Applied"`
+	Config  configuration `cbor:"6,keyasint" v1:"Config"`
 }
 
 type tombstone struct {
 	// MinReplicaID is the lowest ID that a later replica on this host may have.
-	MinReplicaID uint64
-	Config       configuration
-	Destroyed    bool
+	MinReplicaID uint64        `cbor:"1,keyasint" v1:"MinReplicaID"`
+	Config       configuration `cbor:"2,keyasint" v1:"Config"`
+	Destroyed    bool          `cbor:"3,keyasint" v1:"Destroyed"`
 }
 
 // storedReplica is the persistent part of a replica.

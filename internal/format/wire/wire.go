@@ -1,11 +1,20 @@
 // Package wire encodes the values and errors that nodes exchange and store.
 //
-// The encoding is deterministic CBOR with field names as keys, so a field can be added without
-// a new format version. The enclosing frame or file carries the version.
+// The encoding is deterministic CBOR. Struct tags define it, so that Go names are free to change:
+//
+//	cbor:"7,keyasint"  The key of the field. A number is never changed or reused.
+//	v1:"Name"          Its key in data of version 1, which Decode also accepts: a name, an index if the
+//	                   struct was an array, or "*" for an embedded struct whose fields were inlined.
+//	since:"3"          The version that introduced it, if later than 2. It must be omitted when empty.
+//
+// A struct with the toarray option is keyed by position and cannot gain fields.
+//
+// Decode rejects an unknown field, so no value loses a part by being decoded and encoded again.
 package wire
 
 import (
 	"fmt"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -13,24 +22,37 @@ import (
 // maxCollectionLength limits the arrays and maps of one decoded value.
 const maxCollectionLength = 1 << 22
 
-var encoder, decoder = newModes()
+// ErrUnknownFormat is the class of data that this release cannot interpret: it is damaged, or has a
+// field or an operation of a later version.
+var ErrUnknownFormat = NewError("wire.unknown_format", "unknown format")
 
-func newModes() (cbor.EncMode, cbor.DecMode) {
+var (
+	encoder        = newEncoder()
+	strictDecoder  = newDecoder(cbor.ExtraDecErrorUnknownField)
+	lenientDecoder = newDecoder(cbor.ExtraDecErrorNone)
+)
+
+func newEncoder() cbor.EncMode {
 	options := cbor.CoreDetEncOptions()
 	options.Time = cbor.TimeRFC3339NanoUTC
 	encoder, err := options.EncMode()
 	if err != nil {
 		panic(err)
 	}
+	return encoder
+}
+
+func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
 	decoder, err := cbor.DecOptions{
-		MaxArrayElements: maxCollectionLength,
-		MaxMapPairs:      maxCollectionLength,
-		UTF8:             cbor.UTF8DecodeInvalid,
+		ExtraReturnErrors: extraErrors,
+		MaxArrayElements:  maxCollectionLength,
+		MaxMapPairs:       maxCollectionLength,
+		UTF8:              cbor.UTF8DecodeInvalid,
 	}.DecMode()
 	if err != nil {
 		panic(err)
 	}
-	return encoder, decoder
+	return decoder
 }
 
 // Encode returns the encoding of value. It panics if the type of value has no encoding.
@@ -42,11 +64,25 @@ func Encode(value any) []byte {
 	return data
 }
 
-// Decode decodes data, which it does not retain.
+// Decode decodes data, which it does not retain. Every error wraps ErrUnknownFormat.
 func Decode[T any](data []byte) (T, error) {
+	value, err := decodeWith[T](strictDecoder, data)
+	if err != nil {
+		if converted, ok := convertVersion1(data, reflect.TypeFor[T]()); ok {
+			return decodeWith[T](strictDecoder, converted)
+		}
+	}
+	return value, err
+}
+
+// DecodeKnownFields ignores unknown fields. It is for hints that nodes of every version must be able
+// to read, and that decide nothing in a state machine.
+func DecodeKnownFields[T any](data []byte) (T, error) { return decodeWith[T](lenientDecoder, data) }
+
+func decodeWith[T any](decoder cbor.DecMode, data []byte) (T, error) {
 	var value T
 	if err := decoder.Unmarshal(data, &value); err != nil {
-		return value, fmt.Errorf("decode %T: %w", value, err)
+		return value, fmt.Errorf("decode %T: %w: %w", value, ErrUnknownFormat, err)
 	}
 	return value, nil
 }

@@ -38,8 +38,8 @@ const (
 
 // Settings are fixed when the cluster is created and handed to every node that joins.
 type Settings struct {
-	VMNetwork netip.Prefix
-	GroupSize int
+	VMNetwork netip.Prefix `cbor:"1,keyasint" v1:"VMNetwork"`
+	GroupSize int          `cbor:"2,keyasint" v1:"GroupSize"`
 }
 
 // Authority is immutable and safe for concurrent use.
@@ -51,11 +51,11 @@ type Authority struct {
 }
 
 type authorityRecord struct {
-	Version     int
-	Settings    Settings
-	Certificate []byte // DER encoding of the CA certificate
-	KeySeed     []byte // Ed25519 seed of the CA key
-	Secret      []byte // input of DeriveKey
+	Version     int      `cbor:"1,keyasint" v1:"Version"`
+	Settings    Settings `cbor:"2,keyasint" v1:"Settings"`
+	Certificate []byte   `cbor:"3,keyasint" v1:"Certificate"` // DER encoding of the CA certificate
+	KeySeed     []byte   `cbor:"4,keyasint" v1:"KeySeed"`     // Ed25519 seed of the CA key
+	Secret      []byte   `cbor:"5,keyasint" v1:"Secret"`      // input of DeriveKey
 }
 
 // CreateAuthority generates the secrets of a new cluster.

@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -22,13 +23,13 @@ var ErrStaleRevision = wire.NewError("addressrecord.stale_revision", "stale addr
 
 // Record is the state of one address group.
 type Record struct {
-	Address netip.Addr
+	Address netip.Addr `cbor:"1,keyasint" v1:"Address"`
 	// Owner is zero while the VM runs nowhere.
-	Owner     ids.HostID
-	Epoch     ids.Epoch
-	Suspended bool `cbor:",omitempty"`
+	Owner     ids.HostID `cbor:"2,keyasint" v1:"Owner"`
+	Epoch     ids.Epoch  `cbor:"3,keyasint" v1:"Epoch"`
+	Suspended bool       `cbor:"4,keyasint,omitempty" v1:"Suspended"`
 	// Revision increases by one with every change.
-	Revision uint64 `cbor:",omitempty"`
+	Revision uint64 `cbor:"5,keyasint,omitempty" v1:"Revision"`
 }
 
 type operation uint8
@@ -40,12 +41,22 @@ const (
 	operationResume
 )
 
+// operationVersions holds the version that introduced each operation. No other can be proposed.
+var operationVersions = map[operation]version.Number{
+	operationSetOwner: version.V1,
+	operationSuspend:  version.V1,
+	operationResume:   version.V1,
+}
+
+// GetVersion implements wire.Enum.
+func (o operation) GetVersion() version.Number { return operationVersions[o] }
+
 // Command is a change to a Record. SetOwner, Suspend and Resume construct commands.
 type Command struct {
-	Operation operation `cbor:",omitempty"`
-	Owner     ids.HostID
-	Epoch     ids.Epoch
-	Revision  uint64 `cbor:",omitempty"`
+	Operation operation  `cbor:"1,keyasint,omitempty" v1:"Operation"`
+	Owner     ids.HostID `cbor:"2,keyasint" v1:"Owner"`
+	Epoch     ids.Epoch  `cbor:"3,keyasint" v1:"Epoch"`
+	Revision  uint64     `cbor:"4,keyasint,omitempty" v1:"Revision"`
 }
 
 // Type is the record type of address groups.

@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -35,17 +36,32 @@ const (
 	operationMoveRebuild
 )
 
+// operationVersions holds the version that introduced each operation. No other can be proposed.
+var operationVersions = map[Operation]version.Number{
+	operationAttach:           version.V1,
+	operationAddReplicas:      version.V1,
+	operationRemoveReplicas:   version.V1,
+	operationPromoteReplica:   version.V1,
+	operationClearFormerHosts: version.V1,
+	operationSetLost:          version.V1,
+	operationMarkDeleted:      version.V1,
+	operationMoveRebuild:      version.V1,
+}
+
+// GetVersion implements wire.Enum.
+func (o Operation) GetVersion() version.Number { return operationVersions[o] }
+
 // Command is a change to a Record. The functions of this package construct it.
 type Command struct {
-	Operation    Operation
-	Owner        ids.HostID `cbor:",omitempty"`
-	Epoch        ids.Epoch  `cbor:",omitempty"`
-	AttachID     uint64     `cbor:",omitempty"`
-	AttachCount  uint64     `cbor:",omitempty"`
-	Expected     Version
-	Hosts        []ids.HostID `cbor:",omitempty"`
-	Acknowledged Stamp
-	Lost         bool `cbor:",omitempty"`
+	Operation    Operation    `cbor:"1,keyasint" v1:"Operation"`
+	Owner        ids.HostID   `cbor:"2,keyasint,omitempty" v1:"Owner"`
+	Epoch        ids.Epoch    `cbor:"3,keyasint,omitempty" v1:"Epoch"`
+	AttachID     uint64       `cbor:"4,keyasint,omitempty" v1:"AttachID"`
+	AttachCount  uint64       `cbor:"5,keyasint,omitempty" v1:"AttachCount"`
+	Expected     Version      `cbor:"6,keyasint" v1:"Expected"`
+	Hosts        []ids.HostID `cbor:"7,keyasint,omitempty" v1:"Hosts"`
+	Acknowledged Stamp        `cbor:"8,keyasint" v1:"Acknowledged"`
+	Lost         bool         `cbor:"9,keyasint,omitempty" v1:"Lost"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is

@@ -30,11 +30,11 @@ const (
 
 // Replica is one member of the replica set. Every member receives every write.
 type Replica struct {
-	Host ids.HostID
+	Host ids.HostID `cbor:"1,keyasint" v1:"Host"`
 	// Complete is false while the replica is copying the blocks written before it was added.
-	Complete bool
+	Complete bool `cbor:"2,keyasint" v1:"Complete"`
 	// JoinVersion is the SetVersion that added the replica.
-	JoinVersion uint64
+	JoinVersion uint64 `cbor:"3,keyasint" v1:"JoinVersion"`
 }
 
 // Stamp identifies one batch of writes. Stamps increase in the order of writing.
@@ -54,25 +54,25 @@ type Version struct {
 
 // Record is the state of a disk group.
 type Record struct {
-	SizeBytes int64
-	Owner     ids.HostID
-	Epoch     ids.Epoch
+	SizeBytes int64      `cbor:"1,keyasint" v1:"SizeBytes"`
+	Owner     ids.HostID `cbor:"2,keyasint" v1:"Owner"`
+	Epoch     ids.Epoch  `cbor:"3,keyasint" v1:"Epoch"`
 	// AttachCount is the number of devices that have attached under Epoch, and AttachID
 	// identifies the latest one. Only that device may write.
-	AttachCount uint64
-	AttachID    uint64
-	SetVersion  uint64
+	AttachCount uint64 `cbor:"4,keyasint" v1:"AttachCount"`
+	AttachID    uint64 `cbor:"5,keyasint" v1:"AttachID"`
+	SetVersion  uint64 `cbor:"6,keyasint" v1:"SetVersion"`
 	// Replicas is in the order of addition. A moved rebuild keeps its position.
-	Replicas []Replica
+	Replicas []Replica `cbor:"7,keyasint" v1:"Replicas"`
 	// FormerHosts held a replica that was removed. They keep its files for a delta resync.
-	FormerHosts []ids.HostID
+	FormerHosts []ids.HostID `cbor:"8,keyasint" v1:"FormerHosts"`
 	// Acknowledged is a lower bound on the last acknowledged write. A replica with less
 	// progress has been rolled back.
-	Acknowledged Stamp
+	Acknowledged Stamp `cbor:"9,keyasint" v1:"Acknowledged"`
 	// Lost reports that no complete replica is left. It is cleared if one returns intact.
-	Lost bool
+	Lost bool `cbor:"10,keyasint" v1:"Lost"`
 	// Deleted reports that the replicas are being deleted. It is never cleared.
-	Deleted bool
+	Deleted bool `cbor:"11,keyasint" v1:"Deleted"`
 }
 
 // NewRecord returns the record of an empty disk with a complete replica on each of hosts.

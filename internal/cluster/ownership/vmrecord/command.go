@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 type operation uint8
@@ -27,24 +28,46 @@ const (
 	operationClaimDisk
 )
 
+// operationVersions holds the version that introduced each operation. No other can be proposed.
+var operationVersions = map[operation]version.Number{
+	operationAssign:           version.V1,
+	operationBoot:             version.V1,
+	operationDecline:          version.V1,
+	operationRelease:          version.V1,
+	operationEvict:            version.V1,
+	operationBeginMigration:   version.V1,
+	operationCommitMigration:  version.V1,
+	operationAbortMigration:   version.V1,
+	operationFinishPostcopy:   version.V1,
+	operationReportWait:       version.V1,
+	operationSetIntent:        version.V1,
+	operationUpdateSpec:       version.V1,
+	operationSetStandbyHolder: version.V1,
+	operationReportRecovery:   version.V1,
+	operationClaimDisk:        version.V1,
+}
+
+// GetVersion implements wire.Enum.
+func (o operation) GetVersion() version.Number { return operationVersions[o] }
+
 // Command is a change to a Record. The functions of this file construct commands.
 type Command struct {
-	Operation operation
+	Operation operation `cbor:"1,keyasint" v1:"Operation"`
 	// Time is the proposer's clock. It labels events and decides nothing that safety depends on.
-	Time time.Time
+	Time time.Time `cbor:"2,keyasint" v1:"Time"`
 	// Epoch is the epoch that the proposer expects to be current.
-	Epoch          ids.Epoch     `cbor:",omitempty"`
-	MigrationEpoch ids.Epoch     `cbor:",omitempty"`
-	Revision       uint64        `cbor:",omitempty"`
-	Owner          Owner         `cbor:",omitzero"`
-	BootID         ids.BootID    `cbor:",omitempty"`
-	Postcopy       bool          `cbor:",omitempty"`
-	Cause          Cause         `cbor:",omitempty"`
-	EventType      EventType     `cbor:",omitempty"`
-	Message        string        `cbor:",omitempty"`
-	Intent         Intent        `cbor:",omitempty"`
-	Spec           *Spec         `cbor:",omitempty"`
-	FenceAge       time.Duration `cbor:",omitempty"`
+	Epoch          ids.Epoch     `cbor:"3,keyasint,omitempty" v1:"Epoch"`
+	MigrationEpoch ids.Epoch     `cbor:"4,keyasint,omitempty" v1:"MigrationEpoch"`
+	Revision       uint64        `cbor:"5,keyasint,omitempty" v1:"Revision"`
+	Owner          Owner         `cbor:"6,keyasint,omitzero" v1:"Owner"`
+	BootID         ids.BootID    `cbor:"7,keyasint,omitempty" v1:"BootID"`
+	Postcopy       bool          `cbor:"8,keyasint,omitempty" v1:"Postcopy"`
+	Cause          Cause         `cbor:"9,keyasint,omitempty" v1:"Cause"`
+	EventType      EventType     `cbor:"10,keyasint,omitempty" v1:"EventType"`
+	Message        string        `cbor:"11,keyasint,omitempty" v1:"Message"`
+	Intent         Intent        `cbor:"12,keyasint,omitempty" v1:"Intent"`
+	Spec           *Spec         `cbor:"13,keyasint,omitempty" v1:"Spec"`
+	FenceAge       time.Duration `cbor:"14,keyasint,omitempty" v1:"FenceAge"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

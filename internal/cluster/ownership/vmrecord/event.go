@@ -59,15 +59,15 @@ const (
 // Event is a durable report of a change.
 type Event struct {
 	// Sequence numbers the events of one VM from 1. It is zero for host events.
-	Sequence     uint64 `cbor:",omitempty"`
-	Time         time.Time
-	Type         EventType
-	Host         string     `cbor:",omitempty"`
-	PreviousHost string     `cbor:",omitempty"`
-	Cause        Cause      `cbor:",omitempty"`
-	Message      string     `cbor:",omitempty"`
-	Epoch        ids.Epoch  `cbor:",omitempty"`
-	BootID       ids.BootID `cbor:",omitempty"`
+	Sequence     uint64     `cbor:"1,keyasint,omitempty" v1:"Sequence"`
+	Time         time.Time  `cbor:"2,keyasint" v1:"Time"`
+	Type         EventType  `cbor:"3,keyasint" v1:"Type"`
+	Host         string     `cbor:"4,keyasint,omitempty" v1:"Host"`
+	PreviousHost string     `cbor:"5,keyasint,omitempty" v1:"PreviousHost"`
+	Cause        Cause      `cbor:"6,keyasint,omitempty" v1:"Cause"`
+	Message      string     `cbor:"7,keyasint,omitempty" v1:"Message"`
+	Epoch        ids.Epoch  `cbor:"8,keyasint,omitempty" v1:"Epoch"`
+	BootID       ids.BootID `cbor:"9,keyasint,omitempty" v1:"BootID"`
 }
 
 // appendEvent completes event from the record's current state.

@@ -31,59 +31,59 @@ const (
 
 // Owner is one agent process. Guests do not outlive it.
 type Owner struct {
-	Host        ids.HostID      `cbor:",omitempty"`
-	Incarnation ids.Incarnation `cbor:",omitempty"`
+	Host        ids.HostID      `cbor:"1,keyasint,omitempty" v1:"Host"`
+	Incarnation ids.Incarnation `cbor:"2,keyasint,omitempty" v1:"Incarnation"`
 	// Name is kept so that events can name hosts that no longer exist.
-	Name string `cbor:",omitempty"`
+	Name string `cbor:"3,keyasint,omitempty" v1:"Name"`
 }
 
 // Migration is a handoff that has begun and is neither committed nor aborted.
 type Migration struct {
-	Epoch  ids.Epoch
-	Target Owner
+	Epoch  ids.Epoch `cbor:"1,keyasint" v1:"Epoch"`
+	Target Owner     `cbor:"2,keyasint" v1:"Target"`
 }
 
 // Record is the replicated state of one VM.
 type Record struct {
-	ID         ids.VMID
-	Spec       Spec
-	Address    netip.Addr
-	CreateTime time.Time
-	Intent     Intent `cbor:",omitempty"`
+	ID         ids.VMID   `cbor:"1,keyasint" v1:"ID"`
+	Spec       Spec       `cbor:"2,keyasint" v1:"Spec"`
+	Address    netip.Addr `cbor:"3,keyasint" v1:"Address"`
+	CreateTime time.Time  `cbor:"4,keyasint" v1:"CreateTime"`
+	Intent     Intent     `cbor:"5,keyasint,omitempty" v1:"Intent"`
 	// Revision increases with every change.
-	Revision uint64
+	Revision uint64 `cbor:"6,keyasint" v1:"Revision"`
 
 	// Owner is zero while the VM is stopped or waits for a host.
-	Owner Owner
-	Epoch ids.Epoch
+	Owner Owner     `cbor:"7,keyasint" v1:"Owner"`
+	Epoch ids.Epoch `cbor:"8,keyasint" v1:"Epoch"`
 	// LastEpoch is the highest epoch allocated, including those of aborted migrations.
-	LastEpoch ids.Epoch
+	LastEpoch ids.Epoch `cbor:"9,keyasint" v1:"LastEpoch"`
 	// Booted is true if Owner runs the boot that BootID identifies.
-	Booted   bool       `cbor:",omitempty"`
-	BootID   ids.BootID `cbor:",omitempty"`
-	BootTime time.Time  `cbor:",omitzero"`
+	Booted   bool       `cbor:"10,keyasint,omitempty" v1:"Booted"`
+	BootID   ids.BootID `cbor:"11,keyasint,omitempty" v1:"BootID"`
+	BootTime time.Time  `cbor:"12,keyasint,omitzero" v1:"BootTime"`
 	// Unfenced is true if an instance of an earlier epoch may still be able to send.
-	Unfenced bool `cbor:",omitempty"`
+	Unfenced bool `cbor:"13,keyasint,omitempty" v1:"Unfenced"`
 	// FenceAge is how long before the assignment of Owner, at least, the address group stopped
 	// renewing the route leases of all earlier epochs. It is zero if that is unknown.
-	FenceAge time.Duration `cbor:",omitempty"`
+	FenceAge time.Duration `cbor:"14,keyasint,omitempty" v1:"FenceAge"`
 
-	Migration *Migration `cbor:",omitempty"`
+	Migration *Migration `cbor:"15,keyasint,omitempty" v1:"Migration"`
 	// PageSource is the previous owner while Owner still needs pages from it.
-	PageSource Owner `cbor:",omitzero"`
+	PageSource Owner `cbor:"16,keyasint,omitzero" v1:"PageSource"`
 	// StandbyHolder is a hint of where the VM's standby pages are.
-	StandbyHolder ids.HostID `cbor:",omitempty"`
+	StandbyHolder ids.HostID `cbor:"17,keyasint,omitempty" v1:"StandbyHolder"`
 
 	// RestartCause and PreviousHost describe the loss that the next boot recovers from.
-	RestartCause Cause  `cbor:",omitempty"`
-	PreviousHost string `cbor:",omitempty"`
+	RestartCause Cause  `cbor:"18,keyasint,omitempty" v1:"RestartCause"`
+	PreviousHost string `cbor:"19,keyasint,omitempty" v1:"PreviousHost"`
 	// FailureCount counts consecutive guests that failed to start or exited soon after booting.
-	FailureCount int `cbor:",omitempty"`
+	FailureCount int `cbor:"20,keyasint,omitempty" v1:"FailureCount"`
 	// WaitReason says why a VM that should run has no owner.
-	WaitReason string `cbor:",omitempty"`
+	WaitReason string `cbor:"21,keyasint,omitempty" v1:"WaitReason"`
 
 	// Events holds the latest maxEventCount events, oldest first.
-	Events []Event `cbor:",omitempty"`
+	Events []Event `cbor:"22,keyasint,omitempty" v1:"Events"`
 }
 
 // NewRecord returns the initial record of a VM that owner is to boot.

@@ -25,14 +25,14 @@ var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 
 // Spec is the operator's description of a VM.
 type Spec struct {
-	Name              string
-	MemoryBytes       int64
-	DiskBytes         int64
-	Priority          int32             `cbor:",omitempty"`
-	Labels            map[string]string `cbor:",omitempty"`
-	AntiAffinityGroup string            `cbor:",omitempty"`
-	Driver            string
-	DriverOptions     map[string]string `cbor:",omitempty"`
+	Name              string            `cbor:"1,keyasint" v1:"Name"`
+	MemoryBytes       int64             `cbor:"2,keyasint" v1:"MemoryBytes"`
+	DiskBytes         int64             `cbor:"3,keyasint" v1:"DiskBytes"`
+	Priority          int32             `cbor:"4,keyasint,omitempty" v1:"Priority"`
+	Labels            map[string]string `cbor:"5,keyasint,omitempty" v1:"Labels"`
+	AntiAffinityGroup string            `cbor:"6,keyasint,omitempty" v1:"AntiAffinityGroup"`
+	Driver            string            `cbor:"7,keyasint" v1:"Driver"`
+	DriverOptions     map[string]string `cbor:"8,keyasint,omitempty" v1:"DriverOptions"`
 }
 
 // ValidateName checks the name of a VM, host, zone or anti-affinity group.
