@@ -162,9 +162,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		return err
 	}
 	n.cleanup.pushFallible(n.Groups.Close)
-	catalogClient := &catalog.Client{Groups: n.Groups, Network: settings.VMNetwork}
+	catalogClient := &catalog.Client{Groups: n.Groups, Transport: t, Members: config.Members, Network: settings.VMNetwork}
 	catalogClient.ServeLocations(t)
 	catalogClient.ServeBatches(t)
+	n.cleanup.pushCloser(catalogClient.FollowSettings())
 
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{

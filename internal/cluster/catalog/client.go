@@ -11,16 +11,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
+	"evac/internal/network/transport"
 )
 
 // Client reads and changes the catalog from any host.
 type Client struct {
-	Groups *multiraft.Node
+	Groups    *multiraft.Node
+	Transport *transport.Transport
+	Members   membership.Directory
 	// Network is the cluster's VM network.
 	Network netip.Prefix
+
+	settings settingsCache
 }
 
 // Cursor holds the index of the next event of each shard.

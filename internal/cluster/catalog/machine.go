@@ -40,7 +40,8 @@ type command struct {
 	// PublishBatch is the encoding of a []Summary, compressed with DEFLATE.
 	PublishBatch []byte `cbor:"6,keyasint,omitempty" v1:"PublishBatch"`
 	// DeliveryCursor is the index of the first event that the webhook has not acknowledged.
-	DeliveryCursor *uint64 `cbor:"7,keyasint,omitempty" v1:"DeliveryCursor"`
+	DeliveryCursor *uint64         `cbor:"7,keyasint,omitempty" v1:"DeliveryCursor"`
+	SetSetting     *settingCommand `cbor:"8,keyasint,omitempty"`
 }
 
 type entryKey struct {
@@ -65,6 +66,7 @@ type query struct {
 	Events      *eventQuery `cbor:",omitempty"`
 	// UndeliveredCount is the maximum length of the Batch to return.
 	UndeliveredCount uint64 `cbor:",omitempty"`
+	Settings         bool   `cbor:",omitempty"`
 }
 
 type eventQuery struct {
@@ -103,6 +105,8 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.DeliveryCursor != nil:
 		shard.advanceDeliveryCursor(*request.DeliveryCursor)
 		return nil, nil
+	case request.SetSetting != nil:
+		return nil, shard.setSetting(*request.SetSetting)
 	case request.HostEvent != nil:
 		shard.appendHostEvent(*request.HostEvent)
 		return nil, nil
@@ -128,6 +132,8 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		result = entries
 	case request.UndeliveredCount > 0:
 		result, err = shard.readUndeliveredEvents(request.UndeliveredCount)
+	case request.Settings:
+		result, err = shard.listSettings()
 	case request.Events != nil:
 		result, err = shard.listEvents(*request.Events)
 	default:
