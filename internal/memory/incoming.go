@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 )
 
 const (
@@ -31,7 +32,14 @@ type incomingState struct {
 	// installing holds the missing pages that an InstallPages call is writing.
 	installing *Bitmap
 	// mapped is nil until ArmFaults. It holds the pages that were claimed for mapping.
-	mapped      *Bitmap
+	// Only the claimant maps a page as clean, because that erases the written bit of a page that the
+	// kernel has unmapped to swap it out.
+	mapped *Bitmap
+	// claimantCount counts the calls that may have claimed pages and not mapped them yet.
+	claimantCount atomic.Int32
+	// contested holds the pages that a fault mapped while their claimant could still map them as clean.
+	// Scans report them until no claimant is left.
+	contested   []uint32
 	requestPage func(Fault)
 	// waiters has one entry for each missing page that was requested.
 	waiters  map[uint32]pageWaiter
@@ -76,6 +84,8 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 	err := r.storePages(pages, data, stored, unpopulated)
 	var buffer [MaxBatchPages]uint32
 	mappable, holes := buffer[:0], []uint32(nil)
+	incoming.claimantCount.Add(1)
+	defer incoming.claimantCount.Add(-1)
 	r.mu.Lock()
 	for index, page := range pages {
 		if claimed&(1<<index) == 0 {
@@ -93,7 +103,8 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 		wasRequested := r.markPresentLocked(page)
 		if r.claimMappingLocked(page) {
 			mappable = append(mappable, page)
-		} else if wasRequested {
+		} else if wasRequested && incoming.mapped != nil {
+			incoming.mapped.Add(page)
 			holes = append(holes, page)
 		}
 	}
@@ -223,6 +234,8 @@ func (r *Region) Activate() {
 func (r *Region) mapPresentPages(first, end uint32) error {
 	var buffer [MaxBatchPages]uint32
 	pages := buffer[:0]
+	r.incoming.claimantCount.Add(1)
+	defer r.incoming.claimantCount.Add(-1)
 	r.mu.Lock()
 	if r.isClosed {
 		r.mu.Unlock()
@@ -250,6 +263,9 @@ func (r *Region) handleFault(fault Fault) {
 	if !isPopulated {
 		r.incoming.mapped.Add(fault.Page)
 	}
+	if wasMapped && r.incoming.claimantCount.Load() > 0 {
+		r.incoming.contested = append(r.incoming.contested, fault.Page)
+	}
 	r.mu.Unlock()
 	// If the kernel unmapped a page to swap it out, its written bit must not be reset.
 	switch {
@@ -260,6 +276,16 @@ func (r *Region) handleFault(fault Fault) {
 	default:
 		first := fault.Page &^ (faultAroundPages - 1)
 		_ = r.mapPresentPages(first, min(first+faultAroundPages, r.pageCount))
+	}
+}
+
+// addContestedPagesLocked adds to written the pages whose written bit a claimant may have erased.
+func (r *Region) addContestedPagesLocked(written *Bitmap) {
+	for _, page := range r.incoming.contested {
+		written.Add(page)
+	}
+	if r.incoming.claimantCount.Load() == 0 {
+		r.incoming.contested = nil
 	}
 }
 

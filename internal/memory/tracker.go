@@ -74,6 +74,7 @@ func (r *Region) Scan() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.addContestedPagesLocked(r.written)
 	r.history.recordScan(r.written, r.populated)
 	if r.written.GetCount() < int(r.pageCount/idlePageRatio) {
 		r.history.idleScanCount++
