@@ -1,17 +1,21 @@
 package placement
 
 import (
-	"fmt"
+	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/units"
 	"evac/internal/format/wire"
 )
 
 // ReservationTTL is how long a reservation lasts unless it is renewed or acquired.
 const ReservationTTL = 10 * time.Second
+
+// startFailureTTL is how long a host is the last choice for a VM whose guest it could not start.
+const startFailureTTL = 10 * time.Minute
 
 // DefaultReserveFraction is the part of a host's memory that new VMs cannot use.
 const DefaultReserveFraction = 0.15
@@ -25,9 +29,12 @@ type Demand struct {
 	MemoryBytes       int64
 	Priority          int32
 	AntiAffinityGroup string
-	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation
-	// reserve, and anti-affinity yields if no other host has room.
+	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation reserve.
 	Displaced bool
+	// AllowsColocation admits the VM beside another one of its anti-affinity group.
+	AllowsColocation bool `cbor:",omitempty"`
+	// AllowsPreemption lets the VM take the memory of reservations with a lower priority.
+	AllowsPreemption bool `cbor:",omitempty"`
 }
 
 type reservation struct {
@@ -45,6 +52,8 @@ type Ledger struct {
 	closedReason string
 	reservations map[ids.VMID]reservation
 	allocations  map[*Demand]struct{}
+	// startFailures holds the expiry of each RecordStartFailure.
+	startFailures map[ids.VMID]time.Time
 }
 
 // NewLedger returns an empty ledger that keeps reserveFraction of capacityBytes for displaced VMs.
@@ -54,6 +63,7 @@ func NewLedger(capacityBytes int64, reserveFraction float64) *Ledger {
 		reserveBytes:  int64(float64(capacityBytes) * reserveFraction),
 		reservations:  map[ids.VMID]reservation{},
 		allocations:   map[*Demand]struct{}{},
+		startFailures: map[ids.VMID]time.Time{},
 	}
 }
 
@@ -85,7 +95,26 @@ func (l *Ledger) reserveUnlessFuller(demand Demand, seenUsedBytes *int64) (*Memo
 		return &load, nil
 	}
 	l.reservations[demand.VM] = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
+	if demand.AllowsPreemption {
+		l.preemptReservationsLocked()
+	}
 	return nil, nil
+}
+
+// preemptReservationsLocked removes reservations, lowest priority and then largest first, until the
+// rest fit. Their holders find out when they renew or acquire them.
+func (l *Ledger) preemptReservationsLocked() {
+	load := l.getMemoryLoadLocked()
+	slices.SortFunc(load.Reservations, func(a, b Demand) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.MemoryBytes, a.MemoryBytes))
+	})
+	for _, preempted := range load.Reservations {
+		if load.UsedBytes <= l.capacityBytes {
+			return
+		}
+		delete(l.reservations, preempted.VM)
+		load.UsedBytes -= preempted.MemoryBytes
+	}
 }
 
 // Cancel removes the reservation of vm, if there is one.
@@ -98,6 +127,7 @@ func (l *Ledger) Cancel(vm ids.VMID) {
 // Acquire allocates memory, from the VM's reservation if it has one. The caller calls release
 // when the memory has been freed.
 func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
+	demand.AllowsPreemption = false
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.admitLocked(demand); err != nil {
@@ -110,6 +140,24 @@ func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
 		defer l.mu.Unlock()
 		delete(l.allocations, &demand)
 	}, nil
+}
+
+// UpdateAllocations gives the allocations of demand.VM the priority and the anti-affinity group of demand.
+func (l *Ledger) UpdateAllocations(demand Demand) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for allocation := range l.allocations {
+		if allocation.VM == demand.VM {
+			allocation.Priority, allocation.AntiAffinityGroup = demand.Priority, demand.AntiAffinityGroup
+		}
+	}
+}
+
+// RecordStartFailure makes this host the last choice for vm, whose guest it could not start or load.
+func (l *Ledger) RecordStartFailure(vm ids.VMID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.startFailures[vm] = time.Now().Add(startFailureTTL)
 }
 
 // IsExpectingDisplacedVM reports whether a displaced VM has a reservation.
@@ -133,7 +181,7 @@ func (l *Ledger) GetMemoryLoad() MemoryLoad {
 
 func (l *Ledger) admitLocked(demand Demand) error {
 	load := l.getMemoryLoadLocked()
-	if existing, ok := l.reservations[demand.VM]; ok && existing.demand.MemoryBytes >= demand.MemoryBytes {
+	if existing, ok := l.reservations[demand.VM]; ok && existing.demand.MemoryBytes >= demand.MemoryBytes && existing.demand.AntiAffinityGroup == demand.AntiAffinityGroup {
 		return nil
 	}
 	return load.checkDemand(demand)
@@ -151,53 +199,9 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 			continue
 		}
 		load.addDemand(reservation.demand)
+		load.Reservations = append(load.Reservations, reservation.demand)
 	}
+	maps.DeleteFunc(l.startFailures, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
+	load.FailedVMs = slices.Collect(maps.Keys(l.startFailures))
 	return load
-}
-
-// MemoryLoad is a snapshot of a Ledger.
-type MemoryLoad struct {
-	CapacityBytes int64
-	ReserveBytes  int64
-	UsedBytes     int64
-	// BytesByPriority divides UsedBytes.
-	BytesByPriority    map[int32]int64 `cbor:",omitempty"`
-	AntiAffinityGroups map[string]bool `cbor:",omitempty"`
-	// ClosedReason is not empty if the host accepts nothing new.
-	ClosedReason string `cbor:",omitempty"`
-}
-
-func (l *MemoryLoad) addDemand(demand Demand) {
-	l.UsedBytes += demand.MemoryBytes
-	l.BytesByPriority[demand.Priority] += demand.MemoryBytes
-	if demand.AntiAffinityGroup == "" {
-		return
-	}
-	if l.AntiAffinityGroups == nil {
-		l.AntiAffinityGroups = map[string]bool{}
-	}
-	l.AntiAffinityGroups[demand.AntiAffinityGroup] = true
-}
-
-// GetAvailableBytes returns the memory that a displaced or a new VM may use.
-func (l MemoryLoad) GetAvailableBytes(displaced bool) int64 {
-	available := l.CapacityBytes - l.UsedBytes
-	if !displaced {
-		available -= l.ReserveBytes
-	}
-	return max(available, 0)
-}
-
-func (l MemoryLoad) checkDemand(demand Demand) error {
-	if l.ClosedReason != "" {
-		return fmt.Errorf("%w: the host is %s", ErrNoCapacity, l.ClosedReason)
-	}
-	if available := l.GetAvailableBytes(demand.Displaced); demand.MemoryBytes > available {
-		return fmt.Errorf("%w: memory: %s needed, %s available", ErrNoCapacity,
-			units.FormatBytes(demand.MemoryBytes), units.FormatBytes(available))
-	}
-	if !demand.Displaced && l.AntiAffinityGroups[demand.AntiAffinityGroup] {
-		return fmt.Errorf("%w: the host runs a VM of anti-affinity group %s", ErrNoCapacity, demand.AntiAffinityGroup)
-	}
-	return nil
 }

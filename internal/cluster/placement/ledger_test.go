@@ -70,15 +70,54 @@ func TestClosedLedgerRefusesEarlierReservation(t *testing.T) {
 	}
 }
 
-func TestAntiAffinityYieldsOnlyToDisplacedVMs(t *testing.T) {
+func TestAntiAffinityYieldsOnlyToDemandsThatAllowColocation(t *testing.T) {
 	ledger := NewLedger(100, 0)
 	if err := ledger.Reserve(Demand{VM: 1, MemoryBytes: 10, AntiAffinityGroup: "chat"}); err != nil {
 		t.Fatal(err)
 	}
-	if err := ledger.Reserve(Demand{VM: 2, MemoryBytes: 10, AntiAffinityGroup: "chat"}); !errors.Is(err, ErrNoCapacity) {
-		t.Fatalf("a new VM of the same group: %v", err)
+	for _, displaced := range []bool{false, true} {
+		if err := ledger.Reserve(Demand{VM: 2, MemoryBytes: 10, AntiAffinityGroup: "chat", Displaced: displaced}); !errors.Is(err, ErrNoCapacity) {
+			t.Fatalf("a VM of the same group with Displaced %t: %v", displaced, err)
+		}
 	}
-	if err := ledger.Reserve(Demand{VM: 2, MemoryBytes: 10, AntiAffinityGroup: "chat", Displaced: true}); err != nil {
-		t.Fatalf("a displaced VM of the same group: %v", err)
+	if err := ledger.Reserve(Demand{VM: 2, MemoryBytes: 10, AntiAffinityGroup: "chat", AllowsColocation: true}); err != nil {
+		t.Fatalf("a VM of the same group that allows colocation: %v", err)
+	}
+}
+
+func TestAllocationFollowsSpecChange(t *testing.T) {
+	ledger := NewLedger(100, 0)
+	if _, err := ledger.Acquire(Demand{VM: 1, MemoryBytes: 10, AntiAffinityGroup: "old"}); err != nil {
+		t.Fatal(err)
+	}
+	ledger.UpdateAllocations(Demand{VM: 1, Priority: 7, AntiAffinityGroup: "new"})
+	if byteCount := ledger.GetMemoryLoad().BytesByPriority[7]; byteCount != 10 {
+		t.Errorf("priority 7 has %d bytes, expected 10", byteCount)
+	}
+	newErr, oldErr := ledger.Reserve(Demand{VM: 2, AntiAffinityGroup: "new"}), ledger.Reserve(Demand{VM: 3, AntiAffinityGroup: "old"})
+	if !errors.Is(newErr, ErrNoCapacity) || oldErr != nil {
+		t.Errorf("the new group got %v and the old group %v, expected a refusal of only the new", newErr, oldErr)
+	}
+}
+
+func TestPreemptionTakesOnlyNeededReservationsOfLowerPriority(t *testing.T) {
+	ledger := NewLedger(100, 0)
+	_, err := ledger.Acquire(Demand{VM: 1, MemoryBytes: 40})
+	for priority := range int32(3) {
+		err = errors.Join(err, ledger.Reserve(Demand{VM: 10 + ids.VMID(priority), MemoryBytes: 20, Priority: priority}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	demand := Demand{VM: 2, MemoryBytes: 41, Priority: 2, Displaced: true, AllowsPreemption: true}
+	if err := ledger.Reserve(demand); !errors.Is(err, ErrNoCapacity) {
+		t.Fatalf("a demand above the preemptible 40 bytes returned %v", err)
+	}
+	demand.MemoryBytes = 20
+	if err := ledger.Reserve(demand); err != nil {
+		t.Fatal(err)
+	}
+	if load := ledger.GetMemoryLoad(); load.UsedBytes != 100 || load.hasReservation(10) {
+		t.Fatalf("the load is %+v, expected the removal of only the reservation with priority 0", load)
 	}
 }

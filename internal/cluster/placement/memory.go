@@ -29,22 +29,65 @@ const (
 	lowerPriorityDiscount = 16
 )
 
-// ReserveMemory reserves room for demand on a host other than the excluded ones, and returns it.
+// concessions is the set of preferences that a placement gives up. A lower value is better.
+type concessions uint8
+
+const (
+	// concedeLastResort uses a host with an advisory cordon.
+	concedeLastResort concessions = 1 << iota
+	concedeColocation
+	concedePreemption
+	// concedeFailedHost uses a host that has failed to start the VM.
+	concedeFailedHost
+)
+
+// ReserveMemory reserves room for demand on a host other than the excluded ones, and returns it. It
+// makes a concession only after every host has been asked. Only a displaced VM may share a host with
+// its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	if !demand.Displaced {
-		if err := p.waitForEvacuees(ctx); err != nil {
-			return vmrecord.Owner{}, err
-		}
+	allowed := concedeLastResort | concedeFailedHost
+	if demand.Displaced {
+		allowed |= concedeColocation | concedePreemption
+	} else if err := p.waitForEvacuees(ctx); err != nil {
+		return vmrecord.Owner{}, err
 	}
+	return p.searchHosts(ctx, demand, allowed, excluded)
+}
+
+// ReserveAlternative is ReserveMemory for a VM that has a reservation on current. It returns no host
+// that is less preferred than current.
+func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current ids.HostID, excluded ...ids.HostID) (vmrecord.Owner, error) {
+	var allowed concessions
+	if member, _ := p.Members.GetMember(current); member.LastResort {
+		allowed = concedeLastResort
+	}
+	return p.searchHosts(ctx, demand, allowed, append(slices.Clip(excluded), current))
+}
+
+func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concessions, excluded []ids.HostID) (vmrecord.Owner, error) {
 	search := memorySearch{placer: p, demand: demand, noticeZones: p.getNoticeZones()}
-	for range maxReservationPasses {
+	for pass := 1; pass <= maxReservationPasses; pass++ {
 		search.asked, search.contended = nil, false
-		for _, sample := range splitSamples(p.listShuffledHosts(demand.VM, excluded)) {
-			if owner, ok := search.reserveBest(ctx, search.fetchCandidates(ctx, sample), true); ok {
+		hosts := p.listShuffledHosts(demand.VM, excluded)
+		var unavoidable concessions
+		if !slices.ContainsFunc(hosts, IsPreferred) {
+			unavoidable = allowed & concedeLastResort
+		}
+		for _, sample := range splitSamples(hosts) {
+			// The last pass waits for every answer.
+			candidates := p.FetchLoads(ctx, sample, func(candidate Candidate) bool {
+				return pass < maxReservationPasses && search.canHost(candidate, unavoidable)
+			})
+			search.asked = append(search.asked, candidates...)
+			if owner, ok := search.reserveBest(ctx, candidates, unavoidable); ok {
 				return owner, nil
 			}
 		}
-		if owner, ok := search.reserveBest(ctx, search.asked, false); ok {
+		// A contended pass may have skipped slow hosts that need no concession.
+		if search.contended && pass < maxReservationPasses {
+			continue
+		}
+		if owner, ok := search.reserveBest(ctx, search.asked, allowed); ok {
 			return owner, nil
 		}
 		if !search.contended {
@@ -55,18 +98,6 @@ func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...i
 		return vmrecord.Owner{}, context.Cause(ctx)
 	}
 	return vmrecord.Owner{}, search.explainRefusal()
-}
-
-// ReserveMemoryIfSuitable is ReserveMemoryOn, but does not make anti-affinity yield.
-func (p *Placer) ReserveMemoryIfSuitable(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
-	if demand.AntiAffinityGroup != "" {
-		member, _ := p.Members.GetMember(host)
-		loads := p.FetchLoads(ctx, []membership.Member{member}, func(Candidate) bool { return true })
-		if len(loads) == 0 || loads[0].Load.Memory.AntiAffinityGroups[demand.AntiAffinityGroup] {
-			return vmrecord.Owner{}, fmt.Errorf("%w: host %s may run a VM of anti-affinity group %s", ErrNoCapacity, member.Name, demand.AntiAffinityGroup)
-		}
-	}
-	return p.ReserveMemoryOn(ctx, host, demand)
 }
 
 // ReserveMemoryOn creates or renews a reservation on host.
@@ -130,26 +161,45 @@ type memorySearch struct {
 	contended bool
 }
 
-func (s *memorySearch) fetchCandidates(ctx context.Context, sample []membership.Member) []Candidate {
-	candidates := s.placer.FetchLoads(ctx, sample, s.canHost)
-	s.asked = append(s.asked, candidates...)
-	return candidates
+// getConcessions returns what a placement on candidate gives up.
+func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) {
+	load := candidate.Load.Memory
+	if candidate.LastResort {
+		needed |= concedeLastResort
+	}
+	if load.hasGroupConflict(s.demand) {
+		needed |= concedeColocation
+	}
+	if load.GetObtainableBytes(s.demand) < s.demand.MemoryBytes {
+		needed |= concedePreemption
+	}
+	if slices.Contains(load.FailedVMs, s.demand.VM) {
+		needed |= concedeFailedHost
+	}
+	return needed
 }
 
-func (s *memorySearch) canHost(candidate Candidate) bool {
-	return candidate.Load.Memory.checkDemand(s.demand) == nil
+// buildDemand permits only the concessions that the load of candidate shows to be needed, so that its
+// ledger refuses the demand if a concurrent search has made further ones necessary.
+func (s *memorySearch) buildDemand(candidate Candidate) Demand {
+	demand, needed := s.demand, s.getConcessions(candidate)
+	demand.AllowsColocation, demand.AllowsPreemption = needed&concedeColocation != 0, needed&concedePreemption != 0
+	return demand
 }
 
-// reserveBest tries the candidates that do (honorAntiAffinity) or do not satisfy anti-affinity.
-func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, honorAntiAffinity bool) (vmrecord.Owner, bool) {
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
-		return !s.canHost(candidate) || candidate.Load.Memory.AntiAffinityGroups[s.demand.AntiAffinityGroup] == honorAntiAffinity
-	})
+func (s *memorySearch) canHost(candidate Candidate, allowed concessions) bool {
+	return s.getConcessions(candidate)&^allowed == 0 && candidate.Load.Memory.checkDemand(s.buildDemand(candidate)) == nil
+}
+
+// reserveBest tries the candidates that need no more than the allowed concessions.
+func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, allowed concessions) (vmrecord.Owner, bool) {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool { return !s.canHost(candidate, allowed) })
 	for attempt := 0; len(candidates) > 0 && ctx.Err() == nil; attempt++ {
 		slices.SortFunc(candidates, func(a, b Candidate) int {
-			return cmp.Or(cmp.Compare(s.computeScore(a), s.computeScore(b)), cmp.Compare(hashPair(uint64(s.demand.VM), a.ID), hashPair(uint64(s.demand.VM), b.ID)))
+			return cmp.Or(cmp.Compare(s.getConcessions(a), s.getConcessions(b)), cmp.Compare(s.computeScore(a), s.computeScore(b)),
+				cmp.Compare(hashPair(uint64(s.demand.VM), a.ID), hashPair(uint64(s.demand.VM), b.ID)))
 		})
-		best, request := &candidates[0], reserveRequest{Demand: s.demand}
+		best, request := &candidates[0], reserveRequest{Demand: s.buildDemand(candidates[0])}
 		if attempt < maxConditionalAttempts && len(candidates) > 1 {
 			request.SeenUsedBytes = &best.Load.Memory.UsedBytes
 		}
@@ -168,6 +218,10 @@ func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, 
 // computeScore returns the seconds until a full copy would have moved the VM off the host. VMs of a
 // lower priority leave after it, so they count for little, and important VMs spread out.
 func (s *memorySearch) computeScore(candidate Candidate) float64 {
+	// A second reservation would keep the first from other VMs until it expires.
+	if candidate.Load.Memory.hasReservation(s.demand.VM) {
+		return 0
+	}
 	score := float64(s.demand.MemoryBytes)
 	for priority, byteCount := range candidate.Load.Memory.BytesByPriority {
 		if priority < s.demand.Priority {
@@ -191,7 +245,7 @@ func (s *memorySearch) explainRefusal() error {
 			continue
 		}
 		openCount++
-		if available := load.GetAvailableBytes(s.demand.Displaced); available >= s.demand.MemoryBytes && load.AntiAffinityGroups[s.demand.AntiAffinityGroup] {
+		if available := load.GetAvailableBytes(s.demand.Displaced); available >= s.demand.MemoryBytes && load.hasGroupConflict(s.demand) {
 			conflictCount++
 		} else {
 			largestBytes = max(largestBytes, available)

@@ -7,7 +7,9 @@
 //
 // A transfer starts with a claim on its target's link (ingress.go), so that two sources do not
 // share one target while others are idle. A pre-copy changes its target if that is leaving or
-// receives too slowly (review.go).
+// receives too slowly (review.go). A target that has failed is the last choice (failures.go).
+//
+// While the host is not leaving, the Evacuator only restores anti-affinity (antiaffinity.go).
 package evacuation
 
 import (
@@ -56,6 +58,8 @@ type Evacuator struct {
 	reservations *reservations
 	ingress      ingressClaims
 	reports      *workqueue.Queue[migration.Key]
+	// instancesChanged wakes repairAntiAffinity.
+	instancesChanged workqueue.Signal
 
 	mu       sync.Mutex
 	leaving  bool
@@ -83,11 +87,13 @@ func Start(config Config) *Evacuator {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
-		held: map[ids.VMID]reservation{}, avoided: map[ids.HostID]time.Time{},
+		held: map[ids.VMID]reservation{}, failures: targetFailures{}, preemptions: map[ids.VMID]preemption{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
 	claimMethod.Handle(e.Transport, e.handleClaim)
+	e.instancesChanged = workqueue.NewSignal()
 	e.group.Go(e.run)
+	e.group.Go(e.repairAntiAffinity)
 	e.group.Go(func() { e.reservations.run(e.ctx) })
 	return e
 }
@@ -117,7 +123,10 @@ func (e *Evacuator) GetUnplacedBytes() int64 { return e.reservations.getUnplaced
 
 // ProjectEvacuation returns the plan that would be followed with timeToDeadline left.
 func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Plan {
-	linkRate := e.Link.GetAverageRate()
+	return projectEvacuation(instances, e.Link.GetAverageRate(), timeToDeadline)
+}
+
+func projectEvacuation(instances []supervisor.InstanceStatus, linkRate int64, timeToDeadline time.Duration) Plan {
 	var transfers []Transfer
 	var loads []pendingLoad
 	for _, instance := range instances {
@@ -126,13 +135,13 @@ func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, tim
 		case outgoing == nil || outgoing.Phase == supervisor.PhasePreparing || outgoing.Queued:
 			transfer.Bytes = estimateTransferBytes(instance, linkRate)
 			if instance.Incoming != nil {
-				transfer.Bytes = max(transfer.Bytes, instance.Incoming.SentBytes+instance.Incoming.RemainingBytes)
+				transfer.Bytes = max(transfer.Bytes, instance.Incoming.SentBytes+convertToWireBytes(instance, instance.Incoming.RemainingBytes))
 			}
 		case outgoing.Phase >= supervisor.PhaseCutover:
 			// Past the cutover the VM is lost unless the transfer ends.
-			transfer.Bytes, transfer.Priority = outgoing.RemainingBytes, math.MaxInt32
+			transfer.Bytes, transfer.Priority = getRemainingWireBytes(instance), math.MaxInt32
 		default:
-			transfer.Bytes = outgoing.RemainingBytes - outgoing.DelegatedBytes
+			transfer.Bytes = getRemainingWireBytes(instance)
 		}
 		transfer.Started = instance.Outgoing != nil && !isQueued(instance)
 		transfers, loads = append(transfers, transfer), append(loads, getPendingLoad(instance))
@@ -172,6 +181,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Unlock()
 	if !leaving {
 		e.reservations.setWaiting(nil, nil)
+		e.instancesChanged.Notify()
 		return e.cancelQueued()
 	}
 	timeToDeadline := time.Duration(math.MaxInt64)
@@ -179,8 +189,8 @@ func (e *Evacuator) advanceEvacuation() bool {
 		timeToDeadline = time.Until(deadline)
 	}
 	if timeToDeadline <= StopMargin {
-		e.reservations.setWaiting(nil, nil)
-		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, "the host's deadline came before the migration ended")
+		e.reservations.keepForRestarts()
+		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, fmt.Sprintf("the deadline of host %s came before the migration ended", e.Supervisor.Local.Name))
 		return false
 	}
 	instances := e.Supervisor.ListInstances()
@@ -296,10 +306,22 @@ func (e *Evacuator) startMigration(request supervisor.MigrationRequest, selectTa
 
 var errPreempted = errors.New("the link is needed for VMs that can still be saved")
 
-func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
-	if _, err := e.Supervisor.Migrate(e.ctx, request); err != nil && !errors.Is(err, errPreempted) {
+// migrateInstance runs a migration and records what its outcome shows about the target.
+func (e *Evacuator) migrateInstance(request supervisor.MigrationRequest) error {
+	request.FailureCount = e.reservations.getFailureCount(request.Target.Host)
+	_, err := e.Supervisor.Migrate(e.ctx, request)
+	switch {
+	case err == nil:
+		e.reservations.clearFailures(request.Target.Host)
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, placement.ErrNoCapacity):
+	default:
 		e.reservations.avoidTarget(request.Target.Host)
 	}
+	return err
+}
+
+func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
+	_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
 	e.mu.Lock()
 	delete(e.started, request.Key)
 	delete(e.shortages, request.Key)

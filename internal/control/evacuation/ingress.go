@@ -114,9 +114,9 @@ func (e *Evacuator) claimTarget(instance supervisor.InstanceStatus, reserved vmr
 	if err != nil {
 		return reserved
 	}
-	best, excluded := reserved, append(e.reservations.listExcluded(record), reserved.Host)
+	best, excluded := reserved, e.reservations.listExcluded(record, true)
 	for attempt := 0; attempt < maxAlternativeCount && time.Since(start) < maxSearchDuration && !bestReply.IsGranted; attempt++ {
-		candidate, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, true), excluded...)
+		candidate, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, true), reserved.Host, excluded...)
 		if err != nil {
 			break
 		}

@@ -70,7 +70,12 @@ func (e *Evacuator) isPredecessorUnfinished(instances []supervisor.InstanceStatu
 
 // getRemainingWireBytes returns the compressed size of what an outgoing migration has yet to send.
 func getRemainingWireBytes(instance supervisor.InstanceStatus) int64 {
-	return int64(float64(instance.Outgoing.RemainingBytes-instance.Outgoing.DelegatedBytes) * cmp.Or(instance.Profile.CompressionRatio, 1))
+	return convertToWireBytes(instance, instance.Outgoing.RemainingBytes-instance.Outgoing.DelegatedBytes)
+}
+
+// convertToWireBytes returns the compressed size of pageBytes of the instance's memory.
+func convertToWireBytes(instance supervisor.InstanceStatus, pageBytes int64) int64 {
+	return int64(float64(pageBytes) * cmp.Or(instance.Profile.CompressionRatio, 1))
 }
 
 // sumSentBytes counts the traffic of lowestClass and of the classes that outrank it.

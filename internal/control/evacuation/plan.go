@@ -24,7 +24,7 @@ const (
 type Transfer struct {
 	VM       ids.VMID
 	Priority int32
-	// Bytes is what still has to cross the link.
+	// Bytes is what still has to cross the link, after compression.
 	Bytes int64
 	// Started transfers keep their position within their priority.
 	Started bool

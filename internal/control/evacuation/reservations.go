@@ -19,8 +19,6 @@ const (
 	renewInterval = placement.ReservationTTL / 4
 	// searchRetryDelay is the pause after a pass in which some VM found no room.
 	searchRetryDelay = 300 * time.Millisecond
-	// avoidanceTime is how long a target is not chosen again after a migration to it failed.
-	avoidanceTime = 3 * time.Second
 )
 
 type reservation struct {
@@ -36,9 +34,11 @@ type reservations struct {
 
 	mu sync.Mutex
 	// waiting holds the VMs that need a reservation, most urgent first.
-	waiting []vmrecord.Record
-	held    map[ids.VMID]reservation
-	avoided map[ids.HostID]time.Time
+	waiting  []vmrecord.Record
+	held     map[ids.VMID]reservation
+	failures targetFailures
+	// preemptions holds the latest preemption for each VM that has found no room since.
+	preemptions map[ids.VMID]preemption
 }
 
 // setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
@@ -52,7 +52,9 @@ func (r *reservations) setWaiting(saved, atRisk []vmrecord.Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	changed := len(r.waiting) != len(saved)+len(atRisk)
+	// A VM that is at risk needs its room to restart, so its priority counts as well.
 	r.waiting = slices.Concat(saved, atRisk)
+	slices.SortStableFunc(r.waiting, func(a, b vmrecord.Record) int { return cmp.Compare(b.Spec.Priority, a.Spec.Priority) })
 	if changed {
 		workqueue.Notify(r.wake)
 	}
@@ -78,9 +80,22 @@ func (r *reservations) takeReservation(vm ids.VMID) {
 func (r *reservations) avoidTarget(host ids.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.avoided[host] = time.Now().Add(avoidanceTime)
+	r.failures.addFailure(host, time.Now())
 	maps.DeleteFunc(r.held, func(_ ids.VMID, held reservation) bool { return held.target.Host == host })
 	workqueue.Notify(r.wake)
+}
+
+// getFailureCount returns how many migrations to host have failed in a row.
+func (r *reservations) getFailureCount(host ids.HostID) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failures[host].count
+}
+
+func (r *reservations) clearFailures(host ids.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.failures, host)
 }
 
 func (r *reservations) getUnplacedBytes() (byteCount int64) {
@@ -104,10 +119,7 @@ func (r *reservations) run(ctx context.Context) {
 		for _, record := range waiting {
 			renewals.Go(func() { r.renewReservation(ctx, record) })
 		}
-		r.reserveOnHolders(ctx, waiting)
-		for _, record := range waiting {
-			r.findRoom(ctx, record)
-		}
+		r.reserveByPriority(ctx, waiting)
 		renewals.Wait()
 		var retry <-chan time.Time
 		if len(waiting) > 0 {
@@ -119,6 +131,30 @@ func (r *reservations) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// reserveByPriority finishes the VMs of one priority before it reserves anything for the next.
+func (r *reservations) reserveByPriority(ctx context.Context, waiting []vmrecord.Record) {
+	for len(waiting) > 0 {
+		count := 1
+		for count < len(waiting) && waiting[count].Spec.Priority == waiting[0].Spec.Priority {
+			count++
+		}
+		r.reserveOnHolders(ctx, waiting[:count])
+		for _, record := range waiting[:count] {
+			r.reserveCapacity(ctx, record)
+		}
+		waiting = waiting[count:]
+	}
+}
+
+// keepForRestarts stops maintaining the reservations without canceling them. Each VM that the deadline
+// stops then restarts in its own, instead of racing VMs of a lower priority for the room.
+func (r *reservations) keepForRestarts() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting = nil
+	clear(r.held)
 }
 
 func (r *reservations) isWaitingLocked(vm ids.VMID) bool {
@@ -159,33 +195,49 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	r.held[record.ID] = reservation{target: target, renewTime: time.Now()}
 }
 
-// listExcluded returns the hosts that must not become the target of record's VM.
-func (r *reservations) listExcluded(record vmrecord.Record) []ids.HostID {
+// listExcluded returns the hosts that must not become the target of record's VM. With isSelective it
+// adds those that have failed and whose backoff has ended.
+func (r *reservations) listExcluded(record vmrecord.Record, isSelective bool) []ids.HostID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.avoided, func(_ ids.HostID, expiry time.Time) bool { return time.Now().After(expiry) })
-	return append(slices.Collect(maps.Keys(r.avoided)), record.Owner.Host)
+	excluded := append(r.failures.listHosts(time.Now(), isSelective), record.Owner.Host)
+	for vm, preempted := range r.preemptions {
+		if time.Now().After(preempted.expiry) {
+			delete(r.preemptions, vm)
+		} else if preempted.priority > record.Spec.Priority {
+			excluded = append(excluded, preempted.host)
+		}
+	}
+	return excluded
 }
 
-func (r *reservations) findRoom(ctx context.Context, record vmrecord.Record) {
+func (r *reservations) needsReservation(vm ids.VMID) bool {
 	r.mu.Lock()
-	_, isHeld := r.held[record.ID]
-	isNeeded := !isHeld && r.isWaitingLocked(record.ID)
-	r.mu.Unlock()
-	if !isNeeded {
+	defer r.mu.Unlock()
+	_, isHeld := r.held[vm]
+	return !isHeld && r.isWaitingLocked(vm)
+}
+
+func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Record) {
+	if !r.needsReservation(record.ID) {
 		return
 	}
-	target, err := r.evacuator.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, true), r.listExcluded(record)...)
-	if err != nil {
+	demand, avoided := supervisor.GetDemand(record, true), r.listExcluded(record, true)
+	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
+	if excluded := r.listExcluded(record, false); err != nil && len(excluded) < len(avoided) {
+		target, err = r.evacuator.Placer.ReserveMemory(ctx, demand, excluded...)
+	}
+	if err == nil {
+		r.addReservation(record.ID, target)
+	} else if !r.preemptMigrations(ctx, record) {
 		r.evacuator.reportShortage(record, err)
-		return
 	}
-	r.addReservation(record.ID, target)
 }
 
 func (r *reservations) addReservation(vm ids.VMID, target vmrecord.Owner) {
 	r.mu.Lock()
 	r.held[vm] = reservation{target: target, renewTime: time.Now()}
+	delete(r.preemptions, vm)
 	r.mu.Unlock()
 	r.evacuator.Wake()
 }

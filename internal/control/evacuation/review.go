@@ -45,11 +45,11 @@ func (e *Evacuator) reviewTransfers(instances []supervisor.InstanceStatus, plan 
 			// The target's own VMs are not known here, so assume that it is full of them.
 			targetSlack := time.Duration(math.MaxInt64)
 			if !target.Deadline.IsZero() {
-				targetSlack = time.Until(target.Deadline) - EstimateDuration(outgoing.RemainingBytes, linkRate) -
+				targetSlack = time.Until(target.Deadline) - EstimateDuration(getRemainingWireBytes(instance), linkRate) -
 					EstimateDuration(targetMember.MemoryBytes, targetMember.LinkBytesPerSecond)
 			}
 			sourceSlack := timeToDeadline - plan.Duration - EstimateDuration(outgoing.SentBytes, linkRate)
-			progress := float64(outgoing.SentBytes) / float64(max(outgoing.SentBytes+outgoing.RemainingBytes, 1))
+			progress := float64(outgoing.SentBytes) / float64(max(outgoing.SentBytes+getRemainingWireBytes(instance), 1))
 			if shouldChangeTarget(progress, sourceSlack, targetSlack) {
 				reason = fmt.Errorf("host %s is leaving", outgoing.Target.Name)
 			}
@@ -146,7 +146,7 @@ func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, achievedRa
 		return
 	}
 	record, target := instance.Record, instance.Outgoing.Target
-	replacement, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, true), append(e.reservations.listExcluded(record), target.Host)...)
+	replacement, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, true), append(e.reservations.listExcluded(record, false), target.Host)...)
 	if err != nil {
 		return
 	}

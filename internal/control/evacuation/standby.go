@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -173,20 +174,22 @@ func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.
 	defer requests.Wait()
 	for _, record := range waiting {
 		status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch})
-		if err != nil || !hasSubstantialCopy(status) || !r.shouldReserveOn(record.ID, status.Standby.Holder) {
+		if err != nil || !hasSubstantialCopy(status) || !r.shouldReserveOn(record, status.Standby.Holder) {
 			continue
 		}
 		requests.Go(func() {
-			if target, err := r.evacuator.Placer.ReserveMemoryIfSuitable(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
+			if target, err := r.evacuator.Placer.ReserveMemoryOn(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
 				r.addReservation(record.ID, target)
 			}
 		})
 	}
 }
 
-func (r *reservations) shouldReserveOn(vm ids.VMID, host ids.HostID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, isHeld := r.held[vm]
-	return !isHeld && r.isWaitingLocked(vm) && time.Now().After(r.avoided[host])
+func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) bool {
+	// If every host is a last resort, the holder is no worse than the others.
+	members := r.evacuator.Placer.Members
+	if member, _ := members.GetMember(host); member.LastResort && slices.ContainsFunc(members.ListMembers(), placement.IsPreferred) {
+		return false
+	}
+	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, true), host)
 }

@@ -321,6 +321,10 @@ func (i *instance) markSuperseded() {
 func (i *instance) updateRecord(record vmrecord.Record) {
 	i.mu.Lock()
 	if record.Revision > i.record.Revision || record.LastEpoch > i.record.LastEpoch {
+		if !record.Spec.Equal(i.record.Spec) {
+			i.Ledger.UpdateAllocations(GetDemand(record, false))
+			i.OnChange()
+		}
 		i.record = record
 	}
 	i.confirmTime = time.Now()

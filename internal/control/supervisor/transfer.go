@@ -38,7 +38,7 @@ func (i *instance) isStreamed() bool {
 
 // openSender returns the sender, and a function that closes it with what it depends on.
 func (i *instance) openSender(key migration.Key, outgoing *outgoingMigration) (memorySender, func()) {
-	options := migration.SenderOptions{Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank}
+	options := migration.SenderOptions{Strategy: outgoing.Strategy, Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank}
 	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
 		sender := i.streams.NewSender(key, outgoing.Target.Host, migrator, i.region.GetProfile().NonZeroBytes, options)
 		return sender, sender.Close

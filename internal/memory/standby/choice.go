@@ -71,7 +71,7 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, excluded 
 	for _, member := range m.config.Members.ListMembers() {
 		switch {
 		case !placement.IsUsable(member) || member.ID == m.config.Transport.GetHost() || member.ID == excluded:
-		case m.isInPreferredZone(member.ID):
+		case m.isInPreferredZone(member.ID) && !member.LastResort:
 			preferred = append(preferred, member)
 		case acceptsAnyZone:
 			others = append(others, member)

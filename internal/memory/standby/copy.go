@@ -224,7 +224,7 @@ func (c *Copy) renewCopy(state *holderState) {
 func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
 	rate := reply.ReadBytesPerSecond
 	member, _ := c.manager.config.Members.GetMember(holder)
-	isHolderIneligible := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned
+	isHolderIneligible := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned || member.LastResort
 	if isHolderIneligible {
 		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / c.estimateWireBytesPerPage())
 		rate = min(cmp.Or(rate, linkRate), linkRate)
