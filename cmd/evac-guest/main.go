@@ -8,13 +8,15 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"syscall"
 
 	"evac/internal/vm/guest"
 )
 
 func main() {
 	// Ctrl-C reaches the agent's whole process group, and must drain the guests, not kill them.
-	signal.Ignore(os.Interrupt)
+	// So does the hangup of its terminal.
+	signal.Ignore(os.Interrupt, syscall.SIGHUP)
 	if err := runGuest(); err != nil {
 		fmt.Fprintln(os.Stderr, "evac-guest:", err)
 		os.Exit(1)

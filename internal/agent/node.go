@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/agent/datadir"
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
@@ -45,13 +46,6 @@ import (
 	"evac/internal/vm/driver"
 )
 
-// The subdirectories of a data directory.
-const (
-	raftDirectory    = "raft"
-	diskDirectory    = "disks"
-	standbyDirectory = "standby"
-)
-
 // Network is a host's end of the overlay.
 type Network interface {
 	OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port
@@ -60,6 +54,7 @@ type Network interface {
 
 // NodeConfig holds what a Node needs from its environment.
 type NodeConfig struct {
+	// FS holds DataDirectory, which datadir.Open must have accepted.
 	FS            vfs.FS
 	DataDirectory string
 	Authority     *pki.Authority
@@ -69,6 +64,8 @@ type NodeConfig struct {
 	Drivers      map[string]driver.Driver
 	NewRegion    func(name string, sizeBytes int64) (*memory.Region, error)
 	StartNetwork func(*multiraft.Node) (Network, error)
+	// Announce, unless it is nil, makes the host known to others. It is the last step of the start that can fail.
+	Announce func() error
 	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
 	ReserveFraction float64
 	ExpectedNotice  time.Duration
@@ -86,6 +83,7 @@ type NodeConfig struct {
 
 // Node is a running agent without its listeners.
 type Node struct {
+	Liveness   *liveness.Monitor
 	Groups     *multiraft.Node
 	Disks      *blockstore.Store
 	Standby    *standby.Manager
@@ -118,22 +116,18 @@ func (s *cleanupStack) run() (err error) {
 	return err
 }
 
-// LoadHostID returns the identity that is stored in a data directory, or creates one.
-func LoadHostID(fs vfs.FS, dataDirectory string) (ids.HostID, error) {
-	return multiraft.LoadHostID(fs, fs.PathJoin(dataDirectory, raftDirectory))
-}
-
-// BootstrapCatalog makes a data directory the first host of a new cluster.
-func BootstrapCatalog(fs vfs.FS, dataDirectory string) error {
-	return multiraft.Bootstrap(fs, fs.PathJoin(dataDirectory, raftDirectory), catalog.ListGroups())
-}
-
 // StartNode starts every component. The caller keeps ownership of the transport.
 func StartNode(config NodeConfig) (*Node, error) {
 	node := &Node{}
-	if err := node.startComponents(config); err != nil {
+	err := node.startComponents(config)
+	if err == nil && config.Announce != nil {
+		err = config.Announce()
+	}
+	if err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
+	// Heartbeats from a start that fails, repeated every second, would prevent the failover of its VMs.
+	node.Liveness.Start()
 	return node, nil
 }
 
@@ -145,11 +139,12 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	member, _ := config.Members.GetMember(t.GetHost())
 	local := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
 
-	monitor := liveness.New(t, local.Incarnation)
+	monitor := liveness.NewStopped(t, local.Incarnation)
+	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
 	n.Groups, err = multiraft.Open(multiraft.Config{
-		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, raftDirectory), Transport: t, Liveness: monitor, Logger: logger,
+		FS: config.FS, Directory: datadir.Raft.GetPath(config.FS, config.DataDirectory), Transport: t, Liveness: monitor, Logger: logger,
 		Machines: map[ids.GroupKind]multiraft.Machine{
 			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),
 			ids.KindAddress: addressrecord.Type.GetMachine(), ids.KindCatalog: catalog.Machine{},
@@ -169,7 +164,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{
-		FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, diskDirectory), CapacityBytes: member.DiskBytes,
+		FS: config.FS, Directory: datadir.Disks.GetPath(config.FS, config.DataDirectory), CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
@@ -185,7 +180,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
 	n.Standby, err = standby.Start(standby.Config{
-		Options: config.StandbyOptions, FS: config.FS, Directory: config.FS.PathJoin(config.DataDirectory, standbyDirectory),
+		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
 		Transport: t, Members: config.Members, Ledger: ledger, Disks: n.Disks, Logger: logger,
 	})
 	if err != nil {

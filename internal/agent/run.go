@@ -3,13 +3,12 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
@@ -35,8 +34,13 @@ import (
 // APIPortOffset is the distance of the API's port from the node's port.
 const APIPortOffset = 3
 
-// apiShutdownTimeout is how long a drained agent waits for running API calls.
-const apiShutdownTimeout = 2 * time.Second
+const (
+	// apiShutdownTimeout is how long a drained agent waits for running API calls.
+	apiShutdownTimeout = 2 * time.Second
+	// cleanupTimeout is how long a stopping agent waits for its components. One whose storage has failed
+	// may never return, and none needs to: the agent must survive a power loss anyway.
+	cleanupTimeout = 15 * time.Second
+)
 
 // Config holds the settings of an agent process.
 type Config struct {
@@ -73,28 +77,19 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
-	lock, err := lockDataDirectory(config.DataDirectory)
-	if err != nil {
+	var cleanup cleanupStack
+	err = runComponents(ctx, config, authority, &cleanup)
+	return errors.Join(err, cleanup.runWithTimeout(cleanupTimeout))
+}
+
+func (s *cleanupStack) runWithTimeout(timeout time.Duration) error {
+	result := make(chan error, 1)
+	go func() { result <- s.run() }()
+	select {
+	case err := <-result:
 		return err
-	}
-	defer lock.Close()
-	if !config.AllowOvercommit {
-		if err := validateCapacities(config.Member, config.DataDirectory); err != nil {
-			return err
-		}
-	}
-	for {
-		if err := removeDisposableFiles(config.DataDirectory); err != nil {
-			return err
-		}
-		err := runIdentity(ctx, config, authority)
-		if !errors.Is(err, multiraft.ErrRolledBack) {
-			return err
-		}
-		config.Logger.Error("the data directory is older than what this host has acknowledged; erasing it and rejoining as a new host", "error", err)
-		if err := discardIdentity(config.DataDirectory); err != nil {
-			return err
-		}
+	case <-time.After(timeout):
+		return fmt.Errorf("a component did not stop within %v", timeout)
 	}
 }
 
@@ -109,24 +104,30 @@ func joinUnlessDrained(ctx context.Context, config Config) (*pki.Authority, erro
 		case <-ctx.Done():
 		}
 	}()
-	return JoinCluster(ctx, config.DataDirectory, config.TokenFile, config.Seeds, config.Logger)
+	authority, _, err := obtainAuthority(ctx, JoinConfig{
+		DataDirectory: config.DataDirectory, TokenFile: config.TokenFile, Seeds: config.Seeds, Source: config.Member.Address.Addr(), Logger: config.Logger,
+	})
+	return authority, err
 }
 
-// runIdentity runs the agent under the host ID that the data directory has now.
-func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (err error) {
-	var cleanup cleanupStack
-	defer func() { err = errors.Join(err, cleanup.run()) }()
-	member, logger := config.Member, config.Logger
-	if member.ID, err = LoadHostID(vfs.Default, config.DataDirectory); err != nil {
+// runComponents starts the agent and returns when it must stop. The caller runs cleanup.
+func runComponents(ctx context.Context, config Config, authority *pki.Authority, cleanup *cleanupStack) error {
+	directory, err := openDataDirectory(config, authority)
+	if err != nil {
 		return err
 	}
-	if err := recordAddress(ctx, config.DataDirectory, authority, member.ID, member.Address); err != nil {
-		return err
+	cleanup.pushFallible(directory.Close)
+	member, files, logger := config.Member, directory.GetFS(), config.Logger
+	member.ID = directory.Host
+	if !config.AllowOvercommit {
+		if err := validateCapacities(member, config.DataDirectory); err != nil {
+			return err
+		}
 	}
 	link := linksched.New(member.LinkBytesPerSecond)
 	cleanup.pushCloser(link.Close)
-	gossip, err := membership.Start(membership.Config{
-		Local: member, Seeds: config.Seeds, Authority: authority, DataDirectory: config.DataDirectory, Scheduler: link, Logger: logger,
+	gossip, err := membership.New(membership.Config{
+		Local: member, Seeds: config.Seeds, Authority: authority, FS: files, DataDirectory: config.DataDirectory, Scheduler: link, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -137,14 +138,27 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		return err
 	}
 	cleanup.pushFallible(t.Close)
+	if err := claimIdentity(ctx, files, config.DataDirectory, gossip, t); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 
 	var endpoint *overlay.Endpoint
+	var listener net.Listener
 	nodeConfig := NodeConfig{
-		FS: vfs.Default, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
+		FS: files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
 		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
 			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
 			return overlayNetwork{endpoint}, err
+		},
+		Announce: func() (err error) {
+			if listener, err = net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String()); err != nil {
+				return err
+			}
+			cleanup.pushCloser(func() { _ = listener.Close() })
+			return gossip.Join()
 		},
 		StandbyOptions:  config.StandbyOptions,
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
@@ -158,6 +172,7 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		return err
 	}
 	cleanup.pushFallible(node.Close)
+	defer node.Liveness.Close() // The failover must not wait for cleanup.
 	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
 		cleanup.pushCloser(startTask(ctx, func(ctx context.Context) {
@@ -165,27 +180,19 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		}))
 	}
 
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String())
-	if err != nil {
-		return err
-	}
 	server := newHTTPServer(node, authority, logger)
 	cleanup.pushFallible(server.Close)
-	failures := make(chan error, 2)
+	failures, identityLoss := make(chan error, 1), make(chan error, 1)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()
-	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { failures <- watchName(ctx, gossip, authority, logger) }))
+	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { identityLoss <- watchIdentity(ctx, directory, gossip) }))
 	if config.Metrics != nil {
 		node.Metrics.Overlay = endpoint
 		cleanup.pushCloser(config.Metrics.SetSource(node.Metrics))
 	}
 	logger.Info("agent started", "id", member.ID, "cluster", authority.GetClusterID(), "api", listener.Addr().String())
 
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-config.Drain:
-		logger.Info("draining before exit; a second signal exits at once and kills the guests", "timeout", config.DrainTimeout)
-		if err := node.Controller.DrainForShutdown(ctx, config.DrainTimeout); err != nil {
+	drainHost := func(timeout time.Duration) error {
+		if err := node.Controller.DrainForShutdown(ctx, timeout); err != nil {
 			return err
 		}
 		shutdownCtx, cancel := context.WithTimeout(ctx, apiShutdownTimeout)
@@ -194,6 +201,21 @@ func runIdentity(ctx context.Context, config Config, authority *pki.Authority) (
 		gossip.Leave()
 		logger.Info("drained")
 		return nil
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-config.Drain:
+		logger.Info("draining before exit; a second signal exits at once and kills the guests", "timeout", config.DrainTimeout)
+		return drainHost(config.DrainTimeout)
+	case err := <-identityLoss:
+		// Two processes with one host ID must not vote or store writes even for the time of a drain.
+		if err != nil && !errors.Is(err, membership.ErrDuplicateID) {
+			logger.Error("draining before exit", "cause", err)
+			err = errors.Join(err, drainHost(min(config.DrainTimeout, config.ExpectedNotice)))
+		}
+		gossip.Leave()
+		return err
 	case <-node.Groups.Failed():
 		return node.Groups.Err()
 	case err := <-failures:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/agent/datadir"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/replicastore"
@@ -44,29 +46,32 @@ func newTestConfig(t *testing.T, name string) Config {
 
 func newClusterConfig(t *testing.T) Config {
 	config := newTestConfig(t, "first")
-	_, err := InitCluster(config.DataDirectory, pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: 3})
+	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: 3})
+	requireNoError(t, err)
+	_, err = datadir.CreateCluster(vfs.Default, config.DataDirectory, authority)
 	requireNoError(t, err)
 	return config
 }
 
 // startAgent returns when the agent accepts connections. stop requires that it has not failed.
 func startAgent(t *testing.T, config Config) (stop func()) {
-	authority, err := pki.LoadAuthority(config.DataDirectory)
-	requireNoError(t, err)
-	host, err := LoadHostID(vfs.Default, config.DataDirectory)
-	requireNoError(t, err)
 	stop = startTask(t.Context(), func(ctx context.Context) {
 		if err := Run(ctx, config); err != nil {
 			t.Errorf("agent %s failed: %v", config.Member.Name, err)
 		}
 	})
 	t.Cleanup(stop)
-	for deadline := time.Now().Add(testTimeout); !isHostRunning(t.Context(), authority, host, config.Member.Address); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !isAPIListening(config.Member.Address); time.Sleep(10 * time.Millisecond) {
 		if t.Failed() || time.Now().After(deadline) {
 			t.Fatalf("agent %s did not start", config.Member.Name)
 		}
 	}
 	return stop
+}
+
+func isAPIListening(node netip.AddrPort) bool {
+	connection, err := net.Dial("tcp", netip.AddrPortFrom(node.Addr(), node.Port()+APIPortOffset).String())
+	return err == nil && connection.Close() == nil
 }
 
 // requireRefusal reports whether the error is of class ErrInvalidSetup.
@@ -112,22 +117,8 @@ func TestCopiedDataDirectoryStartsOnlyAfterTheOriginalHasStopped(t *testing.T) {
 func TestNewerAgentGivesWayToRunningAgentOfItsName(t *testing.T) {
 	first, second := newClusterConfig(t), newTestConfig(t, "first")
 	startAgent(t, first)
-	second.Seeds, second.TokenFile = []string{first.Member.Address.String()}, filepath.Join(first.DataDirectory, JoinTokenFile)
+	second.Seeds, second.TokenFile = []string{first.Member.Address.String()}, filepath.Join(first.DataDirectory, datadir.JoinTokenFile)
 	requireRefusal(t, second, "is also named first")
-}
-
-func TestStartCompletesAnInterruptedErasure(t *testing.T) {
-	config := newClusterConfig(t)
-	startAgent(t, config)()
-	previous, err := LoadHostID(vfs.Default, config.DataDirectory)
-	requireNoError(t, err)
-	requireNoError(t, discardIdentity(config.DataDirectory))
-	startAgent(t, config)()
-	current, err := LoadHostID(vfs.Default, config.DataDirectory)
-	requireNoError(t, err)
-	if remaining, _ := filepath.Glob(filepath.Join(config.DataDirectory, "*"+discardedSuffix)); len(remaining) > 0 || current == previous {
-		t.Errorf("directories %v remain, and host %s has become %s", remaining, previous, current)
-	}
 }
 
 func TestEveryValidSpecFitsTheStorageLimits(t *testing.T) {

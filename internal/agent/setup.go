@@ -4,28 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"path/filepath"
-	"time"
+	"net/netip"
+	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"evac/internal/agent/datadir"
+	"evac/internal/base/durable"
 	"evac/internal/base/units"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/pki"
+	"evac/internal/network/transport"
 )
 
 // ErrInvalidSetup is the class of errors that a restart with the same settings would meet again.
 var ErrInvalidSetup = errors.New("invalid setup")
-
-const (
-	// nameCheckDuration is how long after its start an agent gives way to an older one of its name.
-	// After that it may run guests, so a conflict is only logged, every nameReportInterval.
-	nameCheckDuration  = 10 * time.Second
-	nameCheckInterval  = 250 * time.Millisecond
-	nameReportInterval = time.Minute
-)
 
 // validateCapacities rejects capacities that the machine does not have. Guest memory and replicas
 // are allocated on first write, so the shortage would appear much later, on all holders at once.
@@ -36,7 +30,7 @@ func validateCapacities(member membership.Member, dataDirectory string) error {
 		return fmt.Errorf("read the machine's capacities: %w", err)
 	}
 	// The replicas may have a file system of their own. Without one, this call changes nothing.
-	_ = unix.Statfs(filepath.Join(dataDirectory, diskDirectory), &volume)
+	_ = unix.Statfs(datadir.Disks.GetPath(vfs.Default, dataDirectory), &volume)
 	if memoryBytes := int64(system.Totalram) * int64(system.Unit); member.MemoryBytes > memoryBytes {
 		return fmt.Errorf("%w: --memory %s exceeds the machine's %s; lower it or pass --allow-overcommit",
 			ErrInvalidSetup, units.FormatBytes(member.MemoryBytes), units.FormatBytes(memoryBytes))
@@ -49,24 +43,31 @@ func validateCapacities(member membership.Member, dataDirectory string) error {
 	return nil
 }
 
-// watchName returns an error if an older agent with the local name runs at another address, and nil
-// when ctx ends. Gossip hides the older one, which would make the cluster look smaller than it is.
-func watchName(ctx context.Context, gossip *membership.Gossip, authority *pki.Authority, logger *slog.Logger) error {
-	for start, delay := time.Now(), nameCheckInterval; workqueue.Sleep(ctx, delay) == nil; {
-		isStarting := delay == nameCheckInterval
-		for _, other := range gossip.ListSupersededByName() {
-			// Gossip takes 10 s to report the crash of a host that this one replaces.
-			if !isHostRunning(ctx, authority, other.ID, other.Address) {
-				continue
-			}
-			if isStarting {
-				return fmt.Errorf("%w: the running agent at %s is also named %s; choose another --name", ErrInvalidSetup, other.Address, other.Name)
-			}
-			logger.Error("another running agent has this name and is hidden by it; drain one and give it another --name", "address", other.Address)
-		}
-		if time.Since(start) >= nameCheckDuration {
-			delay = nameReportInterval
-		}
+// openDataDirectory logs what the start has decided about the host's disk replicas.
+func openDataDirectory(config Config, authority *pki.Authority) (*datadir.Directory, error) {
+	directory, err := datadir.Open(vfs.Default, config.DataDirectory, authority)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	diskPath := datadir.Disks.GetPath(vfs.Default, config.DataDirectory)
+	if directory.HasLostDisks {
+		config.Logger.Error("this host's disk replicas are missing; it continues without them, and they are rebuilt from other hosts", "directory", diskPath)
+	}
+	if directory.FormerDiskHost != 0 {
+		config.Logger.Warn("keeping the disk replicas of a former host until their disks are at full strength", "directory", diskPath, "former_host", directory.FormerDiskHost)
+	}
+	return directory, nil
+}
+
+// claimIdentity fails if another running agent has the local host ID or name. Otherwise it records the
+// local address, at which a later copy of the data directory looks for its original.
+func claimIdentity(ctx context.Context, files vfs.FS, dataDirectory string, gossip *membership.Gossip, t *transport.Transport) error {
+	path := files.PathJoin(dataDirectory, datadir.AddressFile)
+	content, _ := durable.ReadFile(files, path) // The first start has no previous address.
+	previous, _ := netip.ParseAddrPort(strings.TrimSpace(string(content)))
+	gossip.ServeClaims(t)
+	if err := gossip.ClaimIdentity(ctx, t, previous); err != nil || previous == t.GetAddress() {
+		return classifyDuplicate(err)
+	}
+	return durable.ReplaceFile(files, path, []byte(t.GetAddress().String()+"\n"))
 }

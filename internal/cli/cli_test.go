@@ -16,6 +16,7 @@ import (
 	"unicode"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"evac/api/client"
@@ -91,7 +92,7 @@ func startFakeCluster(t *testing.T) string {
 	directory := t.TempDir()
 	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: 3})
 	requireNoError(t, err)
-	requireNoError(t, authority.Save(directory))
+	requireNoError(t, authority.Save(vfs.Default, directory))
 	mux := http.NewServeMux()
 	mux.Handle(evacv1connect.NewEvacServiceHandler(&fakeService{}))
 	server := httptest.NewUnstartedServer(mux)
@@ -174,7 +175,7 @@ func TestCompletionOffersMatchingNames(t *testing.T) {
 
 func TestCredentialsHaveRequestedRole(t *testing.T) {
 	directory := startFakeCluster(t)
-	authority, err := pki.LoadAuthority(directory)
+	authority, err := pki.LoadAuthority(vfs.Default, directory)
 	requireNoError(t, err)
 	for _, expected := range []pki.Role{pki.RoleAdmin, pki.RoleReadOnly} {
 		output, _ := runCommand(t, 0, "credentials", "create", "--data-dir", directory, "--role", expected.String(), "--ttl", "7d")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"evac/internal/network/pki"
@@ -23,7 +24,7 @@ func newIssuingCommand(description string, defaultTTL time.Duration, issue func(
 			if ttl == 0 {
 				return newExitError(exitUsage, "--ttl must be positive")
 			}
-			authority, err := pki.LoadAuthority(dataDirectory)
+			authority, err := pki.LoadAuthority(vfs.Default, dataDirectory)
 			switch {
 			case errors.Is(err, fs.ErrNotExist):
 				return newExitError(exitUsage, "data directory %s belongs to no cluster; run this on a node, with its --data-dir", dataDirectory)

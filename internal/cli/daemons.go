@@ -13,9 +13,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"evac/internal/agent"
+	"evac/internal/agent/datadir"
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -44,12 +46,16 @@ func newInitCommand() *cobra.Command {
 			if err := validateSettings(settings); err != nil {
 				return exitError{err, exitUsage}
 			}
-			clusterID, err := agent.InitCluster(dataDirectory, settings)
+			authority, err := pki.CreateAuthority(settings)
+			if err != nil {
+				return err
+			}
+			clusterID, err := datadir.CreateCluster(vfs.Default, dataDirectory, authority)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created cluster %s.\nJoin token:        %s\nAdmin credentials: %s\nNext, run evac agent with this data directory.\n",
-				clusterID, filepath.Join(dataDirectory, agent.JoinTokenFile), filepath.Join(dataDirectory, agent.CredentialsFile))
+				clusterID, filepath.Join(dataDirectory, datadir.JoinTokenFile), filepath.Join(dataDirectory, datadir.CredentialsFile))
 			return nil
 		},
 	}
@@ -106,15 +112,10 @@ func (f *nodeFlags) validateFlags() error {
 	if !f.address.IsValid() || f.address.Addr().IsUnspecified() || f.address.Port() == 0 || f.address.Port() > 65535-agent.APIPortOffset {
 		return fmt.Errorf("--listen needs an address at which other hosts reach this one, such as 192.0.2.10:7400")
 	}
-	return vmrecord.ValidateName("--name", f.name)
-}
-
-func (f *nodeFlags) newLogger(command *cobra.Command) *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.logLevel}
-	if f.logFormat == "json" {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("node", f.name)
+	if f.dataDirectory == "" {
+		return errors.New("--data-dir is empty")
 	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+	return vmrecord.ValidateName("--name", f.name)
 }
 
 func newAgentCommand() *cobra.Command {
@@ -142,14 +143,13 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if err != nil {
 				return exitError{err, exitUsage}
 			}
-			config.Logger = node.newLogger(command)
-			if config.Notices == nil && !config.Member.OnDemand {
-				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
-			}
-			if config.Metrics, err = node.monitoring.startServer(config.Logger); err != nil {
+			if config.Logger, config.Metrics, err = node.startDaemon(command); err != nil {
 				return err
 			}
 			defer config.Metrics.Close()
+			if config.Notices == nil && !config.Member.OnDemand {
+				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
+			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
@@ -281,13 +281,14 @@ func newGatewayCommand() *cobra.Command {
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
 			defer stop()
-			logger := node.newLogger(command)
-			metricsServer, err := node.monitoring.startServer(logger)
+			logger, metricsServer, err := node.startDaemon(command)
 			if err != nil {
 				return err
 			}
 			defer metricsServer.Close()
-			authority, err := agent.JoinCluster(ctx, node.dataDirectory, node.tokenFile, node.seeds, logger)
+			authority, err := agent.JoinAsGateway(ctx, agent.JoinConfig{
+				DataDirectory: node.dataDirectory, TokenFile: node.tokenFile, Seeds: node.seeds, Source: node.address.Addr(), Logger: logger,
+			})
 			if ctx.Err() != nil {
 				return nil
 			} else if err != nil {

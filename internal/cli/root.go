@@ -44,6 +44,8 @@ func Execute(arguments []string, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(context.Background())
+	stderr = root.ErrOrStderr() // A daemon replaces it by a queue.
+	defer flushLog(stderr)
 	if err == nil {
 		return 0
 	}

@@ -90,12 +90,22 @@ type Monitor struct {
 	// timer is nil while there are no peers.
 	timer    *time.Timer
 	nextTick time.Time
-	closed   bool
+	// closed is true before Start and after Close.
+	closed bool
 }
 
-// New returns a monitor that handles the datagrams of t. The caller must call Close.
+// New is NewStopped followed by Start.
 func New(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
+	m := NewStopped(t, incarnation)
+	m.Start()
+	return m
+}
+
+// NewStopped returns a monitor that handles the datagrams of t. Until Start it sends and answers no
+// heartbeat and suspects no host. The caller must call Close.
+func NewStopped(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 	m := &Monitor{
+		closed:      true,
 		transport:   t,
 		host:        t.GetHost(),
 		clock:       activeClock{lastReading: time.Now()},
@@ -105,6 +115,21 @@ func New(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 	}
 	t.HandleDatagram(m.handleDatagram)
 	return m
+}
+
+// Start begins the heartbeats, from which the silence of watched hosts counts. It must precede Close.
+func (m *Monitor) Start() {
+	var pending effects
+	m.mu.Lock()
+	m.closed = false
+	now := m.clock.advance(time.Now())
+	for host := range m.peers {
+		p := m.ensurePeerLocked(host)
+		p.lastContact = now
+		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
+	}
+	m.mu.Unlock()
+	m.applyEffects(pending)
 }
 
 // Close stops sending and answering heartbeats.
@@ -154,7 +179,9 @@ func (m *Monitor) GetStatus(host ids.HostID) Status {
 		return Status{}
 	}
 	status := p.status
-	status.Silence = m.clock.advance(time.Now()) - p.lastContact
+	if !m.closed {
+		status.Silence = m.clock.advance(time.Now()) - p.lastContact
+	}
 	return status
 }
 

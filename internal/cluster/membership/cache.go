@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,8 +27,8 @@ type cachedMember struct {
 }
 
 // loadCache adds the cached members as dead ones with generation zero, which any gossip replaces.
-func (t *table) loadCache(path string) error {
-	data, err := os.ReadFile(path)
+func (t *table) loadCache(files vfs.FS, path string) error {
+	data, err := durable.ReadFile(files, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -55,7 +54,7 @@ func (t *table) loadCache(path string) error {
 	return nil
 }
 
-func (t *table) saveCache(path string) error {
+func (t *table) saveCache(files vfs.FS, path string) error {
 	file := cacheFile{Version: formatVersion}
 	t.mu.RLock()
 	for _, e := range t.entries {
@@ -64,5 +63,5 @@ func (t *table) saveCache(path string) error {
 		}
 	}
 	t.mu.RUnlock()
-	return durable.ReplaceFile(vfs.Default, path, wire.Encode(file))
+	return durable.ReplaceFile(files, path, wire.Encode(file))
 }

@@ -8,15 +8,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/memberlist"
 
+	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/network/linksched"
@@ -39,7 +40,7 @@ const (
 	leaveTimeout        = time.Second
 )
 
-// Config configures Start.
+// Config configures a Gossip.
 type Config struct {
 	Local Member
 	// Seeds are node addresses (HOST:PORT, without GossipPortOffset). They are retried forever.
@@ -47,6 +48,8 @@ type Config struct {
 	Authority *pki.Authority
 	// DataDirectory holds the member cache. Empty disables the cache.
 	DataDirectory string
+	// FS holds DataDirectory. It defaults to vfs.Default.
+	FS vfs.FS
 	// Scheduler is optional.
 	Scheduler *linksched.Scheduler
 	Logger    *slog.Logger
@@ -55,6 +58,7 @@ type Config struct {
 // Gossip is the Directory of a running node.
 type Gossip struct {
 	config   Config
+	seeds    []seed
 	nodeName string
 	table    *table
 	list     *memberlist.Memberlist
@@ -68,11 +72,27 @@ type Gossip struct {
 	subscribers sync.Map
 	// pendingExchanges holds the addresses, as strings, with an exchange in progress.
 	pendingExchanges sync.Map
-	shutdownOnce     sync.Once
+	// claimTargets maps an ids.HostID to its netip.AddrPort during ClaimIdentity.
+	claimTargets sync.Map
+	shutdownOnce sync.Once
 }
 
-// Start binds the gossip port and joins the cluster in the background.
+// Start is New followed by Join.
 func Start(config Config) (*Gossip, error) {
+	g, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.Join(); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+// New returns a Gossip that knows the cached members and is invisible to other nodes until Join. The
+// caller must call Close or Leave.
+func New(config Config) (*Gossip, error) {
 	local := config.Local
 	if local.ID == 0 || !local.Address.IsValid() || local.Address.Addr().IsUnspecified() {
 		return nil, fmt.Errorf("local member needs a non-zero ID and a specific address, got %s and %s", local.ID, local.Address)
@@ -85,33 +105,39 @@ func Start(config Config) (*Gossip, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.FS = cmp.Or(config.FS, vfs.Default)
 	g := &Gossip{
+		seeds:        seeds,
 		config:       config,
 		nodeName:     strconv.FormatUint(ids.New[uint64](), 36),
 		table:        newTable(metadata{Member: local, Generation: time.Now().UnixNano()}),
 		localChanged: make(chan struct{}, 1),
 	}
 	if config.DataDirectory != "" {
-		if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		if err := durable.CreateDirectory(config.FS, config.DataDirectory); err != nil {
 			return nil, err
 		}
-		if err := g.table.loadCache(filepath.Join(config.DataDirectory, cacheFileName)); err != nil {
+		if err := g.table.loadCache(config.FS, filepath.Join(config.DataDirectory, cacheFileName)); err != nil {
 			config.Logger.Warn("ignoring the member cache", "error", err)
 		}
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
+	return g, nil
+}
+
+// Join binds the gossip port and joins the cluster in the background.
+func (g *Gossip) Join() (err error) {
 	if g.list, err = g.createMemberlist(); err != nil {
-		g.cancel()
-		return nil, fmt.Errorf("start gossip on %s: %w", getGossipAddress(local.Address), err)
+		return fmt.Errorf("start gossip on %s: %w", getGossipAddress(g.config.Local.Address), err)
 	}
-	g.workers.Go(func() { g.runMaintenance(seeds) })
+	g.workers.Go(func() { g.runMaintenance(g.seeds) })
 	// A slow sync must not delay announcements.
 	g.workers.Go(func() {
 		for workqueue.Sleep(g.ctx, maintenanceInterval) == nil {
 			g.saveCacheIfDirty()
 		}
 	})
-	return g, nil
+	return nil
 }
 
 // seed is a configured node address.
@@ -180,13 +206,12 @@ func (g *Gossip) UpdateLocal(update func(*Member)) {
 
 // Resolve returns the last known node address of a member, alive or dead.
 func (g *Gossip) Resolve(id ids.HostID) (netip.AddrPort, bool) {
+	if address, ok := g.claimTargets.Load(id); ok {
+		return address.(netip.AddrPort), true
+	}
 	member, ok := g.table.getMember(id)
 	return member.Address, ok
 }
-
-// ListSupersededByName returns the older members at other addresses that have the local name and that
-// gossip does not yet take for dead.
-func (g *Gossip) ListSupersededByName() []Member { return g.table.listSupersededByName() }
 
 // Subscribe calls callback after a member is added or changes. The callback must not block; it may
 // call the Directory.
@@ -206,6 +231,9 @@ func (g *Gossip) shutDown(announce bool) {
 		g.cancel()
 		g.workers.Wait()
 		g.saveCacheIfDirty()
+		if g.list == nil {
+			return
+		}
 		if announce {
 			if err := g.list.Leave(leaveTimeout); err != nil {
 				g.config.Logger.Debug("leave announcement is incomplete", "error", err)
@@ -319,7 +347,7 @@ func (g *Gossip) saveCacheIfDirty() {
 	if g.config.DataDirectory == "" || !g.cacheDirty.Swap(false) {
 		return
 	}
-	if err := g.table.saveCache(filepath.Join(g.config.DataDirectory, cacheFileName)); err != nil {
+	if err := g.table.saveCache(g.config.FS, filepath.Join(g.config.DataDirectory, cacheFileName)); err != nil {
 		g.config.Logger.Warn("cannot write the member cache", "error", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"evac/internal/network/dialer"
 	"evac/internal/network/linksched"
 )
 
@@ -38,8 +39,9 @@ func (t gossipTransport) WriteToAddress(data []byte, to memberlist.Address) (tim
 }
 
 func (t gossipTransport) DialAddressTimeout(to memberlist.Address, timeout time.Duration) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: timeout}
-	connection, err := dialer.DialContext(t.gossip.ctx, "tcp", to.Addr)
+	peerDialer := dialer.New(t.gossip.config.Local.Address.Addr())
+	peerDialer.Timeout = timeout
+	connection, err := peerDialer.DialContext(t.gossip.ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
 	}

@@ -49,9 +49,10 @@ type entry struct {
 
 // conflictsWith reports whether a and b cannot both be current.
 func (a *entry) conflictsWith(b *entry) bool {
-	return a != b && (a.Member.Address == b.Member.Address ||
-		(a.Member.Name != "" && a.Member.Name == b.Member.Name && a.Member.Role == b.Member.Role))
+	return a != b && (a.Member.Address == b.Member.Address || hasSameName(a.Member, b.Member))
 }
+
+func hasSameName(a, b Member) bool { return a.Name != "" && a.Name == b.Name && a.Role == b.Role }
 
 // table holds the known members. Its methods are safe for concurrent use.
 type table struct {
@@ -62,6 +63,8 @@ type table struct {
 	alive []Member
 	// hostsByAddress holds the member that was most recently alive at each node address.
 	hostsByAddress map[netip.AddrPort]ids.HostID
+	// duplicates holds the reachable processes with the local ID or name, by node address.
+	duplicates map[netip.AddrPort]metadata
 }
 
 func newTable(local metadata) *table {
@@ -69,6 +72,7 @@ func newTable(local metadata) *table {
 	localEntry := &entry{metadata: local, reachable: true}
 	return &table{
 		local:          localEntry,
+		duplicates:     map[netip.AddrPort]metadata{},
 		entries:        map[ids.HostID]*entry{local.Member.ID: localEntry},
 		hostsByAddress: map[netip.AddrPort]ids.HostID{local.Member.Address: local.Member.ID},
 	}
@@ -86,6 +90,11 @@ func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.Hos
 	if isPredecessor && reported.Generation > local.Generation {
 		local.Generation = reported.Generation + 1
 		changed = append(changed, local.Member.ID)
+	}
+	if reachable && isDuplicate(reported.Member, local.Member) {
+		t.duplicates[reported.Member.Address] = reported
+	} else if reported.Generation >= t.duplicates[reported.Member.Address].Generation {
+		delete(t.duplicates, reported.Member.Address)
 	}
 	current := t.entries[id]
 	if current == local || (current != nil && reported.Generation < current.Generation) {
@@ -175,12 +184,12 @@ func (t *table) listAliveMembers() []Member {
 	return t.alive
 }
 
-func (t *table) listSupersededByName() (members []Member) {
+func (t *table) listOlderDuplicates() (members []Member) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for _, e := range t.entries {
-		if e.reachable && e.Generation < t.local.Generation && e.conflictsWith(t.local) && e.Member.Address != t.local.Member.Address {
-			members = append(members, e.Member)
+	for _, duplicate := range t.duplicates {
+		if duplicate.Generation < t.local.Generation {
+			members = append(members, duplicate.Member)
 		}
 	}
 	return members

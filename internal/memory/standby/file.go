@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/memory"
 )
@@ -46,11 +47,7 @@ func resetDirectory(files vfs.FS, directory string) error {
 	if err := files.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	names, err := files.List(directory)
-	for _, name := range names {
-		err = errors.Join(err, files.RemoveAll(files.PathJoin(directory, name)))
-	}
-	return err
+	return removal.StandbyFiles.RemoveFiles(files, directory)
 }
 
 func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
@@ -60,7 +57,7 @@ func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, err
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		if err := unix.Fchmod(int(descriptor), 0o600); err != nil {
-			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), file.Close(), files.Remove(path))
+			return nil, errors.Join(fmt.Errorf("set mode of %s: %w", path, err), file.Close(), removal.StandbyFiles.RemoveFile(files, path))
 		}
 		// The page cache would take the memory of guests, and its writeback would delay the syncs
 		// of disk replicas. A file system without direct I/O refuses the flag and still works.
@@ -82,14 +79,14 @@ func (f *pageFile) removeFile(ctx context.Context) error {
 	file := f.file
 	f.file = nil
 	f.mu.Unlock()
-	if info, err := file.Stat(); err == nil && file.Fd() != vfs.InvalidFd {
+	if info, err := file.Stat(); err == nil {
 		for size := info.Size() - truncationStepBytes; size > 0; size -= truncationStepBytes {
-			if unix.Ftruncate(int(file.Fd()), size) != nil || workqueue.Sleep(ctx, truncationInterval) != nil {
+			if removal.StandbyFiles.TruncateFile(file, size) != nil || workqueue.Sleep(ctx, truncationInterval) != nil {
 				break
 			}
 		}
 	}
-	return errors.Join(file.Close(), f.fs.Remove(f.path))
+	return errors.Join(file.Close(), removal.StandbyFiles.RemoveFile(f.fs, f.path))
 }
 
 // readRangeLocked reads zeros beyond the end of the file.

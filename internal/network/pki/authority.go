@@ -20,8 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,9 +78,9 @@ func CreateAuthority(settings Settings) (*Authority, error) {
 }
 
 // LoadAuthority reads the Authority from directory. The error wraps fs.ErrNotExist if it has none.
-func LoadAuthority(directory string) (*Authority, error) {
-	path := filepath.Join(directory, authorityFileName)
-	data, err := os.ReadFile(path)
+func LoadAuthority(files vfs.FS, directory string) (*Authority, error) {
+	path := files.PathJoin(directory, authorityFileName)
+	data, err := durable.ReadFile(files, path)
 	if err != nil {
 		return nil, fmt.Errorf("load cluster authority: %w", err)
 	}
@@ -123,10 +121,10 @@ func newAuthority(record authorityRecord) (*Authority, error) {
 }
 
 // Save writes the Authority atomically and durably. It creates directory if necessary.
-func (a *Authority) Save(directory string) error {
-	err := durable.CreateDirectory(vfs.Default, directory)
+func (a *Authority) Save(files vfs.FS, directory string) error {
+	err := durable.CreateDirectory(files, directory)
 	if err == nil {
-		err = durable.ReplaceFile(vfs.Default, filepath.Join(directory, authorityFileName), wire.Encode(a.record))
+		err = durable.ReplaceFile(files, files.PathJoin(directory, authorityFileName), wire.Encode(a.record))
 	}
 	if err != nil {
 		return fmt.Errorf("save cluster authority: %w", err)
@@ -136,12 +134,21 @@ func (a *Authority) Save(directory string) error {
 
 // GetClusterID returns a public identifier: a prefix of the hash of the CA certificate.
 func (a *Authority) GetClusterID() string {
-	hash := sha256.Sum256(a.record.Certificate)
-	return hex.EncodeToString(hash[:8])
+	return formatClusterID(sha256.Sum256(a.record.Certificate))
 }
+
+func formatClusterID(caHash [sha256.Size]byte) string { return hex.EncodeToString(caHash[:8]) }
 
 // GetSettings returns the settings that the cluster was created with.
 func (a *Authority) GetSettings() Settings { return a.record.Settings }
+
+// CopyWithSettings returns the authority of the same cluster with other settings. It is only for a
+// cluster that has never run.
+func (a *Authority) CopyWithSettings(settings Settings) *Authority {
+	copied := *a
+	copied.record.Settings = settings
+	return &copied
+}
 
 // DeriveKey returns a cluster-wide key. Keys of different purposes are independent.
 func (a *Authority) DeriveKey(purpose string) [32]byte {

@@ -99,7 +99,10 @@ func GetPeerHost(state tls.ConnectionState) (ids.HostID, error) {
 	if len(state.VerifiedChains) == 0 {
 		return 0, errors.New("the peer presented no certificate")
 	}
-	names := state.VerifiedChains[0][0].DNSNames
+	return parseNodeName(state.VerifiedChains[0][0].DNSNames)
+}
+
+func parseNodeName(names []string) (ids.HostID, error) {
 	for _, name := range names {
 		if text, ok := strings.CutSuffix(name, nodeNameSuffix); ok {
 			return ids.Parse[ids.HostID](text)

@@ -10,10 +10,15 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/format/wire"
+	"evac/internal/network/dialer"
 )
 
 // JoinProtocol is the ALPN name of the join protocol: the client verifies the server against the
@@ -24,6 +29,7 @@ const JoinProtocol = "evac-join/1"
 const (
 	joinTimeout         = 3 * time.Second
 	maxJoinMessageBytes = 16 << 10
+	maxConcurrentJoins  = 64
 )
 
 type joinResponse struct {
@@ -31,34 +37,50 @@ type joinResponse struct {
 	Authority []byte
 }
 
-// Join tries each HOST:PORT in addresses once and returns the Authority from the first node that
-// accepts token. If the error wraps ErrInvalidToken, a retry cannot succeed.
-func Join(ctx context.Context, token string, addresses []string) (*Authority, error) {
-	body, _, err := joinTokenFormat.parseToken(token)
+// Join connects from source to each HOST:PORT in addresses, concurrently, and returns the Authority
+// from the first node that accepts token. If the error wraps ErrInvalidToken, a retry cannot succeed.
+func Join(ctx context.Context, source netip.Addr, token string, addresses []string) (*Authority, error) {
+	caHash, err := parseCAHash(token)
 	if err != nil {
 		return nil, err
 	}
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of join addresses is empty")
 	}
-	config := &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		NextProtos: []string{JoinProtocol},
-		// VerifyConnection replaces the default verification, which needs the CA certificate.
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyPinnedChain(state.PeerCertificates, [sha256.Size]byte(body[expirationSize:]))
-		},
+	joinDialer := &tls.Dialer{NetDialer: dialer.New(source), Config: newPinnedTLSConfig(caHash)}
+	joinDialer.Config.NextProtos = []string{JoinProtocol}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var received atomic.Pointer[Authority]
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentJoins)
+	failures := make([]error, len(addresses))
+	for index, address := range addresses {
+		requests.Go(func() error {
+			if authority, err := requestAuthority(ctx, joinDialer, address, strings.TrimSpace(token)); err != nil {
+				failures[index] = fmt.Errorf("join through %s: %w", address, err)
+			} else {
+				received.Store(authority)
+				cancel()
+			}
+			return nil
+		})
 	}
-	var failures []error
-	for _, address := range addresses {
-		authority, err := requestAuthority(ctx, config, address, strings.TrimSpace(token))
-		if err == nil {
-			return authority, nil
-		}
-		failures = append(failures, fmt.Errorf("join through %s: %w", address, err))
+	_ = requests.Wait() // The errors are in failures.
+	if authority := received.Load(); authority != nil {
+		return authority, nil
 	}
 	return nil, errors.Join(failures...)
+}
+
+// newPinnedTLSConfig returns a client configuration that accepts any node of the cluster with caHash.
+func newPinnedTLSConfig(caHash [sha256.Size]byte) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// VerifyConnection replaces the default verification, which needs the CA certificate and a name.
+		InsecureSkipVerify: true,
+		VerifyConnection:   func(state tls.ConnectionState) error { return verifyPinnedChain(state.PeerCertificates, caHash) },
+	}
 }
 
 func verifyPinnedChain(chain []*x509.Certificate, caHash [sha256.Size]byte) error {
@@ -71,10 +93,10 @@ func verifyPinnedChain(chain []*x509.Certificate, caHash [sha256.Size]byte) erro
 	return err
 }
 
-func requestAuthority(ctx context.Context, config *tls.Config, address, token string) (*Authority, error) {
+func requestAuthority(ctx context.Context, joinDialer *tls.Dialer, address, token string) (*Authority, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	conn, err := joinDialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

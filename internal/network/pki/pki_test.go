@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/format/wire"
 )
 
@@ -24,13 +26,13 @@ func createTestAuthority(t testing.TB) *Authority {
 
 func TestSavedAuthorityLoadsUnchanged(t *testing.T) {
 	directory, saved := filepath.Join(t.TempDir(), "data"), createTestAuthority(t)
-	if _, err := LoadAuthority(directory); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := LoadAuthority(vfs.Default, directory); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("error is %v, expected fs.ErrNotExist", err)
 	}
-	if err := saved.Save(directory); err != nil {
+	if err := saved.Save(vfs.Default, directory); err != nil {
 		t.Fatal(err)
 	}
-	loaded, err := LoadAuthority(directory)
+	loaded, err := LoadAuthority(vfs.Default, directory)
 	if err != nil {
 		t.Fatal(err)
 	}

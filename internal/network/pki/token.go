@@ -59,6 +59,23 @@ func (a *Authority) CreateJoinToken(ttl time.Duration) (string, error) {
 	return a.signToken(joinTokenFormat, hash[:], ttl)
 }
 
+// GetTokenClusterID returns the ID of the cluster that issued a join token, without verifying it.
+func GetTokenClusterID(token string) (string, error) {
+	caHash, err := parseCAHash(token)
+	if err != nil {
+		return "", err
+	}
+	return formatClusterID(caHash), nil
+}
+
+func parseCAHash(joinToken string) (caHash [sha256.Size]byte, err error) {
+	body, _, err := joinTokenFormat.parseToken(joinToken)
+	if err != nil {
+		return caHash, err
+	}
+	return [sha256.Size]byte(body[expirationSize:]), nil
+}
+
 // CreateCredentials returns API credentials that are valid for ttl.
 func (a *Authority) CreateCredentials(role Role, ttl time.Duration) (client.Credentials, error) {
 	if role != RoleAdmin && role != RoleReadOnly {

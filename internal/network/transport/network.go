@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"evac/internal/network/dialer"
 )
 
 const (
@@ -34,7 +36,10 @@ type Network interface {
 //
 // Its connections poll TCP_INFO while they have unacknowledged data. TCP_USER_TIMEOUT is unsuitable
 // because it also expires on the zero window of a peer whose process is merely frozen.
-type SystemNetwork struct{}
+type SystemNetwork struct {
+	// Source is the local address of outgoing connections. If it is invalid, the kernel chooses one.
+	Source netip.Addr
+}
 
 // Listen opens a TCP listener.
 func (SystemNetwork) Listen(address netip.AddrPort) (net.Listener, error) {
@@ -46,12 +51,12 @@ func (SystemNetwork) Listen(address netip.AddrPort) (net.Listener, error) {
 }
 
 // Dial opens a TCP connection.
-func (SystemNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+func (n SystemNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	conn, err := dialer.New(n.Source).DialContext(ctx, "tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	return newSystemConn(conn), nil
+	return newSystemConn(conn.(*net.TCPConn)), nil
 }
 
 // ListenPacket opens a UDP socket.

@@ -43,7 +43,7 @@ type Config struct {
 	Host ids.HostID
 	// Address is the TCP and UDP address to listen on. Port 0 selects a free port.
 	Address netip.AddrPort
-	// Network defaults to SystemNetwork.
+	// Network defaults to a SystemNetwork that connects from Address.
 	Network   Network
 	Authority *pki.Authority
 	// Scheduler defaults to an unpaced scheduler. The Transport does not close it.
@@ -103,7 +103,7 @@ func New(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("transport of host %s at %s: Host, Address and Authority are required", config.Host, config.Address)
 	}
 	if config.Network == nil {
-		config.Network = SystemNetwork{}
+		config.Network = SystemNetwork{Source: config.Address.Addr()}
 	}
 	if config.Scheduler == nil {
 		config.Scheduler = linksched.New(0)

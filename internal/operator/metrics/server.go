@@ -33,13 +33,14 @@ type Source interface {
 // Server outlives its sources, so that it answers while a host joins or rejoins its cluster.
 type Server struct {
 	httpServer *http.Server
+	registry   *prometheus.Registry
 	source     atomic.Pointer[Source]
 }
 
 // NewServer returns a server without a source. It listens only after Serve.
 func NewServer(enablePprof bool) *Server {
-	s := &Server{}
 	registry := prometheus.NewRegistry()
+	s := &Server{registry: registry}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), sourceCollector{s})
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
@@ -64,6 +65,12 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Close closes the listener and all connections.
 func (s *Server) Close() error { return s.httpServer.Close() }
+
+// ReportDroppedLogLines exports the result of getCount. It must be called at most once.
+func (s *Server) ReportDroppedLogLines(getCount func() int64) {
+	options := prometheus.CounterOpts{Name: "evac_log_lines_dropped_total", Help: "Log lines that standard error did not accept."}
+	s.registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getCount()) }))
+}
 
 // SetSource reports on source until unset is called.
 func (s *Server) SetSource(source Source) (unset func()) {

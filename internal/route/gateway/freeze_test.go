@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/ids"
 	"evac/internal/network/pki"
 	"evac/internal/route/overlay"
@@ -28,7 +30,7 @@ const (
 )
 
 func runGatewayProcess(authorityDirectory string) {
-	authority, err := pki.LoadAuthority(authorityDirectory)
+	authority, err := pki.LoadAuthority(vfs.Default, authorityDirectory)
 	if err == nil {
 		err = Run(context.Background(), buildGatewayConfig(0, authority))
 	}
@@ -40,7 +42,7 @@ func runGatewayProcess(authorityDirectory string) {
 // that process is stopped, and continues it freezeDuration later.
 func (c *testCluster) startGatewayProcess() (runWhileFrozen func(action func())) {
 	directory := c.TempDir()
-	c.requireSuccess(c.authority.Save(directory))
+	c.requireSuccess(c.authority.Save(vfs.Default, directory))
 	child := exec.Command("/proc/self/exe")
 	child.Env, child.Stderr = append(os.Environ(), authorityVariable+"="+directory), os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -113,13 +113,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer fenceSocket.Close()
 	peers, err := transport.New(transport.Config{
-		Host: host, Address: config.Address, Network: transport.SystemNetwork{}, Authority: config.Authority,
+		Host: host, Address: config.Address, Authority: config.Authority,
 		Scheduler: scheduler, Resolve: members.Resolve, Logger: logger,
 	})
 	if err != nil {
 		return fmt.Errorf("start transport on %s: %w", config.Address, err)
 	}
 	defer peers.Close()
+	members.ServeClaims(peers)
 	leases := routelease.StartClient(peers, members)
 	defer leases.Close()
 	defer members.Subscribe(leases.DiscoverAgent)()

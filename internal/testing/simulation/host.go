@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"evac/internal/agent"
+	"evac/internal/agent/datadir"
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -73,7 +74,8 @@ func (c *Cluster) AddHost() *Host {
 	c.hosts = append(c.hosts, h)
 	c.mu.Unlock()
 	if index == 0 {
-		c.RequireNoError(agent.BootstrapCatalog(h.fs, dataDirectory))
+		_, err := datadir.CreateCluster(h.fs, dataDirectory, c.network.GetAuthority())
+		c.RequireNoError(err)
 	}
 	h.Start()
 	return h
@@ -102,6 +104,14 @@ func (h *Host) Start() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.startLocked()
+}
+
+// TryStart is Start for a data directory that the agent may refuse, with datadir.ErrRefused. The host
+// then stays down.
+func (h *Host) TryStart() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.tryStartLocked()
 }
 
 // Crash cuts the host's power: its traffic stops, its guests end and unsynced data is lost.
@@ -162,25 +172,31 @@ func (h *Host) crashLocked() {
 }
 
 func (h *Host) startLocked() {
-	select {
-	case <-h.cluster.closed:
-		return
-	default:
-	}
-	if h.IsRunning() {
-		return
-	}
-	if err := h.startProcessLocked(); err != nil {
+	if err := h.tryStartLocked(); err != nil {
 		h.cluster.reportViolation("start %s: %v", h.Name, err)
 	}
 }
 
+func (h *Host) tryStartLocked() error {
+	select {
+	case <-h.cluster.closed:
+		return nil
+	default:
+	}
+	if h.IsRunning() {
+		return nil
+	}
+	return h.startProcessLocked()
+}
+
 func (h *Host) startProcessLocked() error {
 	c := h.cluster
-	id, err := agent.LoadHostID(h.fs, dataDirectory)
+	opened, err := datadir.Open(h.fs, dataDirectory, c.network.GetAuthority())
 	if err != nil {
 		return err
 	}
+	defer opened.Close() // A simulated file system has no mounts and no other processes.
+	id := opened.Host
 	c.Logf("start %s with ID %s", h.Name, id)
 	c.members.SetAlive(h.id, false)
 	h.id = id

@@ -1,0 +1,192 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// In gossip a new process supersedes an older one with its ID or name, as a restart must. A copied
+// data directory or a repeated --name would thus hide a running host. So before an agent gossips, it
+// claims its ID and name at its seeds and some cached members. They answer with the members and the
+// recent claimants that have either, and the agent gives up if one of those is running. Agents that
+// start together therefore find each other if they reach one common node. FindDuplicate covers the rest.
+
+// Errors of ClaimIdentity and FindDuplicate.
+var (
+	ErrDuplicateID   = errors.New("duplicate host ID")
+	ErrDuplicateName = errors.New("duplicate host name")
+)
+
+const (
+	// claimTimeout bounds the wait for the first answer, and claimGracePeriod that for the others.
+	claimTimeout     = time.Second
+	claimGracePeriod = 100 * time.Millisecond
+	// claimRetention exceeds the time from a claim until gossip has spread the claimant.
+	claimRetention = 5 * time.Minute
+	// maxClaimTargetCount bounds the seeds, and also the cached members, that receive a claim.
+	maxClaimTargetCount = 8
+	probeTimeout        = 2 * time.Second
+	// exitTimeout is how long the winner of two simultaneous claims waits for the exit of the other.
+	exitTimeout      = 2 * time.Second
+	exitPollInterval = 100 * time.Millisecond
+)
+
+var claimMethod = transport.Method[Member, []Member]{Name: "membership.claim", Class: linksched.ClassControl}
+
+// isDuplicate reports whether a and b are different processes with one ID or one name.
+func isDuplicate(a, b Member) bool {
+	return a.Address != b.Address && (a.ID == b.ID || hasSameName(a, b))
+}
+
+// claimLog holds the recent claims that a node has received, oldest first.
+type claimLog struct {
+	mu     sync.Mutex
+	claims []claim
+}
+
+type claim struct {
+	member Member
+	expiry time.Time
+}
+
+// addClaim returns the earlier claimants that duplicate claimant.
+func (l *claimLog) addClaim(claimant Member) (duplicates []Member) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.claims = slices.DeleteFunc(l.claims, func(earlier claim) bool {
+		return now.After(earlier.expiry) || earlier.member.Address == claimant.Address
+	})
+	for _, earlier := range l.claims {
+		if isDuplicate(earlier.member, claimant) {
+			duplicates = append(duplicates, earlier.member)
+		}
+	}
+	l.claims = append(l.claims, claim{claimant, now.Add(claimRetention)})
+	return duplicates
+}
+
+// ServeClaims answers the ClaimIdentity calls of other nodes.
+func (g *Gossip) ServeClaims(t *transport.Transport) {
+	var received claimLog
+	claimMethod.Handle(t, func(_ context.Context, _ ids.HostID, claimant Member) ([]Member, error) {
+		duplicates := received.addClaim(claimant)
+		for _, member := range g.ListMembers() {
+			if isDuplicate(member, claimant) {
+				duplicates = append(duplicates, member)
+			}
+		}
+		return duplicates, nil
+	})
+}
+
+// ClaimIdentity returns ErrDuplicateID or ErrDuplicateName if another running process has the local
+// ID or name. It precedes Join, and t must resolve hosts through g. previousAddress, if valid, is
+// where the local ID last ran. If no node answers, as after a power loss of all, it returns nil.
+func (g *Gossip) ClaimIdentity(ctx context.Context, t *transport.Transport, previousAddress netip.AddrPort) error {
+	local := g.config.Local
+	candidates := g.sendClaims(ctx, t)
+	if previousAddress.IsValid() && previousAddress != local.Address {
+		candidates = append(candidates, Member{ID: local.ID, Address: previousAddress})
+	}
+	// Two claimants may each have been first at some node. The one with the lower address stays.
+	hasPrecedence := func(other Member) bool { return other.Address.Compare(local.Address) < 0 }
+	for deadline := time.Now().Add(exitTimeout); ; {
+		if candidates = g.selectRunning(ctx, candidates); len(candidates) == 0 {
+			return ctx.Err()
+		}
+		if slices.ContainsFunc(candidates, hasPrecedence) || time.Now().After(deadline) {
+			return g.describeDuplicates(candidates)
+		}
+		if err := workqueue.Sleep(ctx, exitPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// FindDuplicate returns ErrDuplicateID or ErrDuplicateName if gossip knows an older process with the
+// local ID or name, and that process is running.
+func (g *Gossip) FindDuplicate(ctx context.Context) error {
+	return g.describeDuplicates(g.selectRunning(ctx, g.table.listOlderDuplicates()))
+}
+
+func (g *Gossip) describeDuplicates(duplicates []Member) error {
+	for _, other := range duplicates {
+		if other.ID == g.config.Local.ID {
+			return fmt.Errorf("%w: data directory %s is a copy of that of the running agent at %s; choose an empty --data-dir and join with a token",
+				ErrDuplicateID, g.config.DataDirectory, other.Address)
+		}
+	}
+	if len(duplicates) > 0 {
+		return fmt.Errorf("%w: the running agent at %s is also named %s; choose another --name", ErrDuplicateName, duplicates[0].Address, duplicates[0].Name)
+	}
+	return nil
+}
+
+func (g *Gossip) listClaimTargets() []string {
+	var cached []string
+	for _, address := range g.table.listDeadAddresses(recentDeathAge) {
+		cached = append(cached, address.String())
+	}
+	// Copies of one directory select the same members.
+	slices.Sort(cached)
+	rand.New(rand.NewPCG(uint64(g.config.Local.ID), 0)).Shuffle(len(cached), func(i, j int) { cached[i], cached[j] = cached[j], cached[i] })
+	seeds := g.config.Seeds
+	targets := slices.Concat(seeds[:min(len(seeds), maxClaimTargetCount)], cached[:min(len(cached), maxClaimTargetCount)])
+	slices.Sort(targets)
+	return slices.Compact(targets)
+}
+
+// sendClaims returns the duplicates that the targets report. They may have ended long ago.
+func (g *Gossip) sendClaims(ctx context.Context, t *transport.Transport) []Member {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	defer g.claimTargets.Clear()
+	local, targets := g.config.Local, g.listClaimTargets()
+	answers := make([][]Member, len(targets))
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() {
+			host, address, err := g.config.Authority.IdentifyNode(ctx, local.Address.Addr(), target)
+			if err != nil || host == local.ID {
+				return
+			}
+			g.claimTargets.Store(host, address)
+			if answers[index], err = claimMethod.Call(ctx, t, host, local); err == nil {
+				time.AfterFunc(claimGracePeriod, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	return slices.Concat(answers...)
+}
+
+// selectRunning returns the candidates that present their certificates at their addresses. Gossip
+// alone takes 10 s to report the crash of a host that the local one replaces.
+func (g *Gossip) selectRunning(ctx context.Context, candidates []Member) []Member {
+	running := make([]Member, len(candidates))
+	var probes sync.WaitGroup
+	for index, candidate := range candidates {
+		probes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			host, _, err := g.config.Authority.IdentifyNode(ctx, g.config.Local.Address.Addr(), candidate.Address.String())
+			if err == nil && host == candidate.ID {
+				running[index] = candidate
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(running, func(member Member) bool { return member.ID == 0 })
+}
