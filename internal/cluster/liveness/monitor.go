@@ -59,6 +59,9 @@ type peer struct {
 	remoteWatchExpiry time.Duration
 	lastContact       time.Duration
 	latest            heartbeat
+	// hasContact is true if no silence has reached SuspectTimeout since the round trip at contactStart.
+	hasContact   bool
+	contactStart time.Duration
 	// previousIncarnation identifies delayed heartbeats from before the peer's restart.
 	previousIncarnation ids.Incarnation
 }
@@ -154,7 +157,7 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 	p := m.ensurePeerLocked(host)
 	p.watchCount++
 	if p.watchCount == 1 {
-		p.lastContact = now
+		p.hasContact, p.lastContact = false, now
 		p.status.Suspect, p.status.Failed = false, false
 		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
 	}
@@ -323,6 +326,9 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 		p.remoteWatchExpiry = now + remoteWatchTimeout
 	}
 	if received.echoIncarnation == m.local.Incarnation {
+		if !p.hasContact || now-p.lastContact >= SuspectTimeout {
+			p.hasContact, p.contactStart = true, now
+		}
 		p.lastContact = max(p.lastContact, min(now, received.echoTime+maxEchoAge))
 	}
 	p.updateTimeouts(now)

@@ -23,17 +23,23 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-var silenceMethod = transport.Method[ids.HostID, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
+type silenceRequest struct {
+	Host   ids.HostID   `cbor:"1,keyasint"`
+	Voters []ids.HostID `cbor:"2,keyasint"`
+}
+
+var silenceMethod = transport.Method[silenceRequest, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
 
 // Serve answers from monitor. A host that is not being watched has no silence.
 func Serve(t *transport.Transport, monitor *liveness.Monitor) {
-	silenceMethod.Handle(t, func(_ context.Context, _, host ids.HostID) (time.Duration, error) {
-		return monitor.GetStatus(host).Silence, nil
+	silenceMethod.Handle(t, func(_ context.Context, _ ids.HostID, request silenceRequest) (time.Duration, error) {
+		return monitor.GetWitnessedSilence(request.Host, request.Voters), nil
 	})
 }
 
 // ConfirmSilence reports whether, within confirmationTimeout, the latest answers of a majority of the
-// group's voters show no contact with host for minSilence. A voter that does not answer delays no other.
+// group's voters show no contact with host for minSilence, during which each had contact with a majority.
+// A voter that does not answer delays no other.
 func ConfirmSilence(ctx context.Context, t *transport.Transport, group multiraft.GroupInfo, host ids.HostID, minSilence time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -49,7 +55,7 @@ func ConfirmSilence(ctx context.Context, t *transport.Transport, group multiraft
 		}
 		polls.Go(func() {
 			for ctx.Err() == nil {
-				silence, err := silenceMethod.Call(ctx, t, voter, host)
+				silence, err := silenceMethod.Call(ctx, t, voter, silenceRequest{Host: host, Voters: group.Voters})
 				mu.Lock()
 				if delete(confirming, voter); err == nil && silence >= minSilence {
 					confirming[voter] = true
