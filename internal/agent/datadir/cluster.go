@@ -101,7 +101,7 @@ func bootstrapCatalog(files *pinnedFS, found *inventory, cluster string) error {
 	if err := preparePart(files, raft); err != nil {
 		return err
 	}
-	if err := multiraft.Bootstrap(files, raft.path, catalog.ListGroups()); err != nil {
+	if err := multiraft.Bootstrap(files, raft.path, cluster, catalog.ListGroups()); err != nil {
 		return err
 	}
 	host, err := multiraft.LoadHostID(files, raft.path)

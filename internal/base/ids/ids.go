@@ -9,7 +9,7 @@ import (
 )
 
 // HostID identifies the data directory of an agent or one process of a gateway. A host that
-// returns with an empty or rolled-back data directory has a new HostID. Zero means no host.
+// returns with an empty data directory has a new HostID. Zero means no host.
 type HostID uint64
 
 // Incarnation identifies one start of an agent process. It is random, not ordered.

@@ -105,3 +105,18 @@ func (e MemberRemoval) validateFor(subject Subject) error {
 	}
 	return nil
 }
+
+// Supersession states that a later replica takes the place of a Raft replica: the first one of the
+// generation that a forced recovery has started, or one that a committed configuration gives to the
+// same host together with the committed state.
+type Supersession struct {
+	Group                  ids.GroupID
+	ReplicaID, SuccessorID uint64
+}
+
+func (e Supersession) validateFor(subject Subject) error {
+	if subject.Kind != KindRaftReplica || subject.Group != e.Group || e.SuccessorID <= e.ReplicaID {
+		return fmt.Errorf("replica %d of Raft group %s does not succeed replica %d", e.SuccessorID, e.Group, e.ReplicaID)
+	}
+	return nil
+}

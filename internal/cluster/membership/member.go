@@ -46,6 +46,8 @@ type Member struct {
 	CatalogShards uint32 `cbor:"10,keyasint,omitempty"`
 	Leaving       bool   `cbor:"11,keyasint,omitempty"`
 	Cordoned      bool   `cbor:"12,keyasint,omitempty"`
+	// FenceDigest identifies the forced recoveries that the node knows of.
+	FenceDigest uint64 `cbor:"27,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.

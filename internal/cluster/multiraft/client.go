@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/wire"
 )
 
 const (
@@ -214,9 +215,30 @@ func (r *router) getCost(c *candidate) int {
 	return c.attemptCount
 }
 
+// callHost first obtains any fences that host has and this one lacks, because one of them may end the
+// generation for which this host is acting.
 func (n *Node) callHost(ctx context.Context, host ids.HostID, request groupRequest) (response, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
+	request.KnownFences = new(n.fences.getKnowledge(host))
+	result, err := n.sendRequest(ctx, host, request)
+	if err != nil || result.MissingFences == nil {
+		return result, err
+	}
+	if _, err := n.mergeFences(ctx, host, *result.MissingFences); err != nil {
+		return response{}, err
+	}
+	request.KnownFences = nil
+	return n.sendRequest(ctx, host, request)
+}
+
+func (n *Node) sendRequest(ctx context.Context, host ids.HostID, request groupRequest) (response, error) {
+	request.Generation = n.fences.getGeneration(request.Group)
+	if request.Operation != operationQuery && request.Operation != operationGetInfo {
+		if err := n.fences.validateMutation(request.Group); err != nil {
+			return response{Done: true, Error: wire.ConvertError(err)}, nil
+		}
+	}
 	if host == n.host {
 		return n.serveRequest(ctx, host, request)
 	}

@@ -61,11 +61,12 @@ type configuration struct {
 // state always receives a snapshot.
 const initialIndex = 1
 
-func newInitialSnapshot(hosts []ids.HostID, items []item) snapshot {
-	position := logPosition{Term: 1, Index: initialIndex}
-	config := configuration{Position: position, NextReplicaID: uint64(len(hosts)) + 1}
-	for index, host := range hosts {
-		config.Members = append(config.Members, member{ID: uint64(index) + 1, Host: host, Role: roleVoter})
+func newInitialSnapshot(generation Generation, hosts []ids.HostID, items []item) snapshot {
+	position := logPosition{Term: 1, Index: generation.getFirstIndex()}
+	config := configuration{Position: position, NextReplicaID: generation.getFirstIndex()}
+	for _, host := range hosts {
+		config.Members = append(config.Members, member{ID: config.NextReplicaID, Host: host, Role: roleVoter})
+		config.NextReplicaID++
 	}
 	return snapshot{Position: position, Config: config, Items: items}
 }

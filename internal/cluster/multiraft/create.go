@@ -23,13 +23,24 @@ var (
 )
 
 type createRequest struct {
-	Group ids.GroupID
-	Hosts []ids.HostID
+	Group ids.GroupID  `cbor:"1,keyasint"`
+	Hosts []ids.HostID `cbor:"2,keyasint"`
 	// Boots holds the boot of each of Hosts, read before the first replica was created.
-	Boots []bootID
-	Items []item
+	Boots []bootID `cbor:"3,keyasint"`
+	Items []item   `cbor:"4,keyasint,omitempty"`
 	// Campaign asks an existing replica to become the first leader.
-	Campaign bool
+	Campaign bool `cbor:"5,keyasint,omitempty"`
+	// Generation is set by a recovery. Its Token must hold the lock of a host that has an older replica.
+	Generation Generation `cbor:"6,keyasint,omitempty"`
+	Token      uint64     `cbor:"7,keyasint,omitempty"`
+}
+
+// getStateLimit leaves half of a call's payload to the encoding of a recovered state.
+func (q createRequest) getStateLimit() int {
+	if q.Generation == 0 {
+		return MaxCommandBytes
+	}
+	return transport.MaxPayloadBytes / 2
 }
 
 func (q createRequest) validateFields() error {
@@ -37,8 +48,8 @@ func (q createRequest) validateFields() error {
 	for _, element := range q.Items {
 		totalBytes += len(element.Key) + len(element.Value)
 	}
-	if totalBytes > MaxCommandBytes {
-		return fmt.Errorf("initial state of %d bytes exceeds %d: %w", totalBytes, MaxCommandBytes, ErrInvalidRequest)
+	if limit := q.getStateLimit(); totalBytes > limit {
+		return fmt.Errorf("initial state of %d bytes exceeds %d: %w", totalBytes, limit, ErrInvalidRequest)
 	}
 	if len(q.Boots) != len(q.Hosts) {
 		return fmt.Errorf("%d boots do not match %d hosts: %w", len(q.Boots), len(q.Hosts), ErrInvalidRequest)
@@ -54,24 +65,33 @@ func (q createRequest) validateFields() error {
 // must have the same hosts in the same order and the same initial state. It returns
 // ErrGroupNotFound if the group was destroyed.
 func (n *Node) CreateGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID, initial map[string][]byte) error {
-	request := createRequest{Group: group, Hosts: slices.Clone(hosts), Boots: make([]bootID, len(hosts)), Items: convertToItems(initial)}
-	if err := request.validateFields(); err != nil {
-		return fmt.Errorf("create group %s: %w", group, err)
-	}
-	if err := n.fetchBoots(ctx, request.Hosts, request.Boots); err != nil {
+	if err := n.createReplicas(ctx, createRequest{Group: group, Hosts: slices.Clone(hosts), Items: convertToItems(initial)}); err != nil {
 		return fmt.Errorf("create group %s on hosts %v: %w", group, hosts, err)
+	}
+	return nil
+}
+
+func (n *Node) createReplicas(ctx context.Context, request createRequest) error {
+	group, hosts := request.Group, request.Hosts
+	request.Boots = make([]bootID, len(hosts))
+	if err := request.validateFields(); err != nil {
+		return err
+	}
+	if err := n.fetchBoots(ctx, hosts, request.Boots); err != nil {
+		return err
 	}
 	n.AddHints(group, hosts)
 	created, err := n.createOnMajority(ctx, request)
 	if err != nil {
-		return fmt.Errorf("create group %s on hosts %v: %w", group, hosts, err)
+		return err
 	}
 	leader := hosts[slices.IndexFunc(hosts, func(host ids.HostID) bool { return created[host] })]
 	n.hints.setLeader(group, leader)
 	ctx, cancel := context.WithTimeout(ctx, createGracePeriod)
 	defer cancel()
 	// If this call fails, an election timeout produces the leader.
-	_, _ = createMethod.Call(ctx, n.config.Transport, leader, createRequest{Group: group, Hosts: request.Hosts, Boots: request.Boots, Campaign: true})
+	request.Items, request.Campaign = nil, true
+	_, _ = createMethod.Call(ctx, n.config.Transport, leader, request)
 	return nil
 }
 
@@ -88,7 +108,7 @@ func (n *Node) fetchBoots(ctx context.Context, hosts []ids.HostID, boots []bootI
 }
 
 func (n *Node) serveGetBoot(context.Context, ids.HostID, struct{}) (bootID, error) {
-	return n.durable.Boot, nil // Only durable.Sequence changes after Open.
+	return n.boot, nil
 }
 
 func (n *Node) createOnMajority(ctx context.Context, request createRequest) (map[ids.HostID]bool, error) {
@@ -135,7 +155,7 @@ func callWithRetries[Request, Response any](ctx context.Context, n *Node, method
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		result, err := method.Call(attemptCtx, n.config.Transport, host, request)
 		cancel()
-		if err == nil || errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrInvalidRequest) {
+		if err == nil || errors.Is(err, ErrGroupNotFound) || errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrFenced) {
 			return result, err
 		}
 		select {
@@ -158,11 +178,14 @@ func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequ
 			n.host, request.Hosts, request.Group.Kind, ErrInvalidRequest)
 	}
 	result, err := callOnLoop(ctx, n, func(respond func(error)) {
+		if err := n.enterGeneration(request); err != nil {
+			respond(err)
+			return
+		}
 		r := n.replicas[request.Group]
-		removed, isRemoved := n.tombstones[request.Group]
+		removed, hasTombstone := n.tombstones[request.Group]
+		isRemoved := hasTombstone && GetGeneration(removed.MinReplicaID) == request.Generation
 		switch {
-		case n.rolledBack:
-			respond(ErrClosed)
 		case removed.Destroyed:
 			respond(ErrGroupNotFound)
 		case request.Campaign:
@@ -170,11 +193,11 @@ func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequ
 				r.runGuarded(r.startCampaign)
 			}
 			respond(nil)
-		case r != nil && r.storage.Config.Position.Index == initialIndex && !slices.Equal(r.storage.Config.listAllHosts(), request.Hosts):
+		case r != nil && r.storage.Config.Position.Index == request.Generation.getFirstIndex() && !slices.Equal(r.storage.Config.listAllHosts(), request.Hosts):
 			respond(fmt.Errorf("group exists on hosts %v: %w", r.storage.Config.listAllHosts(), ErrInvalidRequest))
 		default:
 			if r == nil && !isRemoved {
-				initial := newInitialSnapshot(request.Hosts, request.Items)
+				initial := newInitialSnapshot(request.Generation, request.Hosts, request.Items)
 				for index, boot := range request.Boots {
 					initial.Config.Members[index].Boot = boot
 				}
@@ -184,4 +207,15 @@ func (n *Node) serveCreate(ctx context.Context, _ ids.HostID, request createRequ
 		}
 	})
 	return struct{}{}, errors.Join(err, result)
+}
+
+// enterGeneration returns ErrFenced if a later recovery has begun or ended since request was made.
+func (n *Node) enterGeneration(request createRequest) error {
+	known := n.fences.getGeneration(request.Group)
+	replacesReplica := request.Generation > known && n.replicas[request.Group] != nil
+	if request.Generation < known || replacesReplica && !n.holdsRecoveryLock(request.Group, request.Token) {
+		return fmt.Errorf("host %s refuses generation %d because of another recovery: %w", n.host, request.Generation, ErrFenced)
+	}
+	n.addFence(fence{request.Group, request.Generation})
+	return nil
 }

@@ -22,29 +22,38 @@
 // suspect or unverified. Requests, messages and liveness changes wake a group. Followers campaign as
 // soon as the leader's host is suspect.
 //
-// # Rollback detection
+// # Restart rule
 //
-// Each start of a host has a random boot ID, and each synced batch has a sequence number. The
-// host stores the final sequence number of every boot. Each message batch carries the sender's
-// boot ID and durable sequence number, which the receiver writes before anything that depends on
-// the batch, and the values that the sender has stored for the receiver. A value outside the
-// receiver's history stops it with ErrRolledBack.
+// Any start may be from an old copy of the store, so a replica that may have existed in an earlier boot
+// neither votes nor acknowledges until it is verified. "Enough" other voters are a majority by
+// themselves, or all of them: three in a group of five, and every one in a smaller group. They must be
+// enough in the newest committed configuration and in every later one that the replica or a reporter has
+// appended.
 //
-// A replica that may have existed in an earlier boot neither votes nor acknowledges until all
-// other voters have reported, in its own configuration and in every newer one that they report.
-// Only those voters can have counted its votes and acknowledgements.
+//  1. Any replica grants a pre-vote for term t+1 only after it has synced term t. No term therefore
+//     exceeds that of a majority by more than one.
+//  2. The restarted replica runs three rounds, each with enough answers that name its boot. It reads
+//     the highest term M, has the others sync M, and has them sync M+1 and then report their logs. That
+//     ends every term in which an earlier boot can have acknowledged an entry.
+//  3. It syncs M+1 and participates, but never votes in a term up to M+1.
+//  4. Until its own log qualifies, it is not Settled, and supports only a candidate whose log has reached
+//     enough reported positions, and every position that a reporter has applied.
 //
-// A leader answers a client without syncing the sequence numbers of the acknowledgements, and no
-// peer may have seen the sequence number of the leader's own last append. An entry that was
-// committed in this way is still in the log of another voter. Reports therefore include the last
-// log position, and the restarted replica supports no candidate, itself included, whose log is
-// behind a reported position. The position of a learner is exempt, because it cannot be elected.
-// The entry that ends its joint configuration arrives with a commit index that makes it a voter, so
-// every committed entry of a learner was also acknowledged by a majority of the previous voters.
+// Unverified replicas report too, so a power loss of all hosts recovers. A learner counts with position
+// zero, because it cannot be elected. Each restart costs the group an election, which the deposed leader
+// starts at once. The rule assumes one rolled-back voter per group until that voter has caught up.
+// test/models/consensus checks it.
 //
 // A replica whose ID was allocated for the current boot needs no verification, so a member that
-// cannot be verified is repaired by giving its host a new replica ID. Rollback is undetectable if
-// every host that witnessed the lost writes is rolled back too, and in groups with one voter.
+// cannot be verified is repaired by giving its host a new replica ID.
+//
+// # Generations
+//
+// A forced recovery starts a new generation of a group. Every host stores a fence for it, whether it is a
+// member or not, and deletes a replica of an earlier generation. A message or a request carries the fence
+// of its group, so no host that knows of a recovery is answered by the old generation. A host executes a
+// request only after the caller has merged all of its fences, so a leader of the old generation is
+// retired by its first request to such a host.
 //
 // # Formats
 //

@@ -29,8 +29,7 @@ func (r *replica) handleTick() {
 	if r.processReady(); r.removed {
 		return
 	}
-	// The first reports to a restarted host are lost if the peers still use their old connections.
-	if r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 || !r.verified && r.awakeTicks == rejoinDelayTicks {
+	if r.verification.countTick() || r.verification == nil && r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
 		r.probeMembers()
 	}
 	if !r.isActive() || r.isLeader() && r.quiesceLeader() {
@@ -57,7 +56,7 @@ func (r *replica) observeLeader() {
 		r.leadership = nil
 	}
 	if !r.isLeader() && status.RaftState == raft.StateLeader {
-		r.leadership = newLeadership(status.GetTerm())
+		r.leadership, r.lastLedTerm = newLeadership(status.GetTerm()), status.GetTerm()
 		r.node.stats.electionCount.Add(1)
 	}
 	if status.Lead == r.leaderID {
@@ -101,6 +100,17 @@ func (r *replica) abandonLeader() {
 	_ = r.raw.ForgetLeader() // Fails only with lease-based reads.
 	r.wakeReplica()
 	r.scheduleCampaign(0)
+}
+
+// raiseTerm makes r a follower without a leader in term, and returns false if r has reached term already.
+func (r *replica) raiseTerm(term uint64) bool {
+	if r.processReady(); !r.isRunning() || term <= r.storage.replicaRecord.Term {
+		return false
+	}
+	r.stepMessage(&pb.Message{Type: pb.MsgForgetLeader.Enum(), From: new(r.id), To: new(r.id), Term: new(term)})
+	r.processReady()
+	r.wakeReplica()
+	return true
 }
 
 // rankVoters returns the voters in order of preference as leader. Groups with equal keys and hosts
@@ -194,7 +204,7 @@ func (r *replica) sendHeartbeat(to uint64, kind envelopeKind) {
 func (r *replica) quiesceFollower(heartbeat *pb.Message) {
 	r.processReady()
 	s := &r.storage
-	if r.isActive() && len(r.requests) == 0 && r.leaderID == heartbeat.GetFrom() && s.replicaRecord.Term == heartbeat.GetTerm() &&
+	if r.isActive() && r.verification == nil && len(r.requests) == 0 && r.leaderID == heartbeat.GetFrom() && s.replicaRecord.Term == heartbeat.GetTerm() &&
 		s.getLastPosition().Index == heartbeat.GetCommit() && !r.node.getHostStatus(r.getLeaderHost()).Suspect {
 		r.stopTicking()
 	}

@@ -12,8 +12,12 @@ var (
 	// ErrGroupUnknown means that every host named by the hints and by Config.Locate answered, and
 	// none has a replica or a tombstone. It does not prove that the group does not exist.
 	ErrGroupUnknown = wire.NewError("multiraft.group-unknown", "no known host has the group")
-	// ErrRolledBack means that a peer has witnessed writes that the data directory lacks.
-	ErrRolledBack = wire.NewError("multiraft.rolled-back", "data directory was rolled back")
+	// ErrGroupExists is returned by RecreateGroup for a group that still has a replica.
+	ErrGroupExists = wire.NewError("multiraft.group-exists", "group has a replica")
+	// ErrFenced means that the caller acted for a generation that a forced recovery has ended.
+	ErrFenced = wire.NewError("multiraft.fenced", "generation was ended by a forced recovery")
+	// ErrForeignStore means that a store belongs to another cluster.
+	ErrForeignStore = wire.NewError("multiraft.foreign-store", "store belongs to another cluster")
 	// ErrSuperseded is returned by SetMembers after a later call has named other hosts.
 	ErrSuperseded = wire.NewError("multiraft.superseded", "membership change was superseded")
 	// ErrHasQuorum is returned by ForceRecover for a group that is available.

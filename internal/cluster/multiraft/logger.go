@@ -7,7 +7,7 @@ import (
 )
 
 // libraryLogger adapts slog to the loggers of Raft and Pebble. Fatal errors panic instead of
-// exiting, so that the caller can confine them to one replica or report them through Node.Err.
+// exiting, so that the caller can confine them to one replica.
 type libraryLogger struct{ logger *slog.Logger }
 
 // levelTrace is for the per-message output of the libraries.

@@ -2,7 +2,7 @@ package multiraft
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,9 +46,7 @@ type loopState struct {
 	pending *writeBatch
 	// writeStart is the submission time of the batch in flight, or zero if there is none.
 	writeStart time.Time
-	durable    watermark
 	leaving    bool
-	rolledBack bool
 
 	wakeLimiter, changeLimiter *rate.Limiter
 }
@@ -180,11 +178,6 @@ func (n *Node) submitWrite() {
 	if !n.writeStart.IsZero() || w.batch.Empty() && len(w.callbacks) == 0 {
 		return
 	}
-	w.sequence = n.durable.Sequence
-	if w.mustSync {
-		w.sequence++
-		w.setValue([]byte{prefixSequence}, binary.BigEndian.AppendUint64(nil, w.sequence))
-	}
 	n.pending, n.writeStart = &writeBatch{}, time.Now()
 	n.writeQueue <- w
 }
@@ -198,13 +191,17 @@ func (n *Node) runWriter() {
 		select {
 		case <-n.lifetime.Done():
 			return
+		case <-n.store.health.Done():
+			err := fmt.Errorf("consensus store %s: %w", n.store.path, context.Cause(n.store.health))
+			n.postTask(func() { n.reportFailure(err) })
+			return
 		case w := <-n.writeQueue:
 			if err := n.store.commitBatch(w); err != nil {
 				n.postTask(func() { n.reportFailure(err) })
 				return
 			}
 			n.postTask(func() {
-				n.durable.Sequence, n.writeStart = w.sequence, time.Time{}
+				n.writeStart = time.Time{}
 				for _, callback := range w.callbacks {
 					callback()
 				}

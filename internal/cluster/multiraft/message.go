@@ -12,7 +12,7 @@ import (
 
 const (
 	batchMessageName = "multiraft.batch"
-	protocolVersion  = 1
+	protocolVersion  = 2
 	// maxBatchBytes is the payload size after which a batch is split. One envelope can exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -20,12 +20,9 @@ const (
 // messageBatch holds the envelopes that one host sends to another in one loop iteration.
 type messageBatch struct {
 	Version int `cbor:"1,keyasint"`
-	// Sender is the boot and the durable sequence number of the sender.
-	Sender watermark `cbor:"2,keyasint"`
-	// Witnessed is what the sender has seen of the receiver's boots.
-	Witnessed []watermark `cbor:"3,keyasint,omitempty"`
-	// Confirmed lists earlier boots of the sender whose watermarks the receiver may discard.
-	Confirmed []bootID   `cbor:"4,keyasint,omitempty"`
+	// Cluster and Boot are those of the sender's store.
+	Cluster   string     `cbor:"2,keyasint"`
+	Boot      bootID     `cbor:"3,keyasint"`
 	Envelopes []envelope `cbor:"5,keyasint"`
 }
 
@@ -38,7 +35,7 @@ const (
 	kindQuiesce
 	// kindProbe requests a report and wakes the leader.
 	kindProbe
-	// kindVerify requests a report for a replica that is not participating.
+	// kindVerify carries a verifyRequest, and is answered with a report.
 	kindVerify
 	// kindReport carries what the sender's host knows about the group.
 	kindReport
@@ -60,21 +57,18 @@ type envelope struct {
 	Payload     []byte       `cbor:"6,keyasint,omitempty"`
 
 	// Decoded forms of Payload.
-	message  *pb.Message
-	snapshot *snapshot
-	report   *report
+	message       *pb.Message
+	snapshot      *snapshot
+	report        *report
+	verifyRequest verifyRequest
 }
 
-// report describes a replica or a tombstone. It is empty if the host has neither.
-type report struct {
-	// Config is committed. It is omitted if the recipient is known to have it.
-	Config *configuration `cbor:",omitempty"`
-	// PendingVoters are the voters of configurations that are appended but not applied.
-	PendingVoters []ids.HostID `cbor:",omitempty"`
-	Last          logPosition
-	// IsLearner is true if the replica is no voter after all the entries that it knows to be committed.
-	IsLearner bool `cbor:",omitempty"`
-	Destroyed bool `cbor:",omitempty"`
+// getGeneration returns the newest generation whose existence e proves.
+func (e *envelope) getGeneration() Generation {
+	if e.report != nil {
+		return e.report.Generation
+	}
+	return GetGeneration(max(e.From, e.To))
 }
 
 func encodeProto(message proto.Message) []byte {
@@ -91,9 +85,9 @@ func decodeBatch(data []byte) (*messageBatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if batch.Version != protocolVersion || batch.Sender.Boot == 0 {
+	if batch.Version != protocolVersion || batch.Boot == 0 {
 		return nil, fmt.Errorf("batch has version %d and boot %d, expected version %d and a non-zero boot",
-			batch.Version, batch.Sender.Boot, protocolVersion)
+			batch.Version, batch.Boot, protocolVersion)
 	}
 	for index := range batch.Envelopes {
 		e := &batch.Envelopes[index]
@@ -104,18 +98,21 @@ func decodeBatch(data []byte) (*messageBatch, error) {
 	return &batch, nil
 }
 
-func (e *envelope) decodePayload() error {
+func (e *envelope) decodePayload() (err error) {
 	switch e.Kind {
-	case kindProbe, kindVerify, kindInactive:
+	case kindProbe, kindInactive:
 		return nil
+	case kindVerify:
+		e.verifyRequest, err = wire.Decode[verifyRequest](e.Payload)
+		return err
 	case kindSeed:
 		return e.decodeSnapshot(e.Payload)
 	case kindReport:
 		decoded, err := wire.Decode[report](e.Payload)
-		if e.report = &decoded; err != nil || decoded.Config == nil {
+		if e.report = &decoded; err != nil {
 			return err
 		}
-		return decoded.Config.validateFields()
+		return decoded.validateFields()
 	case kindMissing:
 		e.message = &pb.Message{}
 		return proto.Unmarshal(e.Payload, e.message)
@@ -187,15 +184,13 @@ func (n *Node) flushOutbox() {
 	const envelopeOverheadBytes = 48
 	for host, envelopes := range n.outbox {
 		n.stats.messagesSent.Add(int64(len(envelopes)))
-		p := n.getPeer(host)
 		for len(envelopes) > 0 {
 			count, totalBytes := 0, 0
 			for ; count < len(envelopes) && totalBytes < maxBatchBytes; count++ {
 				totalBytes += envelopeOverheadBytes + len(envelopes[count].Payload)
 			}
 			n.config.Transport.Send(host, batchMessageName, wire.Encode(messageBatch{
-				Version: protocolVersion, Sender: n.durable, Witnessed: p.watermarks, Confirmed: p.confirmedBoots,
-				Envelopes: envelopes[:count],
+				Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Envelopes: envelopes[:count],
 			}))
 			envelopes = envelopes[count:]
 		}

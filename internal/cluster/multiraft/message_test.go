@@ -14,8 +14,8 @@ import (
 	"evac/internal/format/wire"
 )
 
-func encodeTestBatch(sender watermark, m *pb.Message) []byte {
-	return wire.Encode(messageBatch{Version: protocolVersion, Sender: sender, Envelopes: []envelope{
+func encodeTestBatch(cluster string, boot bootID, m *pb.Message) []byte {
+	return wire.Encode(messageBatch{Version: protocolVersion, Cluster: cluster, Boot: boot, Envelopes: []envelope{
 		{Kind: kindRaft, Group: testGroup, From: m.GetFrom(), To: m.GetTo(), Payload: encodeProto(m)},
 	}})
 }
@@ -43,11 +43,9 @@ func TestInvalidMessagesAreDropped(t *testing.T) {
 		c.requireQuiescence()
 		for from, to := range []int{1, 0} {
 			node := c.getNode(from)
-			sender, err := callOnLoop(c.t.Context(), node, func(respond func(watermark)) { respond(node.durable) })
-			c.requireSuccess(err)
 			node.config.Transport.Send(c.hosts[to].id, batchMessageName, []byte("invalid"))
 			for _, m := range listInvalidMessages(uint64(from+1), uint64(to+1)) {
-				node.config.Transport.Send(c.hosts[to].id, batchMessageName, encodeTestBatch(sender, m))
+				node.config.Transport.Send(c.hosts[to].id, batchMessageName, encodeTestBatch(node.cluster, node.boot, m))
 			}
 		}
 		time.Sleep(time.Second)
@@ -57,10 +55,10 @@ func TestInvalidMessagesAreDropped(t *testing.T) {
 }
 
 func FuzzDecodeBatch(f *testing.F) {
-	initial := &pb.Snapshot{Data: wire.Encode(newInitialSnapshot([]ids.HostID{1, 2}, nil))}
+	initial := &pb.Snapshot{Data: wire.Encode(newInitialSnapshot(0, []ids.HostID{1, 2}, nil))}
 	valid := &pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(2)), Snapshot: initial}
 	for _, m := range append(listInvalidMessages(1, 2), valid) {
-		f.Add(encodeTestBatch(watermark{Boot: 1}, m))
+		f.Add(encodeTestBatch("", 1, m))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch, err := decodeBatch(data)
@@ -76,12 +74,12 @@ func FuzzDecodeBatch(f *testing.F) {
 }
 
 func FuzzAddStoreRecord(f *testing.F) {
-	record := newInitialSnapshot([]ids.HostID{1}, nil).newReplicaRecord(1)
+	record := newInitialSnapshot(0, []ids.HostID{1}, nil).newReplicaRecord(1)
 	f.Add(encodeGroupKey(prefixGroup, testGroup, suffixReplica), wire.Encode(record))
 	f.Add(encodeEntryKey(testGroup, 2), encodeProto(&pb.Entry{Index: new(uint64(2))}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		contents := storeContents{
-			watermarks: map[ids.HostID][]watermark{}, tombstones: map[ids.GroupID]tombstone{},
+			fences: map[ids.GroupID]Generation{}, tombstones: map[ids.GroupID]tombstone{},
 			replicas: map[ids.GroupID]*storedReplica{testGroup: {replicaRecord: record}},
 		}
 		if contents.addRecord(key, value) == nil {
@@ -107,7 +105,7 @@ func newTestRawNode(t interface{ Fatal(...any) }, id uint64, config configuratio
 func TestAcceptedConfigurationChangesMatchRaft(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		config := newInitialSnapshot([]ids.HostID{1, 2, 3}[:rapid.IntRange(1, 3).Draw(t, "voterCount")], nil).Config
+		config := newInitialSnapshot(0, []ids.HostID{1, 2, 3}[:rapid.IntRange(1, 3).Draw(t, "voterCount")], nil).Config
 		raw := newTestRawNode(t, 1, config)
 		for range 40 {
 			next := config.leaveJoint()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/cluster/liveness"
 	"evac/internal/network/transport"
 )
@@ -25,19 +26,26 @@ type Config struct {
 	Liveness  *liveness.Monitor
 	Machines  map[ids.GroupKind]Machine
 	// Locate returns hosts that may have the group. It is called when the hints fail, and may be nil.
-	Locate func(ctx context.Context, group ids.GroupID) []ids.HostID
-	Logger *slog.Logger
+	Locate   func(ctx context.Context, group ids.GroupID) []ids.HostID
+	Removals removal.Gate
+	Logger   *slog.Logger
 }
+
+// bootID identifies one call of Open. It is random, because a counter repeats after a rollback.
+type bootID uint64
 
 // Node hosts the local replicas and is a client of all groups. It is safe for concurrent use.
 type Node struct {
-	config Config
-	host   ids.HostID
-	logger *slog.Logger
-	store  *store
-	hints  hintCache
-	views  viewRegistry
-	stats  statCounters
+	config  Config
+	host    ids.HostID
+	cluster string
+	boot    bootID
+	logger  *slog.Logger
+	store   *store
+	fences  *fenceTable
+	hints   hintCache
+	views   viewRegistry
+	stats   statCounters
 
 	// lifetime ends when the node fails or is closed.
 	lifetime    context.Context
@@ -56,7 +64,8 @@ type Node struct {
 	loopState
 }
 
-// Open starts a node on the store in config.Directory.
+// Open starts a node on the store in config.Directory. It returns ErrForeignStore, and changes no
+// data, unless the store belongs to the cluster of config.Transport or to none yet.
 func Open(config Config) (*Node, error) {
 	if config.Transport == nil || config.Liveness == nil {
 		return nil, errors.New("open consensus node: Config.Transport and Config.Liveness are required")
@@ -69,7 +78,8 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, host: config.Transport.GetHost(), logger: config.Logger, store: s,
+		config: config, host: config.Transport.GetHost(), cluster: config.Transport.GetClusterID(),
+		boot: ids.New[bootID](), logger: config.Logger, store: s,
 		failed: make(chan struct{}), taskSignal: make(chan struct{}, 1), writeQueue: make(chan *writeBatch, 1),
 		loopState: loopState{
 			replicas: map[ids.GroupID]*replica{}, peers: map[ids.HostID]*peer{}, recoveryLocks: map[ids.GroupID]recoveryLock{},
@@ -79,63 +89,57 @@ func Open(config Config) (*Node, error) {
 			changeLimiter: rate.NewLimiter(changeRate, changeBurst),
 		},
 	}
-	contents, err := n.beginBoot()
+	n.fences = newFenceTable(n.boot)
+	contents, err := n.loadStore()
 	if err != nil {
-		return nil, errors.Join(err, s.db.Close())
+		return nil, errors.Join(err, s.closeStore())
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.unsubscribe = config.Liveness.Subscribe(func(host ids.HostID) {
 		n.postTask(func() { n.handleLivenessChange(host) })
 	})
 	n.tombstones = contents.tombstones
-	for host, watermarks := range contents.watermarks {
-		n.getPeer(host).watermarks = watermarks
+	for group, generation := range contents.fences {
+		n.fences.insertFence(fence{group, generation}, false)
 	}
 	n.leaving = config.Liveness.GetStatus(n.host).Leaving
 	for group, stored := range contents.replicas {
+		n.addFence(fence{group, GetGeneration(stored.ID)}) // Version 1 stored no fences.
 		n.startReplica(group, stored, false).publishView()
-	}
-	if s.host.RolledBack {
-		n.reportFailure(fmt.Errorf("host %s: %w", n.host, ErrRolledBack))
 	}
 	config.Transport.HandleMessage(batchMessageName, n.receiveBatch)
 	requestMethod.Handle(config.Transport, n.serveRequest)
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
-	witnessMethod.Handle(config.Transport, n.serveWitnessed)
+	fetchFencesMethod.Handle(config.Transport, n.serveFetchFences)
+	addFencesMethod.Handle(config.Transport, n.mergeFences)
 	purgeMethod.Handle(config.Transport, n.servePurge)
 	lockMethod.Handle(config.Transport, n.serveLock)
-	recoverMethod.Handle(config.Transport, n.serveRecover)
+	inspectMethod.Handle(config.Transport, n.serveInspect)
+	exportMethod.Handle(config.Transport, n.serveExport)
 	n.goroutines.Go(n.runLoop)
 	n.goroutines.Go(n.runWriter)
 	return n, nil
 }
 
-// beginBoot loads the store and durably appends a new boot to the history.
-func (n *Node) beginBoot() (*storeContents, error) {
-	record := &n.store.host
-	if record.Host != n.host {
-		return nil, fmt.Errorf("directory %s belongs to host %s, but the transport has host %s", n.config.Directory, record.Host, n.host)
+func (n *Node) loadStore() (*storeContents, error) {
+	if stored := n.store.host.Host; stored != n.host {
+		return nil, fmt.Errorf("directory %s belongs to host %s, but the transport has host %s", n.config.Directory, stored, n.host)
 	}
 	contents, err := n.store.loadContents()
 	if err != nil {
 		return nil, err
 	}
-	if count := len(record.Boots); count > 0 {
-		record.Boots[count-1].Sequence = contents.sequence
-	}
-	n.durable = watermark{Boot: ids.New[bootID](), Sequence: contents.sequence}
-	record.Boots = append(record.Boots, n.durable)
-	return contents, n.store.saveHostRecord()
+	return contents, n.store.bindCluster(n.cluster)
 }
 
-// Close stops the node. It leaves the transport and the liveness monitor open.
+// Close stops the node, within closeTimeout even if the store has failed. It leaves the transport open.
 func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.stop(ErrClosed)
 		n.unsubscribe()
 		n.goroutines.Wait()
-		n.closeErr = n.store.db.Close()
+		n.closeErr = n.store.closeStore()
 	})
 	return n.closeErr
 }
@@ -143,7 +147,7 @@ func (n *Node) Close() error {
 // Failed is closed when the node stops by itself. The caller must still call Close.
 func (n *Node) Failed() <-chan struct{} { return n.failed }
 
-// Err returns ErrRolledBack or a storage error once Failed is closed, and nil before.
+// Err returns the storage error once Failed is closed, and nil before.
 func (n *Node) Err() error {
 	select {
 	case <-n.failed:
@@ -153,13 +157,15 @@ func (n *Node) Err() error {
 	}
 }
 
-// reportFailure stops the node. Only Open and the event loop call it.
+// reportFailure stops the node and the host's heartbeats, so that a slow exit delays no failover. Only
+// the event loop calls it.
 func (n *Node) reportFailure(err error) {
 	if n.lifetime.Err() != nil {
 		return
 	}
 	n.logger.Error("consensus node failed", "error", err)
 	n.withdrawViews()
+	n.config.Liveness.Close()
 	n.stop(err)
 	close(n.failed)
 }

@@ -117,7 +117,7 @@ func TestBootstrappedGroupGrowsAndKeepsStateAcrossRestarts(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		group := ids.GroupID{Kind: ids.KindCatalog}
 		c.crashHost(0)
-		c.requireSuccess(Bootstrap(c.hosts[0].fs, testDirectory, []ids.GroupID{group}))
+		c.requireSuccess(Bootstrap(c.hosts[0].fs, testDirectory, c.network.GetAuthority().GetClusterID(), []ids.GroupID{group}))
 		c.startHost(0)
 		for _, command := range []string{"put a2", "put b", "put a1", "put a3", "reject a4", "panic a5", "delete a3"} {
 			_, err := c.getNode(1).Propose(c.newContext(requestTimeout), group, []byte(command))

@@ -7,6 +7,9 @@ import (
 	"evac/internal/cluster/liveness"
 )
 
+// staleBootTimeout exceeds the time for which batches of an ended boot can still arrive.
+const staleBootTimeout = 10 * time.Second
+
 // peer is what the event loop knows about another host.
 type peer struct {
 	// replicas are the local replicas that have the host as a member. The host is watched, and
@@ -21,10 +24,6 @@ type peer struct {
 	// Batches from previousBoot are dropped for staleBootTimeout after bootChangeTime.
 	previousBoot   bootID
 	bootChangeTime time.Time
-	// watermarks are the highest witnessed sequence numbers of the peer's boots.
-	watermarks []watermark
-	// confirmedBoots are the local host's earlier boots that the peer last reported.
-	confirmedBoots []bootID
 }
 
 func (n *Node) getPeer(host ids.HostID) *peer {
@@ -104,6 +103,20 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 			n.queueWake(r)
 		}
 	}
+}
+
+// recordSender returns false for a delayed batch from a boot that has ended.
+func (n *Node) recordSender(host ids.HostID, boot bootID) bool {
+	p, now := n.getPeer(host), time.Now()
+	if boot == p.previousBoot && now.Sub(p.bootChangeTime) < staleBootTimeout {
+		return false
+	}
+	p.lastBatchTime = now
+	if boot != p.boot {
+		p.previousBoot, p.boot, p.bootChangeTime = p.boot, boot, now
+		n.handlePeerRestart(host, p)
+	}
+	return true
 }
 
 // handlePeerRestart is called for the first batch of a peer's boot.

@@ -30,8 +30,9 @@ func encodeEntry(entryType byte, requestID uint64, command []byte) []byte {
 
 // advanceState runs r until it waits for a message, a write or a tick.
 func (r *replica) advanceState() {
-	for r.isActive() {
+	for r.isRunning() {
 		r.processReady()
+		r.advanceVerification()
 		if !r.isActive() {
 			return
 		}
@@ -48,7 +49,7 @@ func (r *replica) advanceState() {
 
 // processReady makes r.storage, r.leaderID and r.leadership current.
 func (r *replica) processReady() {
-	for r.isActive() && r.raw.HasReady() {
+	for r.isRunning() && r.raw.HasReady() {
 		ready := r.raw.Ready()
 		r.observeLeader()
 		for _, state := range ready.ReadStates {
@@ -71,9 +72,6 @@ func (r *replica) processReady() {
 				r.sendRaftMessage(m)
 			}
 		}
-	}
-	if r.verified && r.verification != nil && r.canSupportCandidate(r.storage.getLastPosition()) {
-		r.verification = nil
 	}
 }
 
@@ -115,10 +113,12 @@ func (r *replica) deliverAfterWrite(messages []*pb.Message) {
 	r.node.runAfterWrite(func() {
 		r.runGuarded(func() {
 			for _, m := range messages {
-				if r.isActive() && m.GetTo() == r.id {
-					r.stepMessage(m)
-				} else if r.isActive() {
+				switch {
+				case !r.isRunning():
+				case m.GetTo() != r.id:
 					r.sendRaftMessage(m)
+				case !isVoteResponse(m) || r.canSupportCandidate(r.storage.getLastPosition()):
+					r.stepMessage(m)
 				}
 			}
 		})
@@ -173,7 +173,7 @@ func (r *replica) applyNormalEntry(data []byte) {
 		if r.isLeader() {
 			r.node.announceRemoval(r.group, r.storage.Config.listAllHosts())
 		}
-		r.removeReplica(r.storage.Config, true)
+		r.removeDestroyed()
 	default:
 		panic(fmt.Sprintf("log entry of %d bytes has unknown type %d", len(data), data[0]))
 	}
@@ -215,7 +215,7 @@ func (r *replica) applyConfigurationEntry(entry *pb.Entry) {
 	}
 	next.Position = getEntryPosition(entry)
 	if next.hasRemoved(r.id) {
-		r.removeReplica(next, false)
+		r.removeFormerMember(next)
 		return
 	}
 	// ApplyConfChange can create a snapshot, which must already contain this entry.
@@ -237,6 +237,6 @@ func (r *replica) setConfiguration(config configuration) {
 }
 
 func (r *replica) isSettled() bool {
-	return r.isActive() && r.isVoter() &&
+	return r.isActive() && r.verification == nil && r.isVoter() &&
 		!slices.ContainsFunc(r.storage.getUnappliedEntries(), func(entry *pb.Entry) bool { return len(entry.GetData()) > 0 })
 }

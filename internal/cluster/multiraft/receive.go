@@ -1,13 +1,13 @@
 package multiraft
 
 import (
+	"fmt"
 	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/wire"
 )
 
 // commitHintSender is the sender of locally generated heartbeats. Replica IDs are lower.
@@ -22,32 +22,37 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		return
 	}
 	batch, err := decodeBatch(payload)
+	if err == nil && batch.Cluster != n.cluster {
+		err = fmt.Errorf("batch is from cluster %q, expected %q", batch.Cluster, n.cluster)
+	}
 	if err != nil {
 		n.logger.Warn("dropped consensus batch", "from", from, "error", err)
 		return
 	}
 	n.postTask(func() {
-		if n.rolledBack || !n.checkWitnessed(from, batch.Witnessed) || !n.recordSender(from, batch) {
+		if !n.recordSender(from, batch.Boot) {
 			return
 		}
-		sawCurrentBoot := findWatermark(batch.Witnessed, n.durable.Boot) >= 0
 		for index := range batch.Envelopes {
-			n.dispatchEnvelope(from, &batch.Envelopes[index], sawCurrentBoot)
+			n.dispatchEnvelope(from, batch.Boot, &batch.Envelopes[index])
 		}
 	})
 }
 
-func (n *Node) dispatchEnvelope(from ids.HostID, e *envelope, sawCurrentBoot bool) {
+func (n *Node) dispatchEnvelope(from ids.HostID, boot bootID, e *envelope) {
+	n.addFence(fence{e.Group, e.getGeneration()})
 	r := n.replicas[e.Group]
 	switch e.Kind {
-	case kindProbe, kindVerify:
+	case kindProbe:
 		if r != nil {
 			r.runGuarded(func() { r.handleProbe(e) })
 		}
 		n.replyWithReport(from, e)
+	case kindVerify:
+		n.answerVerification(from, boot, e)
 	case kindReport:
 		if r != nil {
-			r.runGuarded(func() { r.handleReport(from, e.report, sawCurrentBoot) })
+			r.runGuarded(func() { r.handleReport(from, e.report) })
 		}
 	case kindMissing, kindInactive:
 		if r != nil && r.id == e.To && r.isActive() && r.getReplicaHost(e.From) == from {
@@ -67,7 +72,7 @@ func (n *Node) resolveRecipient(from ids.HostID, e *envelope) *replica {
 	switch {
 	case r != nil && r.id == e.To:
 		return r
-	case r != nil && e.To < r.id, removed.Destroyed, e.To < removed.MinReplicaID:
+	case r != nil && e.To < r.id, removed.Destroyed, e.To < removed.MinReplicaID, GetGeneration(e.To) < n.fences.getGeneration(e.Group):
 		n.replyWithReport(from, e)
 		n.queueReply(from, e, kindInactive, nil)
 	case n.config.Machines[e.Group.Kind] == nil:
@@ -107,6 +112,11 @@ func (r *replica) handleRaftMessage(from ids.HostID, e *envelope) {
 		}
 	case pb.MsgAppResp:
 		if !m.GetReject() && m.GetIndex() > r.storage.getLastPosition().Index {
+			return
+		}
+	case pb.MsgPreVoteResp:
+		// Raft would also count a pre-vote for its current term, whose sender need not have synced that term.
+		if r.processReady(); !m.GetReject() && m.GetTerm() != r.storage.replicaRecord.Term+1 {
 			return
 		}
 	case pb.MsgTimeoutNow:
@@ -160,63 +170,20 @@ func (r *replica) handleVoteRequest(from ids.HostID, e *envelope) {
 		r.probeLeader()
 	}
 	r.wakeReplica()
-	if r.canSupportCandidate(logPosition{Term: e.message.GetLogTerm(), Index: e.message.GetIndex()}) {
-		r.stepMessage(e.message)
+	request := e.message
+	if request.GetTerm() > r.abstentionTerm && r.canSupportCandidate(logPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}) {
+		if request.GetType() == pb.MsgPreVote {
+			// Raft sends the pre-vote after this term is synced.
+			r.raiseTerm(request.GetTerm() - 1)
+		}
+		r.stepMessage(request)
+	} else if request.GetType() == pb.MsgPreVote && request.GetTerm() <= r.storage.replicaRecord.Term {
+		// The rejection tells the candidate the term that it must exceed.
+		r.deliverAfterWrite([]*pb.Message{{
+			Type: pb.MsgPreVoteResp.Enum(), From: new(r.id), To: new(e.From), Term: new(r.storage.replicaRecord.Term), Reject: new(true),
+		}})
 	}
-	r.resolveSplitVote(e.message)
-}
-
-func (r *replica) handleProbe(e *envelope) {
-	r.processReady()
-	if _, isMember := r.storage.Config.findMember(e.From); !isMember || !r.isLeader() {
-		return
-	}
-	if e.Kind == kindVerify {
-		// Heartbeats to a restarted host can be lost with the old connection, so the leader cannot
-		// rely on kindInactive.
-		r.markInactive(e.From)
-		return
-	}
-	delete(r.leadership.inactiveSince, e.From)
-	r.wakeReplica()
-	r.sendHeartbeat(e.From, kindRaft)
-}
-
-func (r *replica) handleReport(from ids.HostID, received *report, sawCurrentBoot bool) {
-	if r.processReady(); r.removed {
-		return
-	}
-	config := received.Config
-	isNewer := config != nil && config.Position.Index > r.storage.Config.Position.Index
-	switch {
-	case received.Destroyed:
-		r.removeReplica(r.storage.Config, true)
-		return
-	case isNewer && config.hasRemoved(r.id):
-		r.removeReplica(*config, false)
-		return
-	case isNewer:
-		r.node.hints.addHosts(r.group, config.listAllHosts())
-		r.commitPosition(config.Position)
-	}
-	if sawCurrentBoot && !r.removed {
-		r.recordReport(from, received)
-	}
-}
-
-// commitPosition advances the commit index of a leaderless replica to a configuration entry that
-// is known to be committed. Without it, the replica could wait forever for the votes of members
-// that have applied their removal.
-func (r *replica) commitPosition(position logPosition) {
-	s := &r.storage
-	if term, err := s.Term(position.Index); err != nil || term != position.Term || !r.isActive() || r.leaderID != 0 || position.Index <= s.Commit {
-		return
-	}
-	r.stepMessage(&pb.Message{
-		Type: pb.MsgHeartbeat.Enum(), From: new(uint64(commitHintSender)), To: new(r.id),
-		Term: new(s.replicaRecord.Term), Commit: new(position.Index),
-	})
-	r.abandonLeader()
+	r.resolveSplitVote(request)
 }
 
 // handleAbsence handles the reply of a host on which the member does not exist or participate.
@@ -225,10 +192,9 @@ func (r *replica) handleAbsence(absent member, e *envelope) {
 		return
 	}
 	if !r.isLeader() {
-		// A candidate may need the vote of a member that missed the creation. The snapshot holds only
-		// committed state, so it need not come from a leader.
+		// A candidate may need the vote of a member that missed the creation.
 		if _, isMember := r.storage.Config.findMember(absent.ID); isMember && e.Kind == kindMissing {
-			r.sendEnvelope(absent, kindSeed, wire.Encode(r.storage.createSnapshot()))
+			r.sendSeed(absent)
 		}
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -19,92 +21,130 @@ const (
 	// quorumCheckTimeout exceeds the time that an available group needs to elect a leader.
 	quorumCheckTimeout = 4 * time.Second
 	inspectionTimeout  = 2 * time.Second
-	// Each forced recovery starts a generation, which is the high part of log indexes and replica
-	// IDs. Members of earlier generations therefore see a newer configuration that has removed them.
-	generationShift = 40
 )
 
-var recoverMethod = transport.Method[recoverRequest, recoverResponse]{Name: "multiraft.recover", Class: linksched.ClassControl}
+var (
+	inspectMethod = transport.Method[ids.GroupID, report]{Name: "multiraft.inspect", Class: linksched.ClassControl}
+	exportMethod  = transport.Method[exportRequest, []item]{Name: "multiraft.export", Class: linksched.ClassControl}
+)
 
-type recoverRequest struct {
-	Group ids.GroupID
-	// ReplicaID is the replica to rebuild the group from, or 0 to inspect the host.
-	ReplicaID uint64
-	// Token must hold the host's recovery lock if ReplicaID is set.
-	Token uint64
-}
-
-type recoverResponse struct {
-	// ReplicaID is 0 if the host has no replica.
-	ReplicaID uint64
-	Report    report
+type exportRequest struct {
+	Group     ids.GroupID `cbor:"1,keyasint"`
+	ReplicaID uint64      `cbor:"2,keyasint"`
+	// Commands are applied to the exported state.
+	Commands [][]byte `cbor:"3,keyasint,omitempty"`
 }
 
 // ForceRecover rebuilds a group that has lost its majority from the most advanced replica among
-// candidates, the hints and the members that they name. The reachable replicas become the voters.
+// agents, the hints and the members that they name. The reachable replicas become the voters of a new
+// generation, and every one of agents that answers gets its fence. It returns ErrGroupUnknown if none
+// has a replica.
 //
 // Commands that only the lost members stored are lost, and uncommitted ones in the survivor's log
-// take effect. An old member deletes itself on its first contact with a survivor, which precedes
-// any vote after a restart. The lost majority must not still be running behind a partition.
+// take effect. commands are applied after those, before the new generation answers any request.
 //
-// Concurrent calls that reach a common survivor run in turn, and the later one returns ErrHasQuorum.
-func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, candidates []ids.HostID) error {
-	n.AddHints(group, candidates)
-	hosts := n.findHolders(ctx, group, appendMissing(n.GetHints(group), candidates...))
-	lock := lockRequest{Group: group, Token: ids.New[uint64]()}
-	defer n.unlockHosts(ctx, hosts, lock)
-	if err := n.lockHosts(ctx, hosts, lock); err != nil {
-		return fmt.Errorf("recover group %s: %w", group, err)
+// Concurrent calls that reach a common host run in turn, and the later one returns ErrHasQuorum.
+func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, agents []ids.HostID, commands ...[]byte) error {
+	return n.startGeneration(ctx, group, agents, func(found inspection) ([]ids.HostID, []item, error) {
+		survivors := found.rankSurvivors()
+		if len(survivors) == 0 {
+			return nil, nil, fmt.Errorf("none of %d reachable hosts has a current replica: %w", len(found), ErrGroupUnknown)
+		}
+		source := survivors[0]
+		items, err := exportMethod.Call(ctx, n.config.Transport, source, exportRequest{Group: group, ReplicaID: found[source].ReplicaID, Commands: commands})
+		if err != nil {
+			return nil, nil, fmt.Errorf("read the replica on host %s: %w", source, err)
+		}
+		return survivors[:min(len(survivors), maxVoterCount)], items, nil
+	})
+}
+
+// RecreateGroup is ForceRecover for a group that has lost every replica. The new generation has the
+// given voters and state. It returns ErrGroupExists if a reachable host has a current replica, and
+// ErrGroupNotFound if one knows that the group was destroyed.
+func (n *Node) RecreateGroup(ctx context.Context, group ids.GroupID, agents, voters []ids.HostID, initial map[string][]byte) error {
+	err := n.startGeneration(ctx, group, appendMissing(slices.Clone(agents), voters...), func(found inspection) ([]ids.HostID, []item, error) {
+		if survivors := found.rankSurvivors(); len(survivors) > 0 {
+			return nil, nil, fmt.Errorf("hosts %v have replicas: %w", survivors, ErrGroupExists)
+		}
+		return voters, convertToItems(initial), nil
+	})
+	if errors.Is(err, ErrHasQuorum) {
+		return fmt.Errorf("%w: %w", err, ErrGroupExists)
 	}
-	n.AddHints(group, hosts)
-	checkCtx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
-	_, err := n.GetGroupInfo(checkCtx, group)
-	cancel()
-	if err == nil {
-		return fmt.Errorf("recover group %s: %w", group, ErrHasQuorum)
-	} else if errors.Is(err, ErrGroupNotFound) || ctx.Err() != nil {
+	return err
+}
+
+// Recreate starts a new generation of a group that has lost every replica. See Node.RecreateGroup.
+func (t RecordType[R, C]) Recreate(ctx context.Context, n *Node, id ids.VMID, agents, voters []ids.HostID, record R) error {
+	return n.RecreateGroup(ctx, id.GetGroup(t.Kind), agents, voters, map[string][]byte{recordKey: wire.Encode(record)})
+}
+
+// startGeneration creates the generation that plan describes, unless the group is available.
+func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []ids.HostID,
+	plan func(inspection) (voters []ids.HostID, items []item, err error),
+) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("recover group %s: %w", group, err)
+		}
+	}()
+	found := n.inspectGroup(ctx, group, appendMissing([]ids.HostID{n.host}, slices.Concat(n.GetHints(group), agents)...))
+	reachable, holders := slices.Sorted(maps.Keys(found)), found.listHolders()
+	// The first reachable host orders the calls for a group that has no holder.
+	locked := slices.Sorted(slices.Values(appendMissing(slices.Clone(holders), reachable[:min(1, len(reachable))]...)))
+	lock := lockRequest{Group: group, Token: ids.New[uint64]()}
+	defer n.unlockHosts(ctx, locked, lock)
+	if err := n.lockHosts(ctx, locked, lock); err != nil {
 		return err
 	}
-	responses := n.inspectHosts(ctx, group, hosts)
-	survivors := rankSurvivors(responses)
-	if len(survivors) == 0 {
-		return fmt.Errorf("recover group %s: none of %d reachable hosts has a current replica: %w", group, len(responses), ErrGroupUnknown)
-	}
-	source := survivors[0]
-	request := recoverRequest{Group: group, ReplicaID: responses[source].ReplicaID, Token: lock.Token}
-	if _, err := recoverMethod.Call(ctx, n.config.Transport, source, request); err != nil {
-		return fmt.Errorf("recover group %s on host %s: %w", group, source, err)
-	}
-	n.hints.setLeader(group, source)
-	return n.SetMembers(ctx, group, survivors[:min(len(survivors), maxVoterCount)])
-}
-
-// findHolders returns, sorted, those of hosts and of the members that they name which answer and
-// have a replica or a tombstone of group.
-func (n *Node) findHolders(ctx context.Context, group ids.GroupID, hosts []ids.HostID) []ids.HostID {
-	var holders []ids.HostID
-	for inspectedCount := 0; inspectedCount < len(hosts); {
-		responses := n.inspectHosts(ctx, group, hosts[inspectedCount:])
-		inspectedCount = len(hosts)
-		for host, answer := range responses {
-			holders, hosts = append(holders, host), appendMissing(hosts, answer.Report.Config.listAllHosts()...)
+	if len(found.rankSurvivors()) > 0 {
+		n.AddHints(group, holders)
+		if err := n.requireNoQuorum(ctx, group); err != nil {
+			return err
 		}
 	}
-	slices.Sort(holders)
-	return holders
+	found = callEachHost(ctx, n, inspectMethod, reachable, group)
+	if found.isDestroyed() {
+		return ErrGroupNotFound
+	}
+	request := createRequest{Group: group, Token: lock.Token}
+	if request.Generation, err = found.getNewestGeneration().drawSuccessor(); err != nil || ctx.Err() != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	if request.Hosts, request.Items, err = plan(found); err != nil {
+		return err
+	}
+	if err := n.createReplicas(ctx, request); err != nil {
+		return err
+	}
+	// A host that misses this call gets the fence from the others.
+	callEachHost(ctx, n, addFencesMethod, reachable, fenceUpdate{Fences: []fence{{group, request.Generation}}})
+	_, err = n.GetGroupInfo(ctx, group)
+	return err
 }
 
-// inspectHosts returns the responses of those of hosts that have a replica or a tombstone of group.
-func (n *Node) inspectHosts(ctx context.Context, group ids.GroupID, hosts []ids.HostID) map[ids.HostID]recoverResponse {
+func (n *Node) requireNoQuorum(ctx context.Context, group ids.GroupID) error {
+	checkCtx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
+	defer cancel()
+	if _, err := n.GetGroupInfo(checkCtx, group); err == nil {
+		return ErrHasQuorum
+	}
+	return ctx.Err()
+}
+
+// callEachHost returns the responses that arrive within inspectionTimeout.
+func callEachHost[Request, Response any](ctx context.Context, n *Node, method transport.Method[Request, Response],
+	hosts []ids.HostID, request Request,
+) map[ids.HostID]Response {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	responses := map[ids.HostID]recoverResponse{}
+	responses := map[ids.HostID]Response{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, host := range hosts {
 		calls.Go(func() {
-			answer, err := recoverMethod.Call(ctx, n.config.Transport, host, recoverRequest{Group: group})
-			if err == nil && answer.Report.Config != nil {
+			if answer, err := method.Call(ctx, n.config.Transport, host, request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				responses[host] = answer
@@ -115,22 +155,57 @@ func (n *Node) inspectHosts(ctx context.Context, group ids.GroupID, hosts []ids.
 	return responses
 }
 
-// rankSurvivors returns the hosts whose replicas no known configuration has removed, the most
-// advanced first.
-func rankSurvivors(responses map[ids.HostID]recoverResponse) []ids.HostID {
-	var survivors []ids.HostID
-	for host, answer := range responses {
-		isCurrent := answer.ReplicaID != 0
-		for _, other := range responses {
-			isCurrent = isCurrent && !other.Report.Config.hasRemoved(answer.ReplicaID)
-		}
-		if isCurrent {
-			survivors = append(survivors, host)
+// inspection holds what each reachable host knows about one group.
+type inspection map[ids.HostID]report
+
+// inspectGroup asks hosts, and the members that they name.
+func (n *Node) inspectGroup(ctx context.Context, group ids.GroupID, hosts []ids.HostID) inspection {
+	found := inspection{}
+	for inspectedCount := 0; inspectedCount < len(hosts); {
+		reports := callEachHost(ctx, n, inspectMethod, hosts[inspectedCount:], group)
+		inspectedCount = len(hosts)
+		for host, received := range reports {
+			if found[host] = received; received.Config != nil {
+				hosts = appendMissing(hosts, received.Config.listAllHosts()...)
+			}
 		}
 	}
-	slices.Sort(survivors)
+	return found
+}
+
+// listHolders returns the hosts that have a replica or a tombstone.
+func (i inspection) listHolders() []ids.HostID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(i)), func(host ids.HostID) bool { return i[host].Config == nil })
+}
+
+func (i inspection) getNewestGeneration() (newest Generation) {
+	for _, received := range i {
+		newest = max(newest, received.Generation)
+	}
+	return newest
+}
+
+func (i inspection) isDestroyed() bool {
+	newest := i.getNewestGeneration()
+	for _, received := range i {
+		if received.Destroyed && received.Generation == newest {
+			return true
+		}
+	}
+	return false
+}
+
+// rankSurvivors returns the hosts whose replicas no known configuration or fence has removed, the
+// most advanced first.
+func (i inspection) rankSurvivors() []ids.HostID {
+	holders, newest := i.listHolders(), i.getNewestGeneration()
+	survivors := slices.DeleteFunc(slices.Clone(holders), func(host ids.HostID) bool {
+		id := i[host].ReplicaID
+		return id == 0 || GetGeneration(id) != newest ||
+			slices.ContainsFunc(holders, func(other ids.HostID) bool { return i[other].Config.hasRemoved(id) })
+	})
 	slices.SortStableFunc(survivors, func(a, b ids.HostID) int {
-		switch lastA, lastB := responses[a].Report.Last, responses[b].Report.Last; {
+		switch lastA, lastB := i[a].Last, i[b].Last; {
 		case lastB.isBefore(lastA):
 			return -1
 		case lastA.isBefore(lastB):
@@ -141,46 +216,43 @@ func rankSurvivors(responses map[ids.HostID]recoverResponse) []ids.HostID {
 	return survivors
 }
 
-func (n *Node) serveRecover(ctx context.Context, _ ids.HostID, request recoverRequest) (recoverResponse, error) {
-	answer, err := callOnLoop(ctx, n, func(respond func(recoverResponse)) {
-		if r := n.replicas[request.Group]; r != nil && r.id == request.ReplicaID && !n.rolledBack &&
-			n.holdsRecoveryLock(request.Group, request.Token) {
-			r.runGuarded(r.startGeneration)
-		}
-		current := recoverResponse{Report: n.createReport(request.Group, 0)}
-		if r := n.replicas[request.Group]; r != nil && !n.rolledBack {
-			current.ReplicaID = r.id
-		}
-		n.runAfterWrite(func() { respond(current) })
-	})
-	if err == nil && request.ReplicaID != 0 && answer.ReplicaID>>generationShift <= request.ReplicaID>>generationShift {
-		err = fmt.Errorf("replica %d of group %s could not be rebuilt", request.ReplicaID, request.Group)
-	}
-	return answer, err
+func (n *Node) serveInspect(ctx context.Context, _ ids.HostID, group ids.GroupID) (report, error) {
+	return callOnLoop(ctx, n, func(respond func(report)) { respond(n.createReport(group, 0)) })
 }
 
-// startGeneration replaces r with the only voter of a new generation. It applies the whole log,
-// because any entry may have been committed.
-func (r *replica) startGeneration() {
-	if r.processReady(); r.removed {
-		return
+func (n *Node) serveExport(ctx context.Context, _ ids.HostID, request exportRequest) ([]item, error) {
+	tree, err := callOnLoop(ctx, n, func(respond func(*itemTree)) {
+		var tree *itemTree
+		if r := n.replicas[request.Group]; r != nil && r.id == request.ReplicaID {
+			r.runGuarded(func() { tree = r.executeWholeLog().Clone() })
+		}
+		respond(tree)
+	})
+	if err != nil {
+		return nil, err
 	}
-	n, s := r.node, &r.storage
-	tree := s.tree
-	for _, entry := range s.getUnappliedEntries() {
+	if tree == nil {
+		return nil, fmt.Errorf("host %s no longer has replica %d of group %s", n.host, request.ReplicaID, request.Group)
+	}
+	state := &State{tree: tree, writable: true}
+	for _, command := range request.Commands {
+		if _, err := callMachine(n.config.Machines[request.Group.Kind].Apply, state, command); err != nil {
+			return nil, fmt.Errorf("apply a command of the recovery: %w", err)
+		}
+	}
+	return listItems(state.tree), nil
+}
+
+// executeWholeLog returns the state after every entry of r, any of which may have been committed.
+func (r *replica) executeWholeLog() *itemTree {
+	r.processReady()
+	tree := r.storage.tree
+	for _, entry := range r.storage.getUnappliedEntries() {
 		if data := entry.GetData(); entry.GetType() == pb.EntryNormal && len(data) >= entryHeaderBytes && data[0] == entryCommand {
 			if state, _, err := r.executeCommand(tree, data[entryHeaderBytes:]); err == nil {
 				tree = state.tree
 			}
 		}
 	}
-	base := (r.id>>generationShift + 1) << generationShift
-	position := logPosition{Term: s.replicaRecord.Term + 1, Index: base}
-	rebuilt := &snapshot{Position: position, Items: listItems(tree), Config: configuration{
-		Position: position, NextReplicaID: base + 1,
-		Members: []member{{ID: base, Host: n.host, Role: roleVoter, Boot: n.durable.Boot}},
-	}}
-	n.announceRemoval(r.group, appendMissing(s.Config.listAllHosts(), r.listPendingVoters()...))
-	successor := n.installReplica(r.group, base, rebuilt)
-	successor.runGuarded(successor.startCampaign)
+	return tree
 }

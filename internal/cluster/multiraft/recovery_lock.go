@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
 	"time"
 
 	"evac/internal/base/ids"
@@ -48,14 +47,8 @@ func (n *Node) lockHosts(ctx context.Context, hosts []ids.HostID, request lockRe
 
 // unlockHosts ignores errors, because a lock expires.
 func (n *Node) unlockHosts(ctx context.Context, hosts []ids.HostID, request lockRequest) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), inspectionTimeout)
-	defer cancel()
 	request.Release = true
-	var calls sync.WaitGroup
-	for _, host := range hosts {
-		calls.Go(func() { _, _ = lockMethod.Call(ctx, n.config.Transport, host, request) })
-	}
-	calls.Wait()
+	callEachHost(context.WithoutCancel(ctx), n, lockMethod, hosts, request)
 }
 
 func (n *Node) serveLock(ctx context.Context, _ ids.HostID, request lockRequest) (struct{}, error) {

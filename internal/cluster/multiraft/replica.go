@@ -2,8 +2,6 @@ package multiraft
 
 import (
 	"runtime/debug"
-	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -25,10 +23,14 @@ type replica struct {
 	// longer in Node.replicas.
 	verified, disabled, removed bool
 	verification                *verification
+	// abstentionTerm is the highest term in which an earlier boot may have voted.
+	abstentionTerm uint64
 
 	// leaderID and leadership reflect the last processed Ready. leadership is nil on non-leaders.
 	leaderID   uint64
 	leadership *leadership
+	// lastLedTerm is the last term of this boot in which r was the leader, or 0.
+	lastLedTerm uint64
 	// unknownSenders holds the hosts of replicas that are newer than the local configuration.
 	unknownSenders map[uint64]ids.HostID
 	watchedHosts   []ids.HostID
@@ -50,6 +52,9 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 	r := &replica{node: n, group: group, id: stored.ID, verified: isNew, storage: replicaStorage{
 		replicaRecord: stored.replicaRecord, tree: newItemTree(stored.items), compacted: stored.Applied, entries: stored.entries,
 	}}
+	if !isNew {
+		r.verification = &verification{reports: map[ids.HostID]*report{}}
+	}
 	n.replicas[group] = r
 	n.setWatchedHosts(r, stored.Config.listAllHosts())
 	r.runGuarded(func() {
@@ -69,7 +74,6 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 		}
 		r.wakeReplica()
 		if !isNew {
-			r.beginVerification()
 			n.queueWake(r)
 		}
 	})
@@ -78,36 +82,15 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 
 // installReplica creates the replica id from a snapshot, replacing any local replica or tombstone.
 func (n *Node) installReplica(group ids.GroupID, id uint64, initial *snapshot) *replica {
-	old := n.replicas[group]
-	delete(n.tombstones, group)
 	stored := &storedReplica{replicaRecord: initial.newReplicaRecord(id), items: initial.Items}
+	if old := n.replicas[group]; old != nil {
+		stored.Term = max(stored.Term, old.storage.replicaRecord.Term)
+		old.removeSuperseded(id)
+	}
+	delete(n.tombstones, group)
 	n.pending.replaceReplica(group, stored.replicaRecord, stored.items)
 	self, _ := initial.Config.findMember(id)
-	r := n.startReplica(group, stored, self.Boot == n.durable.Boot)
-	if old != nil {
-		old.stopReplica()
-	}
-	return r
-}
-
-// removeReplica replaces r with a tombstone that holds config.
-func (r *replica) removeReplica(config configuration, destroyed bool) {
-	n := r.node
-	removed := tombstone{MinReplicaID: r.id + 1, Config: config, Destroyed: destroyed}
-	n.tombstones[r.group] = removed
-	n.pending.deleteReplica(r.group)
-	n.pending.setValue(encodeGroupKey(prefixTombstone, r.group), wire.Encode(removed))
-	delete(n.replicas, r.group)
-	n.hints.addHosts(r.group, config.listAllHosts())
-	n.views.replaceView(r.group, nil)
-	r.stopReplica()
-}
-
-func (r *replica) stopReplica() {
-	r.removed = true
-	delete(r.node.awake, r)
-	r.node.setWatchedHosts(r, nil)
-	r.redirectRequests()
+	return n.startReplica(group, stored, self.Boot == n.boot)
 }
 
 func (r *replica) deactivateReplica() {
@@ -132,7 +115,10 @@ func (r *replica) runGuarded(action func()) {
 	action()
 }
 
-func (r *replica) isActive() bool { return r.verified && !r.disabled && !r.removed }
+// isRunning reports whether r stores terms and applies entries, which it also does while unverified.
+func (r *replica) isRunning() bool { return !r.disabled && !r.removed }
+
+func (r *replica) isActive() bool { return r.verified && r.isRunning() }
 func (r *replica) isLeader() bool { return r.leadership != nil }
 func (r *replica) markDirty()     { r.node.dirty[r] = struct{}{} }
 
@@ -171,39 +157,16 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	r.sendEnvelope(member{ID: m.GetTo(), Host: r.getReplicaHost(m.GetTo())}, kindRaft, encodeProto(m))
 }
 
+// sendSeed creates the replica of a member that missed the creation. The snapshot holds only committed
+// state, so it need not come from a leader.
+func (r *replica) sendSeed(to member) {
+	r.sendEnvelope(to, kindSeed, wire.Encode(r.storage.createSnapshot()))
+}
+
+func isVoteResponse(m *pb.Message) bool {
+	return m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp
+}
+
 func isVoteRequest(m *pb.Message) bool {
 	return m.GetType() == pb.MsgVote || m.GetType() == pb.MsgPreVote
-}
-
-// removalNotice repeats a report to hosts that lost their membership, at doubling intervals.
-type removalNotice struct {
-	group    ids.GroupID
-	hosts    []ids.HostID
-	dueTime  time.Time
-	interval time.Duration
-}
-
-const firstNoticeInterval, lastNoticeInterval = time.Second, 4 * time.Second
-
-func (n *Node) announceRemoval(group ids.GroupID, hosts []ids.HostID) {
-	n.runAfterWrite(func() {
-		n.notices = append(n.notices, removalNotice{group: group, hosts: hosts, interval: firstNoticeInterval})
-		n.sendDueNotices()
-	})
-}
-
-func (n *Node) sendDueNotices() {
-	now := time.Now()
-	for index := range n.notices {
-		notice := &n.notices[index]
-		if now.Before(notice.dueTime) {
-			continue
-		}
-		payload := wire.Encode(n.createReport(notice.group, 0))
-		for _, host := range notice.hosts {
-			n.queueEnvelope(host, envelope{Kind: kindReport, Group: notice.group, Payload: payload})
-		}
-		notice.dueTime, notice.interval = now.Add(notice.interval), 2*notice.interval
-	}
-	n.notices = slices.DeleteFunc(n.notices, func(notice removalNotice) bool { return notice.interval > lastNoticeInterval })
 }

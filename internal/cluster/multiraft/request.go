@@ -45,6 +45,10 @@ type groupRequest struct {
 	// PendingHosts have not answered the caller yet. A follower of one of them holds the request
 	// until the leader changes, instead of redirecting it.
 	PendingHosts []ids.HostID `cbor:",omitempty"`
+	// Generation is the newest generation of Group that the caller knows.
+	Generation Generation `cbor:"20,keyasint,omitempty"`
+	// KnownFences, unless nil, makes a host that has further fences return those instead of a result.
+	KnownFences *fenceKnowledge `cbor:"21,keyasint,omitempty"`
 }
 
 func (q groupRequest) validateFields() error {
@@ -69,6 +73,8 @@ type response struct {
 	// Leader and Members are hints. Members is empty if the host has no replica and no tombstone.
 	Leader  ids.HostID   `cbor:",omitempty"`
 	Members []ids.HostID `cbor:",omitempty"`
+	// MissingFences, if set, is the only field.
+	MissingFences *fenceUpdate `cbor:"20,keyasint,omitempty"`
 
 	// tree is the state on which serveRequest runs a query.
 	tree *itemTree
@@ -97,8 +103,14 @@ func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupReq
 	if err := received.validateFields(); err != nil {
 		return response{Done: true, Error: wire.ConvertError(err)}, nil
 	}
+	if received.KnownFences != nil {
+		if update := n.fences.createUpdate(*received.KnownFences); update != nil {
+			return response{MissingFences: update}, nil
+		}
+	}
 	now := time.Now()
 	result, err := callOnLoop(ctx, n, func(respond func(response)) {
+		n.addFence(fence{received.Group, received.Generation})
 		r := n.replicas[received.Group]
 		if r == nil || !r.isActive() || len(r.requests) >= maxRequestCount {
 			respond(n.createRedirection(received.Group))

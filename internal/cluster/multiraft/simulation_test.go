@@ -98,14 +98,15 @@ func TestRandomFaultsPreserveLinearizability(t *testing.T) {
 	}
 }
 
-// Host 1 restarts from an old disk image. The group may become unavailable, because nothing
-// replaces that host, so only the history is checked.
+// Host 1 also restarts from old disk images, in fleets of three and of six hosts.
 func TestRandomRollbacksPreserveLinearizability(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, 3, seed, func(c *testCluster) { runRandomFaults(c, seed, true) })
+			for _, hostCount := range []int{3, 6} {
+				runCluster(t, hostCount, seed, func(c *testCluster) { runRandomFaults(c, seed, true) })
+			}
 		})
 	}
 }
@@ -155,12 +156,6 @@ func runRandomFaults(c *testCluster, seed uint64, hasRollbacks bool) {
 	time.Sleep(15 * time.Second)
 	cancel()
 	clients.Wait()
-	if hasRollbacks {
-		if len(history.operations) == 0 || !history.isLinearizable() {
-			c.t.Fatalf("history with %d operations is empty or not linearizable", len(history.operations))
-		}
-		return
-	}
 	voters := random.Perm(len(c.hosts))
 	c.setMembers(0, voters[:3]...)
 	call := history.clock.Add(1)

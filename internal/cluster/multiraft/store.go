@@ -4,14 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
 )
@@ -20,20 +17,20 @@ import (
 // and values are wire-encoded unless noted.
 //
 //	h                  hostRecord
-//	q                  sequence number of the last synced batch (8 bytes)
-//	w HOST             []watermark witnessed of that peer
+//	f GROUP            Generation of a group that has been recovered
 //	t GROUP            tombstone
 //	g GROUP a          replicaRecord
 //	g GROUP e INDEX    log entry (protobuf); deleted in the batch that applies it
 //	g GROUP s KEY      value of the state machine (raw)
 const (
-	storeVersion = 1
+	storeVersion = 2
 
-	prefixHost       = 'h'
-	prefixSequence   = 'q'
-	prefixWatermarks = 'w'
-	prefixTombstone  = 't'
-	prefixGroup      = 'g'
+	prefixHost      = 'h'
+	prefixFence     = 'f'
+	prefixTombstone = 't'
+	prefixGroup     = 'g'
+	// Version 1 has keys with these prefixes. They are ignored, and deleted by bindCluster.
+	prefixVersion1Sequence, prefixVersion1Watermarks = 'q', 'w'
 
 	suffixReplica = 'a'
 	suffixEntry   = 'e'
@@ -45,9 +42,10 @@ const (
 type hostRecord struct {
 	Version int        `cbor:"1,keyasint" v1:"Version"`
 	Host    ids.HostID `cbor:"2,keyasint" v1:"Host"`
-	// Boots holds the final sequence number of every boot except the last one.
-	Boots      []watermark `cbor:"3,keyasint" v1:"Boots"`
-	RolledBack bool        `cbor:"4,keyasint" v1:"RolledBack"`
+	// Boots and RolledBack occur only in version 1, and are ignored.
+	Boots      [][2]uint64 `cbor:"3,keyasint,omitempty" v1:"Boots"`
+	RolledBack bool        `cbor:"4,keyasint,omitempty" v1:"RolledBack"`
+	Cluster    string      `cbor:"5,keyasint,omitempty"`
 }
 
 type replicaRecord struct {
@@ -74,8 +72,7 @@ type storedReplica struct {
 }
 
 type storeContents struct {
-	sequence   uint64
-	watermarks map[ids.HostID][]watermark
+	fences     map[ids.GroupID]Generation
 	tombstones map[ids.GroupID]tombstone
 	replicas   map[ids.GroupID]*storedReplica
 }
@@ -97,7 +94,6 @@ func encodeStateKey(group ids.GroupID, key string) []byte {
 type writeBatch struct {
 	batch    pebble.Batch
 	mustSync bool
-	sequence uint64
 	// callbacks run on the event loop after this batch and all earlier ones are written.
 	callbacks []func()
 }
@@ -105,8 +101,10 @@ type writeBatch struct {
 func (w *writeBatch) setValue(key, value []byte) { _ = w.batch.Set(key, value, nil) }
 func (w *writeBatch) deleteKey(key []byte)       { _ = w.batch.Delete(key, nil) }
 
+func (w *writeBatch) deleteRange(start, end []byte) { _ = w.batch.DeleteRange(start, end, nil) }
+
 func (w *writeBatch) deleteReplica(group ids.GroupID) {
-	_ = w.batch.DeleteRange(encodeGroupKey(prefixGroup, group), encodeGroupKey(prefixGroup, group, 0xff), nil)
+	w.deleteRange(encodeGroupKey(prefixGroup, group), encodeGroupKey(prefixGroup, group, 0xff))
 	w.mustSync = true
 }
 
@@ -129,84 +127,9 @@ func (w *writeBatch) setHostRecord(record hostRecord) {
 	w.mustSync = true
 }
 
-type store struct {
-	db   *pebble.DB
-	host hostRecord
-}
-
-// openStore opens the store in directory, and creates it with a new HostID if there is none.
-func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error) {
-	if fs == nil {
-		fs = vfs.Default
-	}
-	path := fs.PathJoin(directory, "raft")
-	if err := durable.CreateDirectory(fs, path); err != nil {
-		return nil, fmt.Errorf("create consensus store %s: %w", path, err)
-	}
-	// The store is read only at startup, so it needs almost no block cache.
-	options := &pebble.Options{
-		FS:                 fs,
-		CacheSize:          1 << 20,
-		MemTableSize:       1 << 20,
-		MaxOpenFiles:       64,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             libraryLogger{logger},
-	}
-	// The default scheduler wakes every 100 ms to see whether more concurrent compactions are allowed.
-	// Here the limit is always one, and the end of each compaction starts the next.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	db, err := pebble.Open(path, options)
-	if err != nil {
-		return nil, fmt.Errorf("open consensus store %s: %w", path, err)
-	}
-	s := &store{db: db}
-	if err := s.loadHostRecord(); err != nil {
-		return nil, errors.Join(fmt.Errorf("consensus store %s: %w", path, err), db.Close())
-	}
-	return s, nil
-}
-
-func (s *store) loadHostRecord() error {
-	value, closer, err := s.db.Get([]byte{prefixHost})
-	if errors.Is(err, pebble.ErrNotFound) {
-		s.host = hostRecord{Version: storeVersion, Host: ids.New[ids.HostID]()}
-		return s.saveHostRecord()
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	if s.host, err = wire.Decode[hostRecord](value); err != nil {
-		return err
-	}
-	if s.host.Version != storeVersion {
-		return fmt.Errorf("format version is %d, expected %d", s.host.Version, storeVersion)
-	}
-	return nil
-}
-
-func (s *store) saveHostRecord() error {
-	var w writeBatch
-	w.setHostRecord(s.host)
-	return s.commitBatch(&w)
-}
-
-// commitBatch writes w. After an error the store must not be written again.
-func (s *store) commitBatch(w *writeBatch) (err error) {
-	defer func() {
-		// Pebble reports a failed commit through Logger.Fatalf, which panics.
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("write to consensus store: %v", cause)
-		}
-	}()
-	if w.batch.Empty() {
-		return nil
-	}
-	return s.db.Apply(&w.batch, &pebble.WriteOptions{Sync: w.mustSync})
-}
-
 func (s *store) loadContents() (*storeContents, error) {
 	contents := &storeContents{
-		watermarks: map[ids.HostID][]watermark{},
+		fences:     map[ids.GroupID]Generation{},
 		tombstones: map[ids.GroupID]tombstone{},
 		replicas:   map[ids.GroupID]*storedReplica{},
 	}
@@ -234,10 +157,9 @@ func (c *storeContents) addRecord(key, value []byte) (err error) {
 	}
 	switch {
 	case len(key) == 1 && key[0] == prefixHost:
-	case len(key) == 1 && key[0] == prefixSequence && len(value) == 8:
-		c.sequence = binary.BigEndian.Uint64(value)
-	case len(key) == 9 && key[0] == prefixWatermarks:
-		c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))], err = wire.Decode[[]watermark](value)
+	case len(key) > 0 && (key[0] == prefixVersion1Sequence || key[0] == prefixVersion1Watermarks):
+	case len(key) == groupKeyLength && key[0] == prefixFence:
+		c.fences[group], err = wire.Decode[Generation](value)
 	case len(key) == groupKeyLength && key[0] == prefixTombstone:
 		c.tombstones[group], err = wire.Decode[tombstone](value)
 	case len(key) > groupKeyLength && key[0] == prefixGroup:
@@ -273,36 +195,4 @@ func (c *storeContents) addReplicaRecord(group ids.GroupID, suffix, value []byte
 		return nil
 	}
 	return fmt.Errorf("group %s has no replica record or an unknown record type", group)
-}
-
-// LoadHostID returns the HostID that is stored in directory, and creates one if there is none.
-// The directory must not be open.
-func LoadHostID(fs vfs.FS, directory string) (ids.HostID, error) {
-	s, err := openStore(fs, directory, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return 0, err
-	}
-	return s.host.Host, s.db.Close()
-}
-
-// Bootstrap creates empty groups whose only voter is the host of directory, which must not be
-// open. It skips groups for which the host has a replica or a tombstone.
-func Bootstrap(fs vfs.FS, directory string, groups []ids.GroupID) (err error) {
-	s, err := openStore(fs, directory, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.db.Close()) }()
-	contents, err := s.loadContents()
-	if err != nil {
-		return err
-	}
-	var w writeBatch
-	initial := newInitialSnapshot([]ids.HostID{s.host.Host}, nil)
-	for _, group := range groups {
-		if _, removed := contents.tombstones[group]; !removed && contents.replicas[group] == nil {
-			w.replaceReplica(group, initial.newReplicaRecord(initial.Config.Members[0].ID), nil)
-		}
-	}
-	return s.commitBatch(&w)
 }

@@ -1,180 +1,171 @@
 package multiraft
 
 import (
-	"context"
-	"encoding/binary"
-	"fmt"
 	"slices"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
-	"evac/internal/network/linksched"
-	"evac/internal/network/transport"
 )
+
+// verificationRound is a step of the restart rule, which the package comment states.
+type verificationRound uint8
 
 const (
-	// staleBootTimeout exceeds the time for which batches of an ended boot can still arrive.
-	staleBootTimeout = 10 * time.Second
-	// maxWatermarkCount limits the unconfirmed boots that are stored per peer.
-	maxWatermarkCount = 16
+	roundReadTerms verificationRound = iota
+	roundConfirmTerm
+	roundFenceTerm
 )
 
-// bootID identifies one call of Open. It is random, because a counter repeats after a rollback.
-type bootID uint64
-
-// watermark states that a host had synced the batch with this sequence number in this boot.
-type watermark struct {
-	_        struct{} `cbor:",toarray"`
-	Boot     bootID
-	Sequence uint64
-}
-
-func findWatermark(watermarks []watermark, boot bootID) int {
-	return slices.IndexFunc(watermarks, func(w watermark) bool { return w.Boot == boot })
-}
-
-var witnessMethod = transport.Method[struct{}, []watermark]{Name: "multiraft.get-witnessed", Class: linksched.ClassControl}
-
-// HasRestarted reports whether the store records an earlier boot.
-func (n *Node) HasRestarted() bool { return len(n.store.host.Boots) > 1 }
-
-// CheckRollback compares the local history with what host has witnessed, as each batch from host
-// does. It returns nil once that is done; a rollback then fails the node with ErrRolledBack.
-func (n *Node) CheckRollback(ctx context.Context, host ids.HostID) error {
-	witnessed, err := witnessMethod.Call(ctx, n.config.Transport, host, struct{}{})
-	if err != nil {
-		return fmt.Errorf("read the sequence numbers that host %s has witnessed: %w", host, err)
-	}
-	_, err = callOnLoop(ctx, n, func(respond func(bool)) { respond(!n.rolledBack && n.checkWitnessed(host, witnessed)) })
-	return err
-}
-
-func (n *Node) serveWitnessed(ctx context.Context, from ids.HostID, _ struct{}) ([]watermark, error) {
-	return callOnLoop(ctx, n, func(respond func([]watermark)) { respond(slices.Clone(n.getPeer(from).watermarks)) })
-}
-
-// checkWitnessed stops the node and returns false if watermarks prove a rollback.
-func (n *Node) checkWitnessed(from ids.HostID, watermarks []watermark) bool {
-	p := n.getPeer(from)
-	p.confirmedBoots = nil
-	for _, witnessed := range watermarks {
-		if witnessed.Boot == n.durable.Boot {
-			continue
-		}
-		history := n.store.host.Boots
-		if index := findWatermark(history, witnessed.Boot); index >= 0 && witnessed.Sequence <= history[index].Sequence {
-			p.confirmedBoots = append(p.confirmedBoots, witnessed.Boot)
-			continue
-		}
-		n.stopAfterRollback(fmt.Errorf("host %s witnessed sequence number %d of boot %016x: %w",
-			from, witnessed.Sequence, uint64(witnessed.Boot), ErrRolledBack))
-		return false
-	}
-	return true
-}
-
-// stopAfterRollback disables all replicas at once, and fails the node when the finding is durable.
-func (n *Node) stopAfterRollback(cause error) {
-	n.rolledBack = true
-	for _, r := range n.replicas {
-		r.deactivateReplica()
-	}
-	clear(n.outbox)
-	record := n.store.host
-	record.RolledBack = true
-	n.pending.setHostRecord(record)
-	n.runAfterWrite(func() { n.reportFailure(cause) })
-}
-
-// recordSender queues the write of the sender's watermark ahead of the effects of its batch. It
-// returns false for a batch from a boot that has already been reported on.
-func (n *Node) recordSender(from ids.HostID, batch *messageBatch) bool {
-	p, sender, now := n.getPeer(from), batch.Sender, time.Now()
-	if sender.Boot == p.previousBoot && now.Sub(p.bootChangeTime) < staleBootTimeout {
-		return false
-	}
-	p.lastBatchTime = now
-	if sender.Boot != p.boot {
-		p.previousBoot, p.boot, p.bootChangeTime = p.boot, sender.Boot, now
-		n.handlePeerRestart(from, p)
-	}
-	updated := slices.DeleteFunc(slices.Clone(p.watermarks), func(w watermark) bool {
-		return w.Boot != sender.Boot && slices.Contains(batch.Confirmed, w.Boot)
-	})
-	if index := findWatermark(updated, sender.Boot); index >= 0 {
-		updated[index].Sequence = max(updated[index].Sequence, sender.Sequence)
-	} else if len(updated) < maxWatermarkCount {
-		updated = append(updated, sender)
-	} else {
-		updated[len(updated)-1] = sender
-	}
-	if !slices.Equal(updated, p.watermarks) {
-		p.watermarks = updated
-		n.pending.setValue(binary.BigEndian.AppendUint64([]byte{prefixWatermarks}, uint64(from)), wire.Encode(updated))
-	}
-	return true
-}
-
 // verification is the progress of a replica that may have existed in an earlier boot. It is
-// discarded when the replica is verified and its log has reached every reported position.
+// discarded when the replica is verified and supports its own log.
 type verification struct {
-	requiredHosts []ids.HostID
-	lastPositions map[ids.HostID]logPosition
+	round verificationRound
+	// term is what reporters must have synced: 0, then the highest term M, then M+1.
+	term uint64
+	// reports holds the latest answer of each host to a request of the current boot.
+	reports map[ids.HostID]*report
+	// isRequested holds the hosts that were asked for term since the last retry. It is nil until
+	// the wake queue releases the first requests.
+	isRequested map[ids.HostID]bool
+	tickCount   int
 }
 
-func (r *replica) beginVerification() {
-	r.verification = &verification{
-		requiredHosts: appendMissing(r.storage.Config.listHosts(member.isVoter), r.listPendingVoters()...),
-		lastPositions: map[ids.HostID]logPosition{r.node.host: {}},
-	}
-	r.completeVerification()
+// verifyRequest is the payload of kindVerify.
+type verifyRequest struct {
+	// Term is the lowest term that the recipient syncs before it reports.
+	Term uint64 `cbor:"1,keyasint,omitempty"`
+	// IsActive is true if the sender participates already, and only refreshes its reports.
+	IsActive bool `cbor:"2,keyasint,omitempty"`
 }
 
-// recordReport takes a report that was created after the sender had seen the current boot.
-func (r *replica) recordReport(from ids.HostID, received *report) {
+// advanceVerification completes every round that has enough reports, and requests the missing ones.
+func (r *replica) advanceVerification() {
 	v := r.verification
-	if v == nil || !slices.Contains(v.requiredHosts, from) {
+	if v == nil || !r.isRunning() {
 		return
 	}
-	if v.lastPositions[from] = received.Last; received.IsLearner {
-		v.lastPositions[from] = logPosition{}
-	}
-	if r.verified {
-		return
-	}
-	knownCount := len(v.requiredHosts)
-	if received.Config != nil && received.Config.Position.Index > r.storage.Config.Position.Index {
-		v.requiredHosts = appendMissing(v.requiredHosts, received.Config.listHosts(member.isVoter)...)
-	}
-	if r.storage.getLastPosition().isBefore(received.Last) {
-		v.requiredHosts = appendMissing(v.requiredHosts, received.PendingVoters...)
-	}
-	for _, host := range v.requiredHosts[knownCount:] {
-		r.sendEnvelope(member{Host: host}, kindVerify, nil)
-	}
-	r.completeVerification()
-}
-
-func (r *replica) completeVerification() {
-	for _, host := range r.verification.requiredHosts {
-		if _, reported := r.verification.lastPositions[host]; !reported {
-			return
+	hasSyncedTerm := func(received *report) bool { return received.Term >= v.term }
+	if v.round == roundReadTerms && r.hasEnoughReports(hasSyncedTerm) {
+		highestTerm := r.storage.replicaRecord.Term
+		for _, received := range v.reports {
+			highestTerm = max(highestTerm, received.Term)
 		}
+		v.beginRound(roundConfirmTerm, highestTerm)
+		r.raiseTerm(highestTerm)
 	}
-	r.verified = true
-	r.markDirty()
-	if r.isActive() {
-		r.probeMembers()
+	if v.round == roundConfirmTerm && r.hasEnoughReports(hasSyncedTerm) {
+		v.beginRound(roundFenceTerm, v.term+1)
+	}
+	if v.round == roundFenceTerm && !r.verified && r.hasEnoughReports(hasSyncedTerm) {
+		// Raft releases votes and acknowledgements only after the term is synced.
+		r.raiseTerm(v.term)
+		r.verified, r.abstentionTerm = true, v.term
+		r.sendProbes(r.storage.Config.listAllHosts())
 		r.scheduleCampaign(rejoinDelayTicks)
 	}
+	if r.verified && r.canSupportCandidate(r.storage.getLastPosition()) {
+		r.verification = nil
+	} else if v.isRequested != nil {
+		for _, config := range r.listVerifyingConfigurations() {
+			r.requestReports(config.listAllHosts())
+		}
+	}
 }
 
-// canSupportCandidate reports whether a log that ends at last has reached every reported position.
-func (r *replica) canSupportCandidate(last logPosition) bool {
-	if r.verification != nil {
-		for _, reported := range r.verification.lastPositions {
-			if last.isBefore(reported) {
+func (v *verification) beginRound(round verificationRound, term uint64) {
+	v.round, v.term = round, term
+	clear(v.isRequested)
+}
+
+// countTick reports whether the requests are due to be repeated. The first answers to a restarted
+// host are lost if the peers still use their old connections, so the first retries are early.
+func (v *verification) countTick() bool {
+	if v == nil || v.isRequested == nil {
+		return false
+	}
+	v.tickCount++
+	return v.tickCount%probeIntervalTicks == 0 || v.tickCount < probeIntervalTicks && v.tickCount%rejoinDelayTicks == 0
+}
+
+// requestReports asks those of hosts that have not been asked since the last retry.
+func (r *replica) requestReports(hosts []ids.HostID) {
+	v := r.verification
+	for _, host := range hosts {
+		if !v.isRequested[host] {
+			v.isRequested[host] = true
+			payload := wire.Encode(verifyRequest{Term: v.term, IsActive: r.verified})
+			// In a group of two, r is part of the majority that must have synced M before M+1 is sent.
+			r.node.runAfterWrite(func() { r.sendEnvelope(member{Host: host}, kindVerify, payload) })
+		}
+	}
+}
+
+// recordReport takes the answer to a request of the current boot.
+func (r *replica) recordReport(from ids.HostID, received *report) {
+	v := r.verification
+	if v == nil {
+		return
+	}
+	if previous := v.reports[from]; previous == nil || received.Term >= min(previous.Term, v.term) {
+		v.reports[from] = received
+	}
+	// A voter that missed the creation cannot sync a term until it has a replica.
+	for _, m := range r.storage.Config.Members {
+		if m.Host == from && m.isVoter() && received.ReplicaID < m.ID && received.Config == nil {
+			r.sendSeed(m)
+		}
+	}
+}
+
+// getHighestCommitted returns the last position that r or a reporter has applied.
+func (r *replica) getHighestCommitted() logPosition {
+	highest := r.storage.Applied
+	for _, received := range r.verification.reports {
+		if highest.isBefore(received.Applied) {
+			highest = received.Applied
+		}
+	}
+	return highest
+}
+
+// listVerifyingConfigurations returns the newest committed configuration, and every later one in
+// the log of r or of a reporter.
+func (r *replica) listVerifyingConfigurations() []configuration {
+	committed, pending := r.storage.Config, r.listPendingConfigurations()
+	for _, received := range r.verification.reports {
+		if received.Config != nil && received.Config.Position.Index > committed.Position.Index {
+			committed = *received.Config
+		}
+		if !received.IsLearner {
+			pending = append(pending, received.Pending...)
+		}
+	}
+	// An entry that is not after a committed position is either applied or overwritten.
+	highest := r.getHighestCommitted()
+	pending = slices.DeleteFunc(pending, func(config configuration) bool { return !highest.isBefore(config.Position) })
+	return append(pending, committed)
+}
+
+// hasEnoughReports reports whether, in each half of each verifying configuration, the other voters
+// whose reports satisfy isAccepted are a majority by themselves, or else are all other voters.
+//
+// The later replica of a host answers for the one that it has replaced, whose term it has kept.
+func (r *replica) hasEnoughReports(isAccepted func(*report) bool) bool {
+	for _, config := range r.listVerifyingConfigurations() {
+		for _, isInHalf := range []func(member) bool{member.isOldVoter, member.isNewVoter} {
+			voterCount, acceptedCount, missingCount := 0, 0, 0
+			for _, m := range config.Members {
+				if !isInHalf(m) {
+					continue
+				}
+				voterCount++
+				if received := r.verification.reports[m.Host]; received != nil && received.ReplicaID >= m.ID && isAccepted(received) {
+					acceptedCount++
+				} else if m.Host != r.node.host {
+					missingCount++
+				}
+			}
+			if acceptedCount <= voterCount/2 && missingCount > 0 {
 				return false
 			}
 		}
@@ -182,50 +173,47 @@ func (r *replica) canSupportCandidate(last logPosition) bool {
 	return true
 }
 
-// probeMembers requests reports, which verify r or tell it of its removal.
-func (r *replica) probeMembers() {
-	kind, hosts := kindProbe, r.storage.Config.listAllHosts()
-	if !r.isActive() {
-		kind = kindVerify
-	}
-	if r.verification != nil {
-		hosts = appendMissing(hosts, r.verification.requiredHosts...)
-	}
-	// All members may have been replaced, and their tombstones lost, while this host was down.
-	if r.leaderID == 0 && r.awakeTicks >= 2*probeIntervalTicks {
-		hosts = appendMissing(hosts, r.node.hints.listHosts(r.group)...)
-	}
-	for _, host := range hosts {
-		r.sendEnvelope(member{Host: host}, kind, nil)
-	}
+// canSupportCandidate reports whether a log that ends at last has reached enough reported positions,
+// and every position that a reporter knows to be committed.
+func (r *replica) canSupportCandidate(last logPosition) bool {
+	v := r.verification
+	return v == nil || !last.isBefore(r.getHighestCommitted()) && r.hasEnoughReports(func(received *report) bool {
+		return received.Term >= v.term && (received.IsLearner || !last.isBefore(received.Last))
+	})
 }
 
-// createReport describes the local replica or tombstone of group to a replica that has the
-// configuration with index knownConfigIndex.
-func (n *Node) createReport(group ids.GroupID, knownConfigIndex uint64) report {
-	removed := n.tombstones[group]
-	created, config := report{Destroyed: removed.Destroyed}, removed.Config
-	if r := n.replicas[group]; r != nil {
-		config = r.storage.Config
-		created.Last, created.PendingVoters = r.storage.getLastPosition(), r.listPendingVoters()
-		created.IsLearner = !r.isVoter() && r.storage.Applied.Index >= r.storage.Commit
+// answerVerification syncs the requested term, and then reports to the given boot of host.
+func (n *Node) answerVerification(host ids.HostID, boot bootID, e *envelope) {
+	reporter, syncedTerm := n.replicas[e.Group], uint64(0)
+	if reporter != nil {
+		reporter.runGuarded(func() { syncedTerm = reporter.handleVerifyRequest(e) })
 	}
-	if config.Position.Index > knownConfigIndex {
-		created.Config = &config
-	}
-	return created
-}
-
-func (n *Node) replyWithReport(host ids.HostID, e *envelope) {
-	n.queueReply(host, e, kindReport, wire.Encode(n.createReport(e.Group, e.ConfigIndex)))
-}
-
-func (r *replica) listPendingVoters() []ids.HostID {
-	var hosts []ids.HostID
-	for _, entry := range r.storage.getUnappliedEntries() {
-		if config, err := decodeConfigurationEntry(entry); err == nil {
-			hosts = appendMissing(hosts, config.listHosts(member.isVoter)...)
+	n.runAfterWrite(func() {
+		answer := n.createReport(e.Group, e.ConfigIndex)
+		if answer.Boot = boot; n.replicas[e.Group] == reporter {
+			answer.Term = syncedTerm
+		} else {
+			answer.ReplicaID = 0
 		}
+		n.queueReply(host, e, kindReport, wire.Encode(answer))
+	})
+}
+
+// handleVerifyRequest returns the term that r has after the pending write.
+func (r *replica) handleVerifyRequest(e *envelope) uint64 {
+	r.processReady()
+	request, config := e.verifyRequest, r.storage.Config
+	if _, isMember := config.findMember(e.From); isMember && r.isLeader() && !request.IsActive {
+		// Heartbeats to a restarted host can be lost with the old connection, so the leader cannot
+		// rely on kindInactive.
+		r.markInactive(e.From)
 	}
-	return hosts
+	if !config.hasRemoved(e.From) && r.raiseTerm(request.Term) && r.isActive() {
+		r.scheduleCampaign(rejoinDelayTicks)
+	}
+	// The leader that this term deposes has the longest log, and nobody has a reason to replace it.
+	if term := r.storage.replicaRecord.Term; r.lastLedTerm != 0 && term == r.lastLedTerm+1 && term == request.Term {
+		r.startCampaign()
+	}
+	return r.storage.replicaRecord.Term
 }

@@ -14,12 +14,13 @@ type GroupInfo struct {
 	Leader ids.HostID
 	// OutgoingVoters is the complete old voter set during a joint configuration, and empty otherwise.
 	Voters, OutgoingVoters, Learners []ids.HostID
-	// ConfigIndex increases with every change of the members.
+	// ConfigIndex increases with every change of the members or the generation.
 	ConfigIndex uint64
+	Generation  Generation
 	IsLeader    bool
-	// Settled is true if the replica is a verified voter that has applied every non-empty entry
-	// that it has appended. It turns false, and the OnChange callbacks have returned, before an
-	// append is acknowledged or counted.
+	// Settled is true if the replica is a voter that has caught up since its start, and has applied every
+	// non-empty entry that it has appended. It turns false, and the OnChange callbacks have returned,
+	// before an append is acknowledged or counted.
 	Settled bool
 	// Unverified is set only on the leader. It lists members that are alive but do not participate.
 	// SetMembers gives them new replicas.
@@ -85,7 +86,7 @@ func (r *replica) createInfo() GroupInfo {
 	config := r.storage.Config
 	info := GroupInfo{
 		Group: r.group, Leader: r.getLeaderHost(), ConfigIndex: config.Position.Index, IsLeader: r.isLeader(), Settled: r.isSettled(),
-		Voters: config.listHosts(member.isNewVoter), Learners: config.listHosts(member.isLearner),
+		Voters: config.listHosts(member.isNewVoter), Learners: config.listHosts(member.isLearner), Generation: GetGeneration(r.id),
 	}
 	if config.isJoint() {
 		info.OutgoingVoters = config.listHosts(member.isOldVoter)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -69,18 +68,12 @@ func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vm
 
 func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	status := r.Liveness.GetStatus(record.Owner.Host)
-	var quorumTime time.Time
-	if status.Suspect || status.Failed {
-		var err error
-		if quorumTime, err = r.confirmQuorum(ctx, record.ID, status.Silence); err != nil {
-			return err
-		}
-	}
 	if status.Failed {
-		// Voters that were cut off themselves have lost a healthy owner too. They get time to hear
-		// from it once they are connected again. After a crash that time has passed already.
-		if err := workqueue.Sleep(ctx, liveness.SuspectTimeout-time.Since(quorumTime)); err != nil || !r.Liveness.GetStatus(record.Owner.Host).Failed {
-			return err
+		// Voters that were cut off themselves have lost a healthy owner too, and give it the whole
+		// timeout once they are connected again. After a crash that time has passed already.
+		if remaining := liveness.FailureTimeout - r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters); remaining > 0 {
+			r.scheduleOwnershipCheck(record.ID, remaining)
+			return nil
 		}
 		cause := vmrecord.CauseHostFailure
 		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
@@ -108,19 +101,14 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 	return err
 }
 
-// confirmQuorum returns the first time, within the owner's silence, at which this host reached a
-// majority of the VM group as its leader.
-func (r *Reconciler) confirmQuorum(ctx context.Context, vm ids.VMID, silence time.Duration) (quorumTime time.Time, err error) {
-	r.withState(vm, func(state *vmState) { quorumTime = state.quorumTime })
-	if time.Since(quorumTime) < silence {
-		return quorumTime, nil
-	}
-	if _, err := r.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM)); err != nil {
-		return quorumTime, err
-	}
-	quorumTime = time.Now()
-	r.withState(vm, func(state *vmState) { state.quorumTime = quorumTime })
-	return quorumTime, nil
+// scheduleOwnershipCheck replaces any earlier schedule of the VM.
+func (r *Reconciler) scheduleOwnershipCheck(vm ids.VMID, delay time.Duration) {
+	r.withState(vm, func(state *vmState) {
+		if state.ownershipTimer != nil {
+			state.ownershipTimer.Stop()
+		}
+		state.ownershipTimer = time.AfterFunc(delay, func() { r.ownershipQueue.Add(vm) })
+	})
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {

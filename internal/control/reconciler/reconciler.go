@@ -65,9 +65,9 @@ type vmState struct {
 	publishDeadline time.Time
 	// needsAudit requests a comparison of published with the catalog.
 	needsAudit bool
-	// quorumTime caches the result of confirmQuorum.
-	quorumTime time.Time
-	suspension suspension
+	// ownershipTimer is nil until scheduleOwnershipCheck is called.
+	ownershipTimer *time.Timer
+	suspension     suspension
 }
 
 // Reconciler runs until it is closed.
@@ -80,7 +80,9 @@ type Reconciler struct {
 
 	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
-	witnessQueue                                                           *workqueue.Queue[ids.HostID]
+	fenceQueue                                                             *workqueue.Queue[struct{}]
+	// mergedFenceDigests is accessed only by the handler of fenceQueue.
+	mergedFenceDigests map[uint64]bool
 
 	mu  sync.Mutex
 	vms map[ids.VMID]*vmState
@@ -88,8 +90,6 @@ type Reconciler struct {
 	shardWatches [catalog.ShardCount]map[ids.HostID]func()
 	// pendingSince holds when this host first saw each catalog entry that is being created.
 	pendingSince [catalog.ShardCount]map[ids.VMID]time.Time
-	// witnesses holds the hosts that are in witnessQueue or have answered.
-	witnesses map[ids.HostID]bool
 }
 
 // Start reconciles every local group now, and then as things change.
@@ -97,7 +97,7 @@ func Start(config Config) *Reconciler {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reconciler{
 		Config: config, cancel: cancel, fleetChanged: make(chan struct{}, 1),
-		vms: map[ids.VMID]*vmState{}, witnesses: map[ids.HostID]bool{},
+		vms: map[ids.VMID]*vmState{},
 	}
 	r.watchQueue = newQueue(r, "watch", r.updateWatches)
 	r.ownershipQueue = newQueue(r, "ownership", r.reconcileOwnership)
@@ -106,7 +106,7 @@ func Start(config Config) *Reconciler {
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
-	r.witnessQueue = newQueue(r, "witness", r.queryWitness)
+	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
 	}
@@ -131,7 +131,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.witnessQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.fenceQueue} {
 		queue.Close()
 	}
 }
@@ -143,7 +143,7 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 	resync := time.NewTicker(supervisor.SyncInterval)
 	defer resync.Stop()
 	for {
-		r.enqueueWitnesses()
+		r.fenceQueue.Add(struct{}{})
 		for _, info := range r.Groups.ListLocalGroups() {
 			if info.Group.Kind != ids.KindDisk {
 				r.enqueueGroup(info.Group)
@@ -157,6 +157,8 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 			}
 			r.mu.Unlock()
 			r.resolveOrphans(ctx)
+		case <-r.Groups.GetFenceSignal():
+			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 		case <-r.fleetChanged:
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 		case <-ctx.Done():
@@ -210,7 +212,7 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	}
 	state.suspension.observeAddress(address, time.Now())
 	if !info.IsLeader {
-		state.syncedVoters, state.published, state.quorumTime = nil, "", time.Time{}
+		state.syncedVoters, state.published = nil, ""
 		state.publishedRevision, state.publishDeadline = record.Revision, time.Time{}
 	}
 	state.watches = r.replaceWatches(state.watches, hosts)

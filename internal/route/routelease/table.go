@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 )
 
 const (
@@ -44,6 +45,8 @@ type routeState struct {
 	// leaseStart never decreases. It is zero until the first majority.
 	leaseStart time.Time
 	vouches    map[ids.HostID]*vouch
+	// generation is the newest one seen in a vouch. The vouches of others have no effect.
+	generation multiraft.Generation
 	// lastUse is the Table.lastTick of the latest vouch or observation.
 	lastUse time.Time
 }
@@ -195,7 +198,11 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		route := t.ensureRouteLocked(updated.VM)
 		route.vouches[host] = &updated
 		agent.routes[updated.VM] = route
-		route.Address = updated.Address
+		generation := multiraft.GetGeneration(updated.ConfigIndex)
+		if generation < route.generation {
+			continue
+		}
+		route.Address, route.generation = updated.Address, generation
 		// Applied state is committed, so one vouch suffices to raise the epoch.
 		if updated.Epoch > route.Epoch || (updated.Epoch == route.Epoch && updated.Owner == 0) {
 			route.Owner, route.Epoch = updated.Owner, updated.Epoch
@@ -235,7 +242,7 @@ func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
 			start = outgoing
 		}
 	}
-	if !start.After(route.leaseStart) {
+	if !start.After(route.leaseStart) || multiraft.GetGeneration(reference.ConfigIndex) < route.generation {
 		return
 	}
 	route.leaseStart = start

@@ -179,3 +179,14 @@ func BenchmarkHeartbeatRound(b *testing.B) {
 		}
 	}
 }
+
+func TestOlderGenerationNeitherRenewsLeaseNorRaisesEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTable()
+		applyVouch(table, newTestVouch(5, 1<<52, []ids.HostID{4, 5}, nil), 4)
+		applyVouch(table, newTestVouch(9, 1, []ids.HostID{1, 2, 3}, nil), 1, 2, 3)
+		expectVerdict(t, table, 5, VerdictNoLease)
+		applyVouch(table, newTestVouch(5, 1<<52, []ids.HostID{4, 5}, nil), 5)
+		expectVerdict(t, table, 5, VerdictAccepted)
+	})
+}

@@ -185,7 +185,7 @@ func TestPowerLossDuringFreezeOfAnotherReplicaLosesNoWrite(t *testing.T) {
 }
 
 // A restored old data directory made a member panic in https://github.com/etcd-io/etcd/issues/13509.
-func TestRolledBackOwnerRejoinsAsNewHost(t *testing.T) {
+func TestRolledBackOwnerCatchesUpUnderItsID(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		host := getVMHosts(c, subjectVM).leader
@@ -196,8 +196,8 @@ func TestRolledBackOwnerRejoinsAsNewHost(t *testing.T) {
 		host.ReplaceData(backup)
 		restoreCluster(c)
 		requireBootCount(c, subjectVM, 1)
-		if host.GetID() == formerID {
-			t.Errorf("%s still has ID %s", host.Name, formerID)
+		if host.GetID() != formerID {
+			t.Errorf("%s has ID %s, expected %s", host.Name, host.GetID(), formerID)
 		}
 	})
 }

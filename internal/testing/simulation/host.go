@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -247,7 +246,7 @@ func (h *Host) startProcessLocked() error {
 	return nil
 }
 
-// waitUntilStopped handles a rollback as agent.Run does: the host rejoins with empty data.
+// waitUntilStopped crashes a host whose consensus node fails, as agent.Run would exit.
 func (p *process) waitUntilStopped() {
 	select {
 	case <-p.ctx.Done():
@@ -260,12 +259,8 @@ func (p *process) waitUntilStopped() {
 	if h.process.Load() != p {
 		return
 	}
-	if err := p.node.Groups.Err(); !errors.Is(err, multiraft.ErrRolledBack) {
-		p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, err)
-	}
+	p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, p.node.Groups.Err())
 	h.crashLocked()
-	h.fs = vfs.NewCrashableMem()
-	h.startLocked()
 }
 
 // observeFileOperation reports the steps of a host's storage and stalls its syncs.

@@ -117,13 +117,12 @@ func TestGroupsThatMissedPurgeOfAbandonedCreationAreRemoved(t *testing.T) {
 	}
 }
 
-// The witnesses share no group with the host any more. If the host learned of its rollback from a
-// later message, it would erase replicas that it had been given meanwhile, probably during the next fault.
-func TestRollbackIsDetectedAsSoonAsWitnessIsReachable(t *testing.T) {
+// The host has the replicas of a deleted VM again, and none of the tombstones.
+func TestRolledBackHostDoesNotReviveDeletedVM(t *testing.T) {
 	runClusterWithSeparateCatalog(t, func(_ *testing.T, c *Cluster) {
-		host := c.ListHosts()[5]
-		backup, formerID := host.CopyData(), host.GetID()
 		createVMs(c, 1)
+		host := getVMHosts(c, subjectVM).leader
+		backup := host.CopyData()
 		c.RequireNoError(host.DeleteVM(subjectVM))
 		c.WaitUntilConverged()
 		time.Sleep(time.Minute) // The notices of the removal end.
@@ -131,14 +130,7 @@ func TestRollbackIsDetectedAsSoonAsWitnessIsReachable(t *testing.T) {
 		host.Start()
 		host.Isolate()
 		time.Sleep(time.Minute)
-		c.Heal()
-		c.WaitUntil(restartLimit, func() error {
-			if host.GetID() == formerID {
-				return fmt.Errorf("%s still has ID %s", host.Name, formerID)
-			}
-			return nil
-		})
-		c.WaitUntilConverged()
+		restoreCluster(c)
 	})
 }
 

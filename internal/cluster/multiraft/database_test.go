@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// These failures leave goroutines blocked on Pebble's mutexes, so the test cannot use virtual time.
+func TestStoreFailureReachesWriterAndCloseReturns(t *testing.T) {
+	t.Parallel()
+	for name, pathPart := range map[string]string{
+		"log write panics with the commit lock held": ".log",
+		"flush fails while writes wait for it":       ".sst",
+		"manifest write is fatal in the background":  "MANIFEST-",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isFailing atomic.Bool
+			files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, pathPart) {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))
+			s, err := openStore(files, testDirectory, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			isFailing.Store(true)
+			value := make([]byte, 4096)
+			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+				var w writeBatch
+				w.setValue([]byte(rand.Text()), value)
+				err = s.commitBatch(&w)
+			}
+			isFailing.Store(false)
+			if err == nil || !strings.Contains(err.Error(), errorfs.ErrInjected.Error()) {
+				t.Errorf("writes returned %v, expected the injected error", err)
+			}
+			start := time.Now()
+			if err := s.closeStore(); time.Since(start) > time.Minute {
+				t.Errorf("closeStore returned %v after %v", err, time.Since(start))
+			}
+		})
+	}
+}
