@@ -26,6 +26,8 @@ require (
 
 require golang.org/x/term v0.49.0
 
+require github.com/ulikunitz/xz v0.5.17
+
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect

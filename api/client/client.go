@@ -1,7 +1,11 @@
 // Package client is the Go client of the evac API.
 //
 // Any agent serves any request. The client keeps its connection to one agent and fails over to
-// the next when it cannot connect. It never resends a request that an agent may have received.
+// the next when it cannot connect, or when that agent cannot reach the cluster. It never resends a
+// change that an agent may have executed.
+//
+// Every change carries the ID and the revision or epoch of its VM, or the ID of its host. The client
+// reads those that the caller leaves out, so a call that has timed out cannot undo a later one.
 package client
 
 import (
@@ -10,26 +14,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"evac/api/evac/v1/evacv1connect"
 )
 
-const (
-	// connectTimeout limits the TCP and TLS handshakes with one server.
-	connectTimeout = 5 * time.Second
-	// failoverDelay is the time after which the next server is tried in parallel.
-	failoverDelay = 250 * time.Millisecond
-	// An HTTP/2 connection that is silent for pingInterval + pingTimeout is closed.
-	pingInterval     = time.Second
-	pingTimeout      = 3 * time.Second
-	maxResponseBytes = 256 << 20
-)
+const maxResponseBytes = 256 << 20
 
 // Config configures a Client.
 type Config struct {
@@ -44,10 +38,11 @@ type Config struct {
 type Client struct {
 	evacv1connect.EvacServiceClient
 
-	config          Config
-	tlsConfig       *tls.Config
-	httpTransport   *http.Transport
-	lastServerIndex atomic.Int64
+	config    Config
+	tlsConfig *tls.Config
+	route     atomic.Pointer[route]
+	// specOrigins maps a weak pointer to each spec that GetVM has returned to its specOrigin.
+	specOrigins sync.Map
 }
 
 // New validates config. The first request opens the connection.
@@ -71,89 +66,15 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, tlsConfig: &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: pool, ServerName: ServerName, NextProtos: []string{"h2", "http/1.1"},
 	}}
-	c.httpTransport = &http.Transport{
-		DialTLSContext:    c.dialAnyServer,
-		ForceAttemptHTTP2: true,
-		IdleConnTimeout:   time.Minute,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-	}
-	c.EvacServiceClient = evacv1connect.NewEvacServiceClient(
-		bearerClient{transport: c.httpTransport, token: config.Credentials.Token},
-		"https://"+ServerName, connect.WithReadMaxBytes(maxResponseBytes))
+	c.route.Store(c.newRoute(0))
+	c.EvacServiceClient = evacv1connect.NewEvacServiceClient(bearerClient{c}, "https://"+ServerName,
+		connect.WithReadMaxBytes(maxResponseBytes),
+		connect.WithInterceptors(streamInterceptor{c.retryCall, c}))
 	return c, nil
 }
 
 // Close closes the idle connections.
 func (c *Client) Close() error {
-	c.httpTransport.CloseIdleConnections()
+	c.route.Load().transport.CloseIdleConnections()
 	return nil
-}
-
-// dialAnyServer returns the first connection that completes its handshake. It starts with the
-// server that succeeded last and adds the next one after each failure or failoverDelay.
-func (c *Client) dialAnyServer(ctx context.Context, _, _ string) (net.Conn, error) {
-	type dialResult struct {
-		conn  net.Conn
-		index int
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan dialResult)
-	firstIndex, serverCount := int(c.lastServerIndex.Load()), len(c.config.Servers)
-	var failures []error
-	for startedCount := 0; len(failures) < serverCount; {
-		if startedCount < serverCount {
-			index := (firstIndex + startedCount) % serverCount
-			startedCount++
-			go func() {
-				conn, err := c.dialServer(ctx, c.config.Servers[index])
-				select {
-				case results <- dialResult{conn, index, err}:
-				case <-ctx.Done():
-					if err == nil {
-						conn.Close()
-					}
-				}
-			}()
-		}
-		select {
-		case result := <-results:
-			if result.err == nil {
-				c.lastServerIndex.Store(int64(result.index))
-				return result.conn, nil
-			}
-			failures = append(failures, fmt.Errorf("connect to %s: %w", c.config.Servers[result.index], result.err))
-		case <-time.After(failoverDelay):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return nil, errors.Join(failures...)
-}
-
-func (c *Client) dialServer(ctx context.Context, server string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := c.config.DialContext(ctx, "tcp", server)
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(socket, c.tlsConfig)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		socket.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-// bearerClient adds the token to each request and follows no redirects.
-type bearerClient struct {
-	transport http.RoundTripper
-	token     string
-}
-
-func (b bearerClient) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+b.token)
-	return b.transport.RoundTrip(request)
 }

@@ -224,6 +224,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		n.Metrics.Webhook = webhook.Start(*config.Webhook, config.Authority.GetClusterID(), catalogClient, logger)
 		n.cleanup.pushCloser(n.Metrics.Webhook.Close)
 	}
+	apiserver.ServeClock(t)
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Drivers: config.Drivers, Failpoints: config.Failpoints,

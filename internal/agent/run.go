@@ -23,6 +23,7 @@ import (
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
+	"evac/internal/operator/apiserver"
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/overlay"
@@ -181,6 +182,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 
 	server := newHTTPServer(node, authority, logger)
+	cleanup.pushCloser(apiserver.TrackConnections(server))
 	cleanup.pushFallible(server.Close)
 	failures, identityLoss := make(chan error, 1), make(chan error, 1)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()

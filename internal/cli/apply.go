@@ -51,7 +51,8 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
       options: {dirty_rate: 10MiB/s}
       state: running               # default; or stopped
 
-A change of memory, disk, driver or options replaces the VM.`,
+A change of memory, disk, driver or options replaces the VM. The old VM is deleted only after the new
+one has been allocated, so the hosts need room for both disks.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
 	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })
 	flags := command.Flags()
@@ -159,30 +160,32 @@ func countKeptChanges(changes []manifest.Change) int {
 	return len(changes)
 }
 
+// applyChange destroys a VM only at the revision with which the manifest was compared.
 func (s *session) applyChange(ctx context.Context, change manifest.Change) (err error) {
-	name, creation := change.Spec.Name, &evacv1.CreateVMRequest{Spec: change.Spec}
+	name, vmID, revision := change.Spec.Name, change.Existing.GetId(), change.Existing.GetRevision()
 	switch change.Action {
 	case manifest.ActionDelete:
-		_, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name})
-		return err
-	case manifest.ActionCreate:
-		_, err = s.CreateVM(ctx, creation)
-	case manifest.ActionReplace:
-		// The first attempt has the cluster validate the spec before anything is deleted.
-		if _, err = s.CreateVM(ctx, creation); connect.CodeOf(err) == connect.CodeAlreadyExists {
-			if _, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name}); err == nil {
-				_, err = s.CreateVM(ctx, creation)
-			}
+		if _, err = s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vmID, Revision: revision}); connect.CodeOf(err) == connect.CodeNotFound {
+			return nil
 		}
-	default:
-		_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec})
+		return err
+	case manifest.ActionReplace:
+		_, err = s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{Spec: change.Spec, Stopped: change.IsStopped, VmId: vmID, Revision: revision})
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+		fallthrough
+	case manifest.ActionCreate:
+		_, err = s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: change.Spec, Stopped: change.IsStopped})
+		return err
 	}
+	_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec, VmId: vmID})
 	switch {
 	case err != nil:
-	case change.IsStopped:
-		_, err = s.StopVM(ctx, &evacv1.StopVMRequest{Name: name})
+	case change.Action == manifest.ActionStop:
+		_, err = s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 	case change.Action == manifest.ActionStart:
-		_, err = s.StartVM(ctx, &evacv1.StartVMRequest{Name: name})
+		_, err = s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID})
 	}
 	return err
 }

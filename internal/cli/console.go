@@ -30,6 +30,10 @@ func newVMConsoleCommand() *cobra.Command {
 		Use: "console NAME", Short: "Attach to the serial console of a QEMU guest",
 		Long: "Print the recent output of a guest's serial console, and attach to it. The session follows the VM\nthrough migrations. Ctrl-] detaches.",
 	}, func(ctx context.Context, s *session, name string) error {
+		vm, err := s.FindVM(ctx, name)
+		if err != nil {
+			return err
+		}
 		first, err := s.ReadConsole(ctx, &evacv1.ReadConsoleRequest{Name: name})
 		if err == nil {
 			_, err = s.output.Write(first.Output)
@@ -44,7 +48,7 @@ func newVMConsoleCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		go s.forwardConsoleInput(ctx, name, cancel)
+		go s.forwardConsoleInput(ctx, vm, cancel)
 		cancel(s.followConsole(ctx, name, first))
 		if err := context.Cause(ctx); !errors.Is(err, errDetached) {
 			return err
@@ -71,13 +75,13 @@ func (s *session) followConsole(ctx context.Context, name string, last *evacv1.R
 }
 
 // forwardConsoleInput leaves the session attached at the end of the input.
-func (s *session) forwardConsoleInput(ctx context.Context, name string, detach context.CancelCauseFunc) {
+func (s *session) forwardConsoleInput(ctx context.Context, vm *evacv1.VM, detach context.CancelCauseFunc) {
 	buffer := make([]byte, consoleInputBytes)
 	for {
 		length, readErr := s.input.Read(buffer)
 		input, _, hasDetachKey := bytes.Cut(buffer[:length], []byte{detachKey})
 		if len(input) > 0 {
-			if _, err := s.WriteConsole(ctx, &evacv1.WriteConsoleRequest{Name: name, Input: input}); err != nil {
+			if _, err := s.WriteConsole(ctx, &evacv1.WriteConsoleRequest{Name: vm.Spec.Name, VmId: vm.Id, Input: input}); err != nil {
 				detach(err)
 			}
 		}

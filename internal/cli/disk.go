@@ -1,11 +1,11 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -14,33 +14,26 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/durable"
+	"evac/internal/base/removal"
 	"evac/internal/base/units"
+	"evac/internal/cli/diskimage"
 )
 
-const importChunkBytes = 512 << 10
+const importHelp = `Overwrite the start of the disk of a stopped VM with an image. Until an import completes, the VM
+cannot start and its disk cannot be exported.
 
-var qcow2Magic = []byte("QFI\xfb")
+The image is raw or qcow2, and may be compressed with gzip, zstd, xz or bzip2. All but plain raw images
+are first converted to a sparse file in $TMPDIR, or /var/tmp. qcow2 needs qemu-img.`
+
+func addRawFlag(command *cobra.Command, source *diskimage.Source) {
+	command.Flags().BoolVar(&source.IsRaw, "raw", false, "import the image's bytes as they are, without detecting its format")
+}
 
 func newVMDiskCommand() *cobra.Command {
-	command := &cobra.Command{Use: "disk", Short: "Copy the disk of a stopped VM from or to a raw image"}
-	command.AddCommand(newClientCommand(&cobra.Command{
-		Use: "import NAME FILE", Short: "Overwrite the disk of a stopped VM with a raw image", Args: cobra.ExactArgs(2),
-		Long: "Overwrite the start of the disk of a stopped VM with a raw image. Starting the VM ends the import.\nAn import that fails leaves a part of the image on the disk.",
-	}, func(ctx context.Context, s *session, arguments []string) error {
-		image, err := openImage(arguments[1])
-		if err != nil {
-			return err
-		}
-		defer image.Close()
-		if err := s.importImage(ctx, arguments[0], image); err != nil {
-			return err
-		}
-		return s.printResult(&evacv1.ImportDiskResponse{}, func(table io.Writer) {
-			printLine(table, "%s imported into %s", units.FormatBytes(image.sizeBytes), arguments[0])
-		})
-	}), newClientCommand(&cobra.Command{
+	command := &cobra.Command{Use: "disk", Short: "Copy the disk of a stopped VM from or to an image"}
+	command.AddCommand(newDiskImportCommand(), newClientCommand(&cobra.Command{
 		Use: "export NAME FILE", Short: "Write the disk of a stopped VM to a new raw image", Args: cobra.ExactArgs(2),
-		Long: "Write the disk of a stopped VM to a new, sparse raw image. Starting the VM ends the export.\nFILE appears only when it is complete.",
+		Long: "Write the disk of a stopped VM to a new, sparse raw image. Starting the VM ends the export.\nFILE appears only when it is complete, and never replaces another file.",
 	}, func(ctx context.Context, s *session, arguments []string) error {
 		if err := s.exportImage(ctx, arguments[0], arguments[1]); err != nil {
 			return err
@@ -50,45 +43,59 @@ func newVMDiskCommand() *cobra.Command {
 	return command
 }
 
-type rawImage struct {
-	*os.File
-	sizeBytes int64
+func newDiskImportCommand() *cobra.Command {
+	var source diskimage.Source
+	command := newClientCommand(&cobra.Command{
+		Use: "import NAME FILE", Short: "Overwrite the disk of a stopped VM with an image", Long: importHelp, Args: cobra.ExactArgs(2),
+	}, func(ctx context.Context, s *session, arguments []string) error {
+		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: arguments[0]})
+		if err != nil {
+			return err
+		}
+		source.Path = arguments[1]
+		image, err := openImage(ctx, source, current.Vm.Spec.DiskBytes)
+		if err != nil {
+			return err
+		}
+		defer image.Close()
+		if err := s.importImage(ctx, current.Vm, image); err != nil {
+			return err
+		}
+		return s.printResult(&evacv1.ImportDiskResponse{}, func(table io.Writer) {
+			printLine(table, "%s imported into %s", units.FormatBytes(image.SizeBytes), arguments[0])
+		})
+	})
+	addRawFlag(command, &source)
+	return command
 }
 
-// openImage accepts regular files and block devices.
-func openImage(path string) (image rawImage, err error) {
-	if image.File, err = os.Open(path); err != nil {
-		return image, exitError{err, exitUsage}
+func openImage(ctx context.Context, source diskimage.Source, diskBytes int64) (*diskimage.Image, error) {
+	image, err := diskimage.Open(ctx, source, diskBytes)
+	switch {
+	case err == nil:
+		return image, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
 	}
-	magic := make([]byte, len(qcow2Magic))
-	if _, err = image.ReadAt(magic, 0); err == nil {
-		image.sizeBytes, err = image.Seek(0, io.SeekEnd)
-	}
-	if bytes.Equal(magic, qcow2Magic) {
-		err = errors.New("it is a qcow2 image; convert it with qemu-img convert -O raw")
-	}
-	if err != nil {
-		image.Close()
-		return image, newExitError(exitUsage, "%s is not a raw image: %w", path, err)
-	}
-	return image, nil
+	return nil, exitError{err, exitUsage}
 }
 
-func (s *session) importImage(ctx context.Context, name string, image rawImage) error {
+func (s *session) importImage(ctx context.Context, vm *evacv1.VM, image *diskimage.Image) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := s.ImportDisk(ctx)
 	if err != nil {
 		return err
 	}
-	err = stream.Send(&evacv1.ImportDiskRequest{Name: name, SizeBytes: image.sizeBytes})
-	buffer := make([]byte, importChunkBytes)
-	for offset := int64(0); err == nil && offset < image.sizeBytes; offset += importChunkBytes {
-		data := buffer[:min(importChunkBytes, image.sizeBytes-offset)]
-		if _, err = image.ReadAt(data, offset); err != nil {
-			return fmt.Errorf("read %s at offset %d: %w", image.Name(), offset, err)
+	sendErr := stream.Send(&evacv1.ImportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, SizeBytes: image.SizeBytes})
+	for chunk, err := range image.ReadChunks() {
+		if err != nil {
+			return err
 		}
-		err = stream.Send(&evacv1.ImportDiskRequest{Data: data})
+		if sendErr != nil {
+			break
+		}
+		sendErr = stream.Send(&evacv1.ImportDiskRequest{Data: chunk.Data, ZeroBytes: chunk.ZeroBytes})
 	}
 	// After a failed Send, this returns the server's reason.
 	_, err = stream.CloseAndReceive()
@@ -99,57 +106,90 @@ func (s *session) exportImage(ctx context.Context, name, path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return newExitError(exitUsage, "%s already exists", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = removal.TemporaryFiles.RemoveFile(vfs.Default, file.Name()) }()
 	defer file.Close()
-	stream, err := s.ExportDisk(ctx, &evacv1.ExportDiskRequest{Name: name})
+	if err := s.receiveImage(ctx, current.Vm, file); err != nil {
+		return err
+	}
+	if err = durable.RenameFileExclusive(file.Name(), path); errors.Is(err, fs.ErrExist) {
+		return newExitError(exitUsage, "%s appeared during the export and was kept; export to another name", path)
+	}
+	return err
+}
+
+// receiveImage returns nil when the whole disk is durable in file.
+func (s *session) receiveImage(ctx context.Context, vm *evacv1.VM, file *os.File) error {
+	stream, err := s.ExportDisk(ctx, &evacv1.ExportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	var offset int64
+	writer := &diskimage.SparseWriter{File: file}
 	for stream.Receive() {
-		if _, err := file.WriteAt(stream.Msg().Data, offset); err != nil {
+		if _, err := writer.Write(stream.Msg().Data); err != nil {
 			return err
 		}
-		offset += int64(len(stream.Msg().Data)) + stream.Msg().ZeroBytes
+		writer.SizeBytes += stream.Msg().ZeroBytes
 	}
-	if err := errors.Join(stream.Err(), file.Truncate(offset), file.Sync()); err != nil {
+	if err := stream.Err(); err != nil {
 		return err
 	}
-	return durable.RenameFile(vfs.Default, file.Name(), path)
+	if writer.SizeBytes != vm.Spec.DiskBytes {
+		return fmt.Errorf("the export has %d bytes, expected %d", writer.SizeBytes, vm.Spec.DiskBytes)
+	}
+	return errors.Join(writer.ExtendFile(), file.Sync())
 }
 
-// createVMFromImage creates the VM stopped and imports the image. It never writes to the disk of a
-// VM that existed before.
-func (s *session) createVMFromImage(ctx context.Context, request *evacv1.CreateVMRequest, path string) (*evacv1.CreateVMResponse, error) {
-	image, err := openImage(path)
+// createVMFromImage performs the steps that an earlier run with the same arguments has left undone.
+// It writes only to the disk of a VM that awaits its first image.
+func (s *session) createVMFromImage(ctx context.Context, request *evacv1.CreateVMRequest, source diskimage.Source) (*evacv1.CreateVMResponse, error) {
+	if driver := request.Spec.Driver; (driver == "" || driver == defaultDriver) && !request.Stopped {
+		return nil, newExitError(exitUsage, "the process driver does not boot --image; add --driver qemu, or --stopped to load the image as data")
+	}
+	image, err := openImage(ctx, source, request.Spec.DiskBytes)
 	if err != nil {
 		return nil, err
 	}
 	defer image.Close()
-	name := request.Spec.Name
-	if image.sizeBytes > request.Spec.DiskBytes {
-		return nil, newExitError(exitUsage, "%s has %d bytes, more than --disk %s", path, image.sizeBytes, units.FormatBytes(request.Spec.DiskBytes))
-	}
-	response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: request.Spec, Stopped: true})
+	response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: request.Spec, AwaitsImport: true})
 	if err != nil {
 		return nil, err
 	}
-	if !response.Created {
-		printLine(s.messages, "%s was not imported; evac vm disk import overwrites an existing disk.", path)
-		return response, nil
+	name, vmID := request.Spec.Name, response.Vm.Id
+	refreshVM := func() error {
+		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+		if response.Vm = current.GetVm(); err == nil && response.Vm.Id != vmID {
+			return newExitError(exitConflict, "VM %s was deleted and created again during the command", name)
+		}
+		return err
 	}
-	if err := s.importImage(ctx, name, image); err != nil {
-		return nil, fmt.Errorf("VM %s is stopped with an incomplete disk; run evac vm disk import %[1]s %s: %w", name, path, err)
+	if err := refreshVM(); err != nil {
+		return nil, err
 	}
-	if request.Stopped {
-		return response, nil
+	switch state := response.Vm.ImportState; {
+	case state == evacv1.ImportState_IMPORT_STATE_AWAITED:
+		if err := s.importImage(ctx, response.Vm, image); err != nil {
+			return nil, fmt.Errorf("the import into VM %s did not complete, and repeating the command redoes it: %w", name, err)
+		}
+	case state == evacv1.ImportState_IMPORT_STATE_INCOMPLETE, state == evacv1.ImportState_IMPORT_STATE_UNSPECIFIED && response.Vm.BootId == "":
+		return nil, newExitError(exitConflict, "VM %s exists, and its disk is not known to hold a whole image; to overwrite it, run evac vm disk import %[1]s %s", name, source.Path)
+	default:
+		printLine(s.messages, "%s was not imported; evac vm disk import overwrites an existing disk.", source.Path)
 	}
-	started, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name})
-	response.Vm = started.GetVm()
+	if request.Stopped || response.Vm.BootId != "" {
+		return response, refreshVM()
+	}
+	started, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID})
+	if response.Vm = started.GetVm(); err == nil && !response.Created {
+		err = checkRunning(response.Vm)
+	}
 	return response, err
 }

@@ -13,6 +13,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
 	"evac/internal/base/workqueue"
+	"evac/internal/cli/diskimage"
 )
 
 const (
@@ -45,18 +46,18 @@ func addPlacementFlags(command *cobra.Command, spec *evacv1.VMSpec) {
 func newVMCreateCommand() *cobra.Command {
 	spec := &evacv1.VMSpec{MemoryBytes: 64 << 20, DiskBytes: 1 << 30}
 	request := &evacv1.CreateVMRequest{Spec: spec}
-	var imagePath string
+	var source diskimage.Source
 	command := newClientCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
-		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing.",
+		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing,\nbut redoes an import of --image that did not complete. evac vm disk import lists the image formats.",
 		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby\n  evac vm create db-1 --driver qemu --memory 1GiB --disk 8GiB --image debian.raw",
 	}, func(ctx context.Context, s *session, arguments []string) (err error) {
 		spec.Name = arguments[0]
 		var response *evacv1.CreateVMResponse
-		if imagePath == "" {
+		if source.Path == "" {
 			response, err = s.CreateVM(ctx, request)
 		} else {
-			response, err = s.createVMFromImage(ctx, request, imagePath)
+			response, err = s.createVMFromImage(ctx, request, source)
 		}
 		if err != nil {
 			return err
@@ -81,7 +82,8 @@ func newVMCreateCommand() *cobra.Command {
 	flags.Var(newBytesFlag(&spec.MemoryBytes), "memory", "memory size")
 	flags.Var(newBytesFlag(&spec.DiskBytes), "disk", "disk size")
 	flags.StringVar(&spec.Driver, "driver", defaultDriver, "`name` of the driver that runs the guest: process or qemu")
-	flags.StringVar(&imagePath, "image", "", "raw disk image `file` to import before the first boot")
+	flags.StringVar(&source.Path, "image", "", "disk image `file` to import before the first boot; needs --driver qemu or --stopped")
+	addRawFlag(command, &source)
 	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
 	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
@@ -198,25 +200,21 @@ func newVMUpdateCommand() *cobra.Command {
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
-		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
-		if err != nil {
-			return err
-		}
-		spec := current.Vm.Spec
-		if flags.Changed("priority") {
-			spec.Priority = changes.Priority
-		}
-		if flags.Changed("anti-affinity") {
-			spec.AntiAffinityGroup = changes.AntiAffinityGroup
-		}
-		if spec.Labels == nil {
-			spec.Labels = map[string]string{}
-		}
-		for _, key := range removedLabels {
-			delete(spec.Labels, key)
-		}
-		maps.Copy(spec.Labels, changes.Labels)
-		response, err := s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: spec})
+		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {
+			if flags.Changed("priority") {
+				spec.Priority = changes.Priority
+			}
+			if flags.Changed("anti-affinity") {
+				spec.AntiAffinityGroup = changes.AntiAffinityGroup
+			}
+			if spec.Labels == nil {
+				spec.Labels = map[string]string{}
+			}
+			for _, key := range removedLabels {
+				delete(spec.Labels, key)
+			}
+			maps.Copy(spec.Labels, changes.Labels)
+		})
 		if err != nil {
 			return err
 		}
@@ -253,12 +251,17 @@ func newVMDeleteCommand() *cobra.Command {
 	var isConfirmed bool
 	command := newSingleVMCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk"},
 		func(ctx context.Context, s *session, name string) error {
+			// The confirmation applies to the VM as it is before the prompt.
+			vm, err := s.FindVM(ctx, name)
+			if err != nil {
+				return err
+			}
 			if !isConfirmed && getTerminalSize(s.input) != nil {
 				if err := s.askConfirmation(ctx, fmt.Sprintf("This deletes VM %q and every copy of its disk.", name)); err != nil {
 					return err
 				}
 			}
-			response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name})
+			response, err := s.DeleteVM(ctx, &evacv1.DeleteVMRequest{Name: name, VmId: vm.Id})
 			if err != nil {
 				return err
 			}

@@ -102,10 +102,13 @@ func TestImportAndExportAreExactAndFenced(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, stream.Send(&evacv1.ImportDiskRequest{Name: "vm", SizeBytes: 4096}))
 		f.waitForVM("vm", "has an epoch for the import", func(vm *evacv1.VM) bool { return vm.Epoch > epoch })
+		f.runEvac(exitConflict, "vm", "start", "vm")
+		f.runEvac(exitConflict, "vm", "disk", "export", "vm", exportPath)
+		f.runEvac(0, "vm", "disk", "import", "vm", imagePath)
 		f.runEvac(0, "vm", "start", "vm")
 		_ = stream.Send(&evacv1.ImportDiskRequest{Data: bytes.Repeat([]byte{1}, 4096)}) // CloseAndReceive returns the cause.
 		if _, err := stream.CloseAndReceive(); connect.CodeOf(err) != connect.CodeAborted {
-			t.Fatalf("an import during a start ended with %v, expected ABORTED", err)
+			t.Fatalf("a superseded import ended with %v, expected ABORTED", err)
 		}
 		f.runEvac(exitConflict, "vm", "disk", "import", "vm", imagePath)
 		f.runEvac(exitConflict, "vm", "console", "vm")

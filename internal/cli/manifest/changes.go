@@ -28,6 +28,8 @@ type Change struct {
 	VM
 	Action Action
 	Detail string
+	// Existing is the VM with which the manifest was compared. It is nil for ActionCreate.
+	Existing *evacv1.VM
 }
 
 // ListChanges returns the changes in the order of desired, followed by the deletions. A VM is deleted
@@ -49,7 +51,7 @@ func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]str
 	}
 	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
 		if spec := unmatched[name].Spec; len(pruneLabels) > 0 && hasLabels(spec, pruneLabels) {
-			changes = append(changes, Change{VM{Spec: spec}, ActionDelete, "not in the manifest"})
+			changes = append(changes, Change{VM{Spec: spec}, ActionDelete, "not in the manifest", unmatched[name]})
 		}
 	}
 	return changes, unchangedCount
@@ -77,7 +79,7 @@ func (d *differences) compareField(field string, isEqual bool, existing, desired
 func compareVM(desired VM, existing *evacv1.VM) Change {
 	spec := desired.Spec
 	if existing == nil {
-		return Change{desired, ActionCreate, fmt.Sprintf("memory %s, disk %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.DiskBytes))}
+		return Change{desired, ActionCreate, fmt.Sprintf("memory %s, disk %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.DiskBytes)), nil}
 	}
 	old := existing.Spec
 	var found differences
@@ -86,7 +88,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
 	found.compareField("options", maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption), formatPairs(old.DriverOptions), formatPairs(spec.DriverOptions))
 	if len(found) > 0 {
-		return Change{desired, ActionReplace, strings.Join(found, ", ")}
+		return Change{desired, ActionReplace, strings.Join(found, ", "), existing}
 	}
 	// An update must repeat the options as the cluster has them.
 	desired.Spec = &evacv1.VMSpec{
@@ -105,7 +107,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	case len(found) > 0:
 		action = ActionUpdate
 	}
-	return Change{desired, action, strings.Join(found, ", ")}
+	return Change{desired, action, strings.Join(found, ", "), existing}
 }
 
 // isSameOption accepts another spelling of a size or a rate, which is no reason to delete a disk.

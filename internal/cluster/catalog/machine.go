@@ -35,6 +35,7 @@ type command struct {
 	Register  *registerCommand `cbor:"1,keyasint,omitempty" v1:"Register"`
 	SetState  *stateCommand    `cbor:"2,keyasint,omitempty" v1:"SetState"`
 	Publish   *Summary         `cbor:"3,keyasint,omitempty" v1:"Publish"`
+	Unstage   *entryKey        `cbor:"50,keyasint,omitempty"`
 	Remove    *entryKey        `cbor:"4,keyasint,omitempty" v1:"Remove"`
 	HostEvent *Event           `cbor:"5,keyasint,omitempty" v1:"HostEvent"`
 	// PublishBatch is the encoding of a []Summary, compressed with DEFLATE.
@@ -100,6 +101,8 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.PublishBatch != nil:
 		rejections, err := shard.publishBatch(request.PublishBatch)
 		return wire.Encode(rejections), err
+	case request.Unstage != nil:
+		return nil, shard.unstageEntry(*request.Unstage)
 	case request.Remove != nil:
 		return nil, shard.removeEntry(*request.Remove)
 	case request.DeliveryCursor != nil:

@@ -31,6 +31,8 @@ type Demand struct {
 	AntiAffinityGroup string
 	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation reserve.
 	Displaced bool
+	// ReplacedVM, if set, is deleted before VM starts. A reservation may count on its allocation.
+	ReplacedVM ids.VMID `cbor:",omitempty"`
 	// AllowsColocation admits the VM beside another one of its anti-affinity group.
 	AllowsColocation bool `cbor:",omitempty"`
 	// AllowsPreemption lets the VM take the memory of reservations with a lower priority.
@@ -179,9 +181,27 @@ func (l *Ledger) GetMemoryLoad() MemoryLoad {
 	return l.getMemoryLoadLocked()
 }
 
+// subtractReplacedLocked returns what demand needs beyond the allocation of the VM that it replaces.
+func (l *Ledger) subtractReplacedLocked(demand Demand) Demand {
+	if demand.ReplacedVM == 0 {
+		return demand
+	}
+	for allocation := range l.allocations {
+		if allocation.VM == demand.ReplacedVM {
+			demand.MemoryBytes = max(demand.MemoryBytes-allocation.MemoryBytes, 0)
+			if demand.AntiAffinityGroup == allocation.AntiAffinityGroup {
+				demand.AntiAffinityGroup = ""
+			}
+		}
+	}
+	return demand
+}
+
 func (l *Ledger) admitLocked(demand Demand) error {
+	demand = l.subtractReplacedLocked(demand)
 	load := l.getMemoryLoadLocked()
-	if existing, ok := l.reservations[demand.VM]; ok && existing.demand.MemoryBytes >= demand.MemoryBytes && existing.demand.AntiAffinityGroup == demand.AntiAffinityGroup {
+	existing, ok := l.reservations[demand.VM]
+	if reserved := l.subtractReplacedLocked(existing.demand); ok && reserved.MemoryBytes >= demand.MemoryBytes && reserved.AntiAffinityGroup == demand.AntiAffinityGroup {
 		return nil
 	}
 	return load.checkDemand(demand)
@@ -198,7 +218,7 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 			delete(l.reservations, vm)
 			continue
 		}
-		load.addDemand(reservation.demand)
+		load.addDemand(l.subtractReplacedLocked(reservation.demand))
 		load.Reservations = append(load.Reservations, reservation.demand)
 	}
 	maps.DeleteFunc(l.startFailures, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })

@@ -17,33 +17,25 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/addressrecord"
-	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
-	"evac/internal/format/wire"
 )
 
 const (
 	// CreateTimeout bounds CreateVM, apart from the removal of a failed attempt.
 	CreateTimeout = 8 * time.Second
-	// attemptTimeout bounds the creation of the groups, so that a chosen host that has just
+	// attemptTimeout bounds each of the two steps that create groups, so that a chosen host that has just
 	// crashed leaves time for another attempt.
 	attemptTimeout = 3 * time.Second
 	cleanupTimeout = 1500 * time.Millisecond
 	// destroyTimeout is how long a deletion waits for a group before it does without its majority.
 	destroyTimeout = 2 * time.Second
 	// purgeTimeout is how long a removal without consensus waits for each host.
-	purgeTimeout = 400 * time.Millisecond
-	pollInterval = 50 * time.Millisecond
+	purgeTimeout         = 400 * time.Millisecond
+	creationPollInterval = 50 * time.Millisecond
+	deletionPollInterval = 20 * time.Millisecond
 )
-
-// ErrExists means that the name belongs to a VM with another spec.
-var ErrExists = wire.NewError("vm_exists", "a VM with this name and another spec exists")
-
-// errRetry marks an attempt that failed for a reason that another attempt may not meet.
-var errRetry = errors.New("the creation did not complete")
 
 // Provisioner has no state of its own.
 type Provisioner struct {
@@ -52,108 +44,6 @@ type Provisioner struct {
 	Disks     *blockstore.Store
 	Placer    *placement.Placer
 	GroupSize int
-}
-
-// CreateVM returns the entry of a VM, and whether this call created it. A new VM has an owner
-// unless intent is IntentStopped.
-func (p *Provisioner) CreateVM(ctx context.Context, spec vmrecord.Spec, intent vmrecord.Intent) (entry catalog.Entry, created bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
-	defer cancel()
-	for {
-		entry, err = p.Catalog.GetEntry(ctx, spec.Name)
-		switch {
-		case errors.Is(err, catalog.ErrNotFound):
-			if entry, err = p.attemptCreation(ctx, spec, intent); !errors.Is(err, errRetry) {
-				return entry, err == nil, err
-			}
-		case err != nil:
-			return entry, false, err
-		case entry.State != catalog.EntryActive || entry.Record.Intent == vmrecord.IntentDeleted:
-			err = fmt.Errorf("another creation or a deletion of VM %s is in progress: %w", spec.Name, vmrecord.ErrConflict)
-		case entry.Record.Spec.Equal(spec):
-			return entry, false, nil
-		default:
-			return entry, false, fmt.Errorf("VM %s: %w", spec.Name, ErrExists)
-		}
-		if workqueue.Sleep(ctx, pollInterval) != nil {
-			return catalog.Entry{}, false, err
-		}
-	}
-}
-
-func (p *Provisioner) attemptCreation(ctx context.Context, spec vmrecord.Spec, intent vmrecord.Intent) (entry catalog.Entry, err error) {
-	vm := ids.New[ids.VMID]()
-	var owner vmrecord.Owner
-	if intent == vmrecord.IntentRunning {
-		owner, err = p.Placer.ReserveMemory(ctx, placement.Demand{VM: vm, MemoryBytes: spec.MemoryBytes, Priority: spec.Priority, AntiAffinityGroup: spec.AntiAffinityGroup})
-		if err != nil {
-			return entry, err
-		}
-		defer func() {
-			if err != nil {
-				p.Placer.CancelReservation(ctx, owner.Host, vm)
-			}
-		}()
-	}
-	diskHosts, err := p.Placer.ChooseDiskHosts(ctx, vm, spec.DiskBytes)
-	if err != nil {
-		return entry, err
-	}
-	summary := catalog.Summary{
-		Record: vmrecord.Record{ID: vm, Spec: spec},
-		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(vm), Count: p.GroupSize, Required: diskHosts}),
-	}
-	summary.SetDisk(diskrecord.NewRecord(spec.DiskBytes, diskHosts))
-	if entry, err = p.Catalog.Register(ctx, summary); err != nil {
-		return entry, err
-	}
-	if entry.Record.ID != vm {
-		return entry, fmt.Errorf("%w: another creation took the name", errRetry)
-	}
-	entry.Record = vmrecord.NewRecord(vm, spec, entry.Record.Address, owner, time.Now())
-	entry.Record.Intent = intent
-	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	mayRun := false
-	if err = p.createDiskAndAddress(attemptCtx, entry, diskHosts); err == nil {
-		mayRun = true
-		if err = p.createAndActivateVM(attemptCtx, entry); err == nil {
-			return entry, nil
-		}
-	}
-	cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
-	// If this fails, the leader of the catalog shard finishes it.
-	if errors.Is(p.abandonCreation(cleanupCtx, entry, mayRun), errActivated) {
-		return entry, nil
-	}
-	return entry, fmt.Errorf("%w: %w", errRetry, err)
-}
-
-// createDiskAndAddress returns when ctx ends, although CreateDisk may then still be cleaning up.
-func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
-	record := entry.Record
-	diskCreated := make(chan error, 1)
-	go func() { diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts) }()
-	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
-	select {
-	case diskErr := <-diskCreated:
-		return errors.Join(diskErr, err)
-	case <-ctx.Done():
-		return fmt.Errorf("create the disk on hosts %v: %w", diskHosts, ctx.Err())
-	}
-}
-
-func (p *Provisioner) createAndActivateVM(ctx context.Context, entry catalog.Entry) error {
-	record := entry.Record
-	if err := vmrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, record); err != nil {
-		return err
-	}
-	// The record goes first, so that no listing shows the entry without it.
-	if err := p.Catalog.PublishRecord(ctx, record); err != nil {
-		return err
-	}
-	return p.Catalog.SetState(ctx, record.Spec.Name, record.ID, catalog.EntryActive)
 }
 
 var errActivated = errors.New("the creation has succeeded")
@@ -209,9 +99,23 @@ func (p *Provisioner) purgeGroups(ctx context.Context, groups []ids.GroupID, hos
 // SetIntent returns the record with the new intent. A VM that has lost every voter, and so cannot be
 // recovered, can still be deleted: its groups are purged, and the result is ErrGroupNotFound.
 func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecord.Intent) (vmrecord.Record, error) {
+	return p.SetIntentIf(ctx, vm, intent, func(vmrecord.Record) error { return nil })
+}
+
+// Precondition returns an error unless a change may be applied to the record.
+type Precondition func(vmrecord.Record) error
+
+// SetIntentIf is SetIntent for a record that precondition accepts or that has the intent already.
+func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrecord.Intent, precondition Precondition) (vmrecord.Record, error) {
+	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
+		if record.Intent != intent {
+			err = precondition(record)
+		}
+		return vmrecord.SetIntent(record.Revision, intent), err
+	}
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-		record, err := p.ChangeRecord(attemptCtx, vm, func(revision uint64) vmrecord.Command { return vmrecord.SetIntent(revision, intent) })
+		record, err := p.ChangeRecord(attemptCtx, vm, buildCommand)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return record, err
@@ -235,18 +139,42 @@ func (p *Provisioner) areAllGone(voters []ids.HostID) bool {
 	})
 }
 
-// ChangeRecord proposes the command for the current revision, again if the revision has changed.
-func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildCommand func(revision uint64) vmrecord.Command) (vmrecord.Record, error) {
+// ChangeRecord proposes the command for the current record, again if the record has changed. The
+// command must be conditional on the record's revision.
+func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildCommand func(vmrecord.Record) (vmrecord.Command, error)) (vmrecord.Record, error) {
 	record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
 	for err == nil {
 		revision := record.Revision
-		record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, buildCommand(revision))
+		var command vmrecord.Command
+		if command, err = buildCommand(record); err != nil {
+			break
+		}
+		record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command)
 		if !errors.Is(err, vmrecord.ErrConflict) || record.Revision == revision {
 			break
 		}
 		err = nil
 	}
 	return record, err
+}
+
+// DeleteVM deletes a VM whose record precondition accepts, and returns when its name is free.
+func (p *Provisioner) DeleteVM(ctx context.Context, name string, vm ids.VMID, precondition Precondition) error {
+	_, err := p.SetIntentIf(ctx, vm, vmrecord.IntentDeleted, precondition)
+	if errors.Is(err, multiraft.ErrGroupNotFound) {
+		err = p.DestroyVM(ctx, name, vm)
+	}
+	for holder := vm; err == nil && holder == vm; {
+		if err = workqueue.Sleep(ctx, deletionPollInterval); err == nil {
+			var entry catalog.Entry
+			entry, err = p.Catalog.GetEntry(ctx, name)
+			holder = entry.Record.ID
+		}
+	}
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return fmt.Errorf("delete VM %s: %w", name, err)
+	}
+	return nil
 }
 
 // DestroyVM deletes the resources of a VM that has no owner and never will. It is idempotent. The

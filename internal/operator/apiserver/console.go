@@ -15,12 +15,13 @@ const maxConsoleInputBytes = 4096
 
 // callConsole follows the VM through its start and its migrations. A request that is repeated has
 // not taken effect. It returns the boot that answered.
-func (s *Server) callConsole(ctx context.Context, name string, buildRequest func(bootID string) supervisor.ConsoleRequest) (response supervisor.ConsoleResponse, bootID string, err error) {
+func (s *Server) callConsole(ctx context.Context, name, vmID string, buildRequest func(bootID string) supervisor.ConsoleRequest) (response supervisor.ConsoleResponse, bootID string, err error) {
 	for {
-		entry, key, err := s.readOwnedVM(ctx, name)
+		entry, key, err := s.readOwnedVM(ctx, name, vmID, 0)
 		if err != nil {
 			return response, "", err
 		}
+		vmID = entry.Record.ID.String()
 		if entry.Record.Booted {
 			bootID = entry.Record.BootID.String()
 			request := buildRequest(bootID)
@@ -43,7 +44,11 @@ func (s *Server) callConsole(ctx context.Context, name string, buildRequest func
 
 // ReadConsole implements the API call of the same name.
 func (s *Server) ReadConsole(ctx context.Context, request *evacv1.ReadConsoleRequest) (*evacv1.ReadConsoleResponse, error) {
-	response, bootID, err := s.callConsole(ctx, request.Name, func(bootID string) supervisor.ConsoleRequest {
+	entry, err := s.findVM(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	response, bootID, err := s.callConsole(ctx, request.Name, entry.Record.ID.String(), func(bootID string) supervisor.ConsoleRequest {
 		if bootID != request.BootId {
 			return supervisor.ConsoleRequest{}
 		}
@@ -57,6 +62,6 @@ func (s *Server) WriteConsole(ctx context.Context, request *evacv1.WriteConsoleR
 	if length := len(request.Input); length == 0 || length > maxConsoleInputBytes {
 		return nil, newError(connect.CodeInvalidArgument, "input has %d bytes, expected 1 to %d", length, maxConsoleInputBytes)
 	}
-	_, _, err := s.callConsole(ctx, request.Name, func(string) supervisor.ConsoleRequest { return supervisor.ConsoleRequest{Input: request.Input} })
+	_, _, err := s.callConsole(ctx, request.Name, request.VmId, func(string) supervisor.ConsoleRequest { return supervisor.ConsoleRequest{Input: request.Input} })
 	return &evacv1.WriteConsoleResponse{}, err
 }

@@ -73,6 +73,10 @@ func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
+	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
+	if record.HasUnfinishedImport() {
+		vm.StateReason = "a disk import is unfinished"
+	}
 	if record.Migration != nil {
 		vm.MigrationTarget = record.Migration.Target.Name
 	}

@@ -130,8 +130,11 @@ func (s *Server) GetHost(ctx context.Context, request *evacv1.GetHostRequest) (*
 	return &evacv1.GetHostResponse{Host: convertHost(report), Detail: detail}, nil
 }
 
-func (s *Server) changeHost(ctx context.Context, name string, change hostcontrol.Change) (*evacv1.Host, error) {
+func (s *Server) changeHost(ctx context.Context, name, expectedID string, change hostcontrol.Change) (*evacv1.Host, error) {
 	member, err := s.findAgent(name)
+	if err == nil && expectedID != "" {
+		err = validateID("host_id", name, member.ID, expectedID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -154,24 +157,24 @@ func validateNotice(notice time.Duration) error {
 // RevokeHost implements the API call of the same name.
 func (s *Server) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
 	if request.Withdraw {
-		host, err := s.changeHost(ctx, request.Name, hostcontrol.Change{WithdrawNotice: true})
+		host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{WithdrawNotice: true})
 		return &evacv1.RevokeHostResponse{Host: host}, err
 	}
 	if err := validateNotice(request.Notice.AsDuration()); err != nil {
 		return nil, err
 	}
-	host, err := s.changeHost(ctx, request.Name, hostcontrol.Change{Revoke: true, Notice: request.Notice.AsDuration()})
+	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Revoke: true, Notice: request.Notice.AsDuration()})
 	return &evacv1.RevokeHostResponse{Host: host}, err
 }
 
 // DrainHost implements the API call of the same name.
 func (s *Server) DrainHost(ctx context.Context, request *evacv1.DrainHostRequest) (*evacv1.DrainHostResponse, error) {
-	host, err := s.changeHost(ctx, request.Name, hostcontrol.Change{Drain: true})
+	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Drain: true})
 	return &evacv1.DrainHostResponse{Host: host}, err
 }
 
 // CordonHost implements the API call of the same name.
 func (s *Server) CordonHost(ctx context.Context, request *evacv1.CordonHostRequest) (*evacv1.CordonHostResponse, error) {
-	host, err := s.changeHost(ctx, request.Name, hostcontrol.Change{Cordon: request.Cordoned, Uncordon: !request.Cordoned})
+	host, err := s.changeHost(ctx, request.Name, request.HostId, hostcontrol.Change{Cordon: request.Cordoned, Uncordon: !request.Cordoned})
 	return &evacv1.CordonHostResponse{Host: host}, err
 }

@@ -1,11 +1,12 @@
-// Package apiserver implements the public API on one agent. It keeps no state of its own beyond a
-// short-lived cache of the hosts' statuses.
+// Package apiserver implements the public API on one agent. Its only state is short-lived: caches,
+// and what it knows about each client connection.
 package apiserver
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -54,19 +55,32 @@ type Config struct {
 type Server struct {
 	Config
 	fleet          fleetCache
+	isolation      isolationCache
 	refusalLimiter *rate.Limiter
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	return &Server{Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}, refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst)}
+	return &Server{
+		Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}, isolation: isolationCache{turn: make(chan struct{}, 1)},
+		refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst),
+	}
 }
 
 // NewHandler returns the path prefix and the authenticating HTTP handler of the API.
 func (s *Server) NewHandler() (string, http.Handler) {
 	return evacv1connect.NewEvacServiceHandler(s,
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(4096),
-		connect.WithInterceptors(streamInterceptor{s.interceptCall, s.authorizeCall}))
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithConditionalHandlerOptions(selectCompression),
+		newCodecOption(), connect.WithInterceptors(interceptor{s.interceptCall, s}))
+}
+
+// selectCompression leaves disk exports uncompressed, because gzip is slower than a host's link.
+func selectCompression(spec connect.Spec) []connect.HandlerOption {
+	minBytes := 4096
+	if spec.StreamType != connect.StreamTypeUnary {
+		minBytes = math.MaxInt
+	}
+	return []connect.HandlerOption{connect.WithCompressMinBytes(minBytes)}
 }
 
 func (s *Server) authorizeCall(header http.Header, spec connect.Spec) error {
@@ -79,21 +93,6 @@ func (s *Server) authorizeCall(header http.Header, spec connect.Spec) error {
 		return connect.NewError(connect.CodePermissionDenied, errors.New("this call needs admin credentials"))
 	}
 	return nil
-}
-
-func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := s.authorizeCall(request.Header(), request.Spec()); err != nil {
-			return nil, err
-		}
-		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
-		}
-		response, err := next(ctx, request)
-		return response, convertError(err)
-	}
 }
 
 var errHostNotFound = errors.New("no such host")

@@ -18,10 +18,10 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
-	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/control/provision"
 	"evac/internal/memory/migration"
 	"evac/internal/vm/driver"
 )
@@ -75,6 +75,12 @@ func (s *Server) readVM(ctx context.Context, name string) (catalog.Entry, error)
 	if err != nil {
 		return entry, err
 	}
+	return s.refreshEntry(ctx, entry)
+}
+
+// refreshEntry replaces the catalog's copy of the record by the current one.
+func (s *Server) refreshEntry(ctx context.Context, entry catalog.Entry) (_ catalog.Entry, err error) {
+	name := entry.Record.Spec.Name
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, entry.Record.ID); err != nil {
@@ -85,10 +91,14 @@ func (s *Server) readVM(ctx context.Context, name string) (catalog.Entry, error)
 
 // convertAndPublish returns a VM that the caller has changed.
 func (s *Server) convertAndPublish(ctx context.Context, entry catalog.Entry) *evacv1.VM {
+	s.publishRecord(ctx, entry.Record)
+	return s.convertVM(entry.Summary)
+}
+
+func (s *Server) publishRecord(ctx context.Context, record vmrecord.Record) {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	_ = s.Catalog.PublishRecord(ctx, entry.Record) // The group's leader publishes it too.
-	return s.convertVM(entry.Summary)
+	_ = s.Catalog.PublishRecord(ctx, record) // The group's leader publishes it too.
 }
 
 // CreateVM implements the API call of the same name.
@@ -97,16 +107,30 @@ func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) 
 	if err != nil {
 		return nil, err
 	}
-	intent := vmrecord.IntentRunning
-	if request.Stopped {
-		intent = vmrecord.IntentStopped
-	}
-	entry, created, err := s.Provisioner.CreateVM(ctx, spec, intent)
+	entry, created, err := s.Provisioner.CreateVM(ctx, provision.Request{Spec: spec, IsStopped: request.Stopped, AwaitsImport: request.AwaitsImport})
 	if err != nil {
 		s.recordRefusal(ctx, spec, err)
 		return nil, err
 	}
 	return &evacv1.CreateVMResponse{Vm: s.convertVM(entry.Summary), Created: created}, nil
+}
+
+// ReplaceVM implements the API call of the same name.
+func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest) (*evacv1.ReplaceVMResponse, error) {
+	spec, err := s.parseSpec(request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := s.findTargetVM(ctx, spec.Name, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	entry, err = s.Provisioner.ReplaceVM(ctx, entry.Record, provision.Request{Spec: spec, IsStopped: request.Stopped}, requireRevision(ctx, request.Revision))
+	if err != nil {
+		s.recordRefusal(ctx, spec, err)
+		return nil, err
+	}
+	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary)}, nil
 }
 
 // GetVM implements the API call of the same name.
@@ -135,6 +159,7 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 	reads.Wait()
 	converted := s.convertVM(entry.Summary)
 	converted.Groups = groups
+	getArrival(ctx).connection.recordSpecRead(entry.Record)
 	return &evacv1.GetVMResponse{Vm: converted}, nil
 }
 
@@ -142,7 +167,7 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	entries, err := s.Catalog.ListEntries(ctx)
+	entries, err := s.listEntries(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +179,18 @@ func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*
 	}
 	slices.SortFunc(response.Vms, func(a, b *evacv1.VM) int { return strings.Compare(a.Spec.Name, b.Spec.Name) })
 	return response, nil
+}
+
+// listEntries returns the entry of name, if there is one, or all entries if name is empty.
+func (s *Server) listEntries(ctx context.Context, name string) ([]catalog.Entry, error) {
+	if name == "" {
+		return s.Catalog.ListEntries(ctx)
+	}
+	entry, err := s.findVM(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, nil
+	}
+	return []catalog.Entry{entry}, err
 }
 
 func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
@@ -172,11 +209,17 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	if err != nil {
 		return nil, err
 	}
-	entry, err := s.findVM(ctx, spec.Name)
+	entry, err := s.findTargetVM(ctx, spec.Name, request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(revision uint64) vmrecord.Command { return vmrecord.UpdateSpec(revision, spec) })
+	precondition := requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
+	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (command vmrecord.Command, err error) {
+		if !record.Spec.Equal(spec) {
+			err = precondition(record)
+		}
+		return vmrecord.UpdateSpec(record.Revision, spec), err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -184,19 +227,22 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 }
 
 // changeIntent returns when isSettled accepts the VM's record or the intent has changed again.
-func (s *Server) changeIntent(ctx context.Context, name string, intent vmrecord.Intent, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
-	entry, err := s.findVM(ctx, name)
+func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
+	name := request.GetName()
+	entry, err := s.findTargetVM(ctx, name, request.GetVmId())
 	if err != nil {
 		return nil, err
 	}
 	vm := entry.Record.ID
-	entry.Record, err = s.Provisioner.SetIntent(ctx, vm, intent)
+	entry.Record, err = s.Provisioner.SetIntentIf(ctx, vm, intent, requireRevision(ctx, request.GetRevision()))
 	for err == nil && entry.Record.Intent == intent && !isSettled(entry.Record) {
 		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
 			entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
 		}
 	}
-	if err != nil {
+	if errors.Is(err, vmrecord.ErrConflict) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("VM %s: %w", name, err)
 	}
 	return s.convertAndPublish(ctx, entry), nil
@@ -204,7 +250,7 @@ func (s *Server) changeIntent(ctx context.Context, name string, intent vmrecord.
 
 // StartVM implements the API call of the same name.
 func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request.Name, vmrecord.IntentRunning, func(record vmrecord.Record) bool {
+	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, func(record vmrecord.Record) bool {
 		return record.Booted || record.WaitReason != "" || record.FailureCount > 0
 	})
 	return &evacv1.StartVMResponse{Vm: vm}, err
@@ -212,33 +258,25 @@ func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*
 
 // StopVM implements the API call of the same name.
 func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request.Name, vmrecord.IntentStopped, func(record vmrecord.Record) bool { return !record.HasOwner() })
+	vm, err := s.changeIntent(ctx, request, vmrecord.IntentStopped, func(record vmrecord.Record) bool { return !record.HasOwner() })
 	return &evacv1.StopVMResponse{Vm: vm}, err
 }
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.
 func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
-	entry, err := s.findVM(ctx, request.Name)
+	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	vm := entry.Record.ID
-	if _, err = s.Provisioner.SetIntent(ctx, vm, vmrecord.IntentDeleted); errors.Is(err, multiraft.ErrGroupNotFound) {
-		err = s.Provisioner.DestroyVM(ctx, request.Name, vm)
-	}
-	for err == nil && entry.Record.ID == vm {
-		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
-			entry, err = s.findVM(ctx, request.Name)
-		}
-	}
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return nil, fmt.Errorf("delete VM %s: %w", request.Name, err)
-	}
-	return &evacv1.DeleteVMResponse{}, nil
+	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, request.Name, entry.Record.ID, requireRevision(ctx, request.Revision))
 }
 
-func (s *Server) readOwnedVM(ctx context.Context, name string) (catalog.Entry, migration.Key, error) {
-	entry, err := s.readVM(ctx, name)
+// readOwnedVM is readTargetVM for a VM that has an owner under expectedEpoch, or under any if that is zero.
+func (s *Server) readOwnedVM(ctx context.Context, name, expectedID string, expectedEpoch uint64) (catalog.Entry, migration.Key, error) {
+	entry, err := s.readTargetVM(ctx, name, expectedID)
+	if err == nil {
+		err = validateCounter(ctx, name, "epoch", uint64(entry.Record.Epoch), expectedEpoch)
+	}
 	if err == nil && !entry.Record.HasOwner() {
 		err = newError(connect.CodeFailedPrecondition, "VM %s is not running; see evac vm show %s", name, name)
 	}
@@ -247,7 +285,7 @@ func (s *Server) readOwnedVM(ctx context.Context, name string) (catalog.Entry, m
 
 // MigrateVM implements the API call of the same name.
 func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest) (*evacv1.MigrateVMResponse, error) {
-	entry, key, err := s.readOwnedVM(ctx, request.Name)
+	entry, key, err := s.readOwnedVM(ctx, request.Name, request.VmId, request.Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -277,7 +315,7 @@ func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest
 
 // CancelMigration implements the API call of the same name.
 func (s *Server) CancelMigration(ctx context.Context, request *evacv1.CancelMigrationRequest) (*evacv1.CancelMigrationResponse, error) {
-	entry, key, err := s.readOwnedVM(ctx, request.Name)
+	entry, key, err := s.readOwnedVM(ctx, request.Name, request.VmId, request.Epoch)
 	if err == nil {
 		_, err = hostcontrol.CancelMigrationMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, key)
 	}
@@ -290,11 +328,11 @@ func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroup
 	defer cancel()
 	var groups []ids.GroupID
 	var err error
-	if request.Vm == "" {
+	if request.Vm == "" && request.VmId == "" {
 		groups, err = s.Provisioner.RecoverCatalog(ctx)
 	} else {
 		var entry catalog.Entry
-		if entry, err = s.findVM(ctx, request.Vm); err == nil {
+		if entry, err = s.findTargetVM(ctx, request.Vm, request.VmId); err == nil {
 			groups, err = s.Provisioner.RecoverVM(ctx, entry.Record.ID)
 		}
 	}

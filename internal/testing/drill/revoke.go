@@ -66,13 +66,14 @@ func (r *runner) deliverNotice(ctx context.Context, host *node, onFirstAttempt f
 	for {
 		r.mu.Lock()
 		remaining, isAnswering, isGone := time.Until(host.notice.deadline), host.isAnswering(), host.isGone
+		hostID := host.status.GetHost().GetId() // It saves the client a lookup.
 		r.mu.Unlock()
 		if remaining <= 0 || isGone {
 			return err
 		}
 		if err = nil; isAnswering {
 			callCtx, cancel := context.WithTimeout(ctx, time.Second)
-			_, err = r.cluster.GetClient(host.name).RevokeHost(callCtx, &evacv1.RevokeHostRequest{Name: host.name, Notice: durationpb.New(remaining)})
+			_, err = r.cluster.GetClient(host.name).RevokeHost(callCtx, &evacv1.RevokeHostRequest{Name: host.name, HostId: hostID, Notice: durationpb.New(remaining)})
 			cancel()
 			host.requestPoll()
 			if err == nil {

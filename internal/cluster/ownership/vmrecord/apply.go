@@ -30,6 +30,9 @@ func Apply(record *Record, command Command) error {
 		return nil
 	case err == nil:
 		record.Revision++
+		if command.IsCounted {
+			record.ChangeCount++
+		}
 	}
 	return err
 }
@@ -46,6 +49,10 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.updateSpec(command)
 	case operationClaimDisk:
 		return r.claimDisk(command)
+	case operationBeginImport:
+		return r.beginImport(command)
+	case operationFinishImport:
+		return r.finishImport(command)
 	case operationReportRecovery:
 		return r.reportRecovery(command)
 	}
@@ -215,6 +222,9 @@ func (r *Record) setIntent(command Command) error {
 	if r.Intent == IntentDeleted {
 		return r.newConflict("it is being deleted")
 	}
+	if err := r.validateImportFinished(); err != nil && command.Intent == IntentRunning {
+		return err
+	}
 	if r.Revision != command.Revision {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
@@ -249,16 +259,5 @@ func (r *Record) reportRecovery(command Command) error {
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
 	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning})
-	return nil
-}
-
-func (r *Record) claimDisk(command Command) error {
-	if r.Intent != IntentStopped || r.HasOwner() {
-		return r.newConflict("it is not stopped")
-	}
-	if r.Epoch > command.Epoch {
-		return errNoChange
-	}
-	r.startEpoch(r.LastEpoch+1, Owner{})
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 	operationSetStandbyHolder
 	operationReportRecovery
 	operationClaimDisk
+	operationBeginImport
+	operationFinishImport
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -45,6 +47,8 @@ var operationVersions = map[operation]version.Number{
 	operationSetStandbyHolder: version.V1,
 	operationReportRecovery:   version.V1,
 	operationClaimDisk:        version.V1,
+	operationBeginImport:      version.V2,
+	operationFinishImport:     version.V2,
 }
 
 // GetVersion implements wire.Enum.
@@ -68,6 +72,9 @@ type Command struct {
 	Intent         Intent        `cbor:"12,keyasint,omitempty" v1:"Intent"`
 	Spec           *Spec         `cbor:"13,keyasint,omitempty" v1:"Spec"`
 	FenceAge       time.Duration `cbor:"14,keyasint,omitempty" v1:"FenceAge"`
+	// IsCounted makes a command that has an effect increment Record.ChangeCount.
+	IsCounted bool     `cbor:"50,keyasint,omitempty"`
+	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -126,12 +133,12 @@ func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
 
 // SetIntent changes the intent of the record with the given revision. Deletion is final.
 func SetIntent(revision uint64, intent Intent) Command {
-	return Command{Operation: operationSetIntent, Time: time.Now(), Revision: revision, Intent: intent}
+	return Command{Operation: operationSetIntent, Time: time.Now(), Revision: revision, Intent: intent, IsCounted: true}
 }
 
 // UpdateSpec replaces the spec of the record with the given revision by one with equal resources.
 func UpdateSpec(revision uint64, spec Spec) Command {
-	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec}
+	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec, IsCounted: true}
 }
 
 // SetStandbyHolder records where the owner of epoch keeps standby pages.
@@ -146,7 +153,7 @@ func ReportRecovery(newEpoch ids.Epoch) Command {
 }
 
 // ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the
-// proposer may attach the disk. A repetition succeeds, so two proposers can get the same epoch; of
+// proposer may read the disk. A repetition succeeds, so two proposers can get the same epoch; of
 // their devices, the later attachment fences the earlier.
 func ClaimDisk(epoch ids.Epoch) Command {
 	return Command{Operation: operationClaimDisk, Time: time.Now(), Epoch: epoch}

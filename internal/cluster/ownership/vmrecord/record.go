@@ -6,6 +6,7 @@
 //   - A migration is identified by the epoch that its target will run under. It ends by exactly
 //     one of CommitMigration, AbortMigration, a later BeginMigration or the end of Epoch.
 //   - BootID changes only together with a started or restarted event.
+//   - Intent is not IntentRunning while an import is unfinished.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
 //
 // A command can be applied more than once, so each is a compare-and-swap that is idempotent or
@@ -81,6 +82,14 @@ type Record struct {
 	FailureCount int `cbor:"20,keyasint,omitempty" v1:"FailureCount"`
 	// WaitReason says why a VM that should run has no owner.
 	WaitReason string `cbor:"21,keyasint,omitempty" v1:"WaitReason"`
+
+	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
+	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`
+	// Creator is the host whose clock gave CreateTime.
+	Creator     ids.HostID  `cbor:"51,keyasint,omitempty"`
+	ImportState ImportState `cbor:"52,keyasint,omitempty"`
+	// ImportID identifies the latest import that has begun.
+	ImportID ImportID `cbor:"53,keyasint,omitempty"`
 
 	// Events holds the latest maxEventCount events, oldest first.
 	Events []Event `cbor:"22,keyasint,omitempty" v1:"Events"`

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+
+	evacv1 "evac/api/evac/v1"
+)
+
+// ReplaceVM is the API call with its preconditions filled in.
+func (c *Client) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest) (*evacv1.ReplaceVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.ReplaceVM)
+}
+
+// DeleteVM is the API call with its preconditions filled in.
+func (c *Client) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.DeleteVM)
+}
+
+// StartVM is the API call with its preconditions filled in.
+func (c *Client) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.StartVM)
+}
+
+// StopVM is the API call with its preconditions filled in.
+func (c *Client) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.StopVM)
+}
+
+// MigrateVM is the API call with its preconditions filled in.
+func (c *Client) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest) (*evacv1.MigrateVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.MigrateVM)
+}
+
+// CancelMigration is the API call with its preconditions filled in.
+func (c *Client) CancelMigration(ctx context.Context, request *evacv1.CancelMigrationRequest) (*evacv1.CancelMigrationResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.CancelMigration)
+}
+
+// WriteConsole is the API call with its preconditions filled in.
+func (c *Client) WriteConsole(ctx context.Context, request *evacv1.WriteConsoleRequest) (*evacv1.WriteConsoleResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.WriteConsole)
+}
+
+// RecoverGroups is the API call with its preconditions filled in.
+func (c *Client) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.RecoverGroups)
+}
+
+// RevokeHost is the API call with its preconditions filled in.
+func (c *Client) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.RevokeHost)
+}
+
+// DrainHost is the API call with its preconditions filled in.
+func (c *Client) DrainHost(ctx context.Context, request *evacv1.DrainHostRequest) (*evacv1.DrainHostResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.DrainHost)
+}
+
+// CordonHost is the API call with its preconditions filled in.
+func (c *Client) CordonHost(ctx context.Context, request *evacv1.CordonHostRequest) (*evacv1.CordonHostResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.CordonHost)
+}

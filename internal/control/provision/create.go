@@ -1,0 +1,208 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/format/wire"
+)
+
+// ErrExists means that the name belongs to a VM with another spec.
+var ErrExists = wire.NewError("vm_exists", "a VM with this name and another spec exists")
+
+// errRetry marks an attempt that failed for a reason that another attempt may not meet.
+var errRetry = errors.New("the creation did not complete")
+
+// Request describes a VM to create.
+type Request struct {
+	Spec      vmrecord.Spec
+	IsStopped bool
+	// AwaitsImport implies IsStopped. See vmrecord.ImportAwaited.
+	AwaitsImport bool
+}
+
+func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
+
+// creation is one attempt to create a VM.
+type creation struct {
+	Request
+	vm ids.VMID
+	// entryName is the name of the catalog entry: Spec.Name, or a staging name.
+	entryName string
+	// replaced is the VM that is deleted before this one starts, or zero.
+	replaced vmrecord.Record
+
+	// allocateResources sets entry and owner. owner is zero unless memory is reserved on it.
+	entry catalog.Entry
+	owner vmrecord.Owner
+}
+
+func (c *creation) getDemand() placement.Demand {
+	return placement.Demand{
+		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
+		ReplacedVM: c.replaced.ID,
+	}
+}
+
+// CreateVM returns the entry of a VM, and whether this call created it.
+func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry catalog.Entry, created bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, CreateTimeout)
+	defer cancel()
+	name := request.Spec.Name
+	// A creation takes its name before any capacity. So a refusal is final only if the name is still
+	// free after it; otherwise an identical request may hold the capacity.
+	var refusal error
+	for {
+		entry, err = p.Catalog.GetEntry(ctx, name)
+		switch {
+		case errors.Is(err, catalog.ErrNotFound) && refusal != nil:
+			return entry, false, refusal
+		case errors.Is(err, catalog.ErrNotFound):
+			entry, err = p.attemptCreation(ctx, &creation{Request: request, vm: ids.New[ids.VMID](), entryName: name})
+			if errors.Is(err, placement.ErrNoCapacity) {
+				refusal = err
+				continue
+			}
+			if !errors.Is(err, errRetry) {
+				return entry, err == nil, err
+			}
+		case err != nil:
+			return entry, false, err
+		case entry.State != catalog.EntryActive || entry.Record.Intent == vmrecord.IntentDeleted:
+			refusal, err = nil, fmt.Errorf("another creation or a deletion of VM %s is still in progress", name)
+		case entry.Record.Spec.Equal(request.Spec):
+			return entry, false, nil
+		default:
+			return entry, false, fmt.Errorf("VM %s: %w", name, ErrExists)
+		}
+		if workqueue.Sleep(ctx, creationPollInterval) != nil {
+			return catalog.Entry{}, false, err
+		}
+	}
+}
+
+func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
+	if err := p.allocateResources(ctx, c); err != nil {
+		return catalog.Entry{}, err
+	}
+	return p.completeCreation(ctx, c)
+}
+
+// allocateResources obtains everything that can be refused: the entry with its address, the memory
+// and the disk. After an error it holds nothing.
+func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error {
+	// The probe keeps requests that cannot fit out of the catalog's log.
+	if c.needsOwner() && !c.replaced.HasOwner() {
+		if err := p.Placer.ProbeMemory(ctx, c.getDemand()); err != nil {
+			return err
+		}
+	}
+	diskHosts, err := p.Placer.ChooseDiskHosts(ctx, c.vm, c.Spec.DiskBytes)
+	if err != nil {
+		return err
+	}
+	summary := catalog.Summary{
+		Record: vmrecord.Record{ID: c.vm, Spec: c.Spec},
+		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: p.GroupSize, Required: diskHosts}),
+	}
+	summary.Record.Spec.Name = c.entryName
+	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))
+	if c.entry, err = p.Catalog.Register(ctx, summary); err != nil {
+		return err
+	}
+	if c.entry.Record.ID != c.vm {
+		return fmt.Errorf("%w: another creation took the name", errRetry)
+	}
+	if c.needsOwner() {
+		if c.owner, err = p.reserveMemory(ctx, c); err != nil {
+			p.cancelCreation(ctx, c, false)
+			return err
+		}
+	}
+	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if err := p.createDiskAndAddress(attemptCtx, c.entry, diskHosts); err != nil {
+		p.cancelCreation(ctx, c, false)
+		return fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return nil
+}
+
+// reserveMemory falls back on the memory that the replaced VM will free.
+func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.Owner, error) {
+	owner, err := p.Placer.ReserveMemory(ctx, c.getDemand())
+	if errors.Is(err, placement.ErrNoCapacity) && c.replaced.HasOwner() {
+		if owner, err := p.Placer.ReserveMemoryOn(ctx, c.replaced.Owner.Host, c.getDemand()); err == nil {
+			return owner, nil
+		}
+	}
+	return owner, err
+}
+
+// completeCreation creates the VM group and activates the entry. After an error it holds nothing.
+func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
+	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
+	record.Creator = p.Placer.Transport.GetHost()
+	if !c.needsOwner() {
+		record.Intent = vmrecord.IntentStopped
+	}
+	if c.AwaitsImport {
+		record.ImportState = vmrecord.ImportAwaited
+	}
+	c.entry.Record = record
+	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if err := p.createAndActivateVM(attemptCtx, c.entry); err != nil && p.cancelCreation(ctx, c, true) {
+		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)
+	}
+	return c.entry, nil
+}
+
+// cancelCreation returns false if the creation has succeeded after all. The leader of the catalog
+// shard removes what it leaves behind.
+func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bool) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	if errors.Is(p.abandonCreation(ctx, c.entry, mayRun), errActivated) {
+		return false
+	}
+	if c.owner.Host != 0 {
+		p.Placer.CancelReservation(ctx, c.owner.Host, c.vm)
+	}
+	return true
+}
+
+// createDiskAndAddress returns when ctx ends, although CreateDisk may then still be cleaning up.
+func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
+	record := entry.Record
+	diskCreated := make(chan error, 1)
+	go func() { diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts) }()
+	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
+	select {
+	case diskErr := <-diskCreated:
+		return errors.Join(diskErr, err)
+	case <-ctx.Done():
+		return fmt.Errorf("create the disk on hosts %v: %w", diskHosts, ctx.Err())
+	}
+}
+
+func (p *Provisioner) createAndActivateVM(ctx context.Context, entry catalog.Entry) error {
+	record := entry.Record
+	if err := vmrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, record); err != nil {
+		return err
+	}
+	// The record goes first, so that no listing shows the entry without it.
+	if err := p.Catalog.PublishRecord(ctx, record); err != nil {
+		return err
+	}
+	return p.Catalog.SetState(ctx, record.Spec.Name, record.ID, catalog.EntryActive)
+}

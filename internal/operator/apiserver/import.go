@@ -1,0 +1,173 @@
+package apiserver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/blockstore"
+)
+
+const (
+	// importExtentBytes is the size and alignment of the writes that a replica stores fastest.
+	importExtentBytes = 1 << 20
+	// maxPendingRequests is the number of concurrent disk requests of an import or export.
+	maxPendingRequests = 16
+	// diskRequestTimeout ends a transfer whose disk has become unavailable.
+	diskRequestTimeout = 2 * time.Minute
+)
+
+// attachDisk attaches the disk under the epoch of record, so that a later epoch fences the device.
+func (s *Server) attachDisk(ctx context.Context, record vmrecord.Record) (*blockstore.Device, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	device := s.Provisioner.Disks.Attach(record.ID, record.Spec.DiskBytes, record.Epoch)
+	if err := device.WaitUntilReady(ctx); err != nil {
+		device.Close()
+		return nil, fmt.Errorf("attach the disk of VM %s: %w", record.Spec.Name, err)
+	}
+	return device, nil
+}
+
+// ImportDisk implements the API call of the same name.
+func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[evacv1.ImportDiskRequest]) (*evacv1.ImportDiskResponse, error) {
+	if !stream.Receive() {
+		return nil, cmp.Or(stream.Err(), newError(connect.CodeInvalidArgument, "the stream has no message"))
+	}
+	record, err := s.beginImport(ctx, stream.Msg())
+	if err != nil {
+		return nil, err
+	}
+	device, err := s.attachDisk(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	defer device.Close()
+	if err := writeImage(ctx, device, stream); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if record, err = vmrecord.Type.Propose(ctx, s.Groups, record.ID, vmrecord.FinishImport(record.ImportID)); err != nil {
+		return nil, err
+	}
+	s.publishRecord(ctx, record)
+	return &evacv1.ImportDiskResponse{}, nil
+}
+
+// beginImport records the import before its first write.
+func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequest) (vmrecord.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
+	if err != nil {
+		return entry.Record, err
+	}
+	if diskBytes := entry.Record.Spec.DiskBytes; request.SizeBytes <= 0 || request.SizeBytes > diskBytes {
+		return entry.Record, newError(connect.CodeInvalidArgument, "the image has %d bytes, expected 1 to the %d bytes of the disk of VM %s", request.SizeBytes, diskBytes, request.Name)
+	}
+	importID, precondition := ids.New[vmrecord.ImportID](), requireRevision(ctx, request.Revision)
+	return s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.BeginImport(record.Revision, importID), precondition(record)
+	})
+}
+
+// writeImage returns when the current message of stream and all later ones are durable.
+func writeImage(ctx context.Context, device *blockstore.Device, stream *connect.ClientStream[evacv1.ImportDiskRequest]) (err error) {
+	writer := &imageWriter{device: device}
+	writer.requests, writer.ctx = errgroup.WithContext(ctx)
+	writer.requests.SetLimit(maxPendingRequests)
+	imageBytes := stream.Msg().SizeBytes
+	remainingBytes := imageBytes
+	for hasMessage := true; hasMessage && writer.ctx.Err() == nil; hasMessage = stream.Receive() {
+		data, zeroBytes := stream.Msg().Data, stream.Msg().ZeroBytes
+		if zeroBytes < 0 || zeroBytes > remainingBytes-int64(len(data)) {
+			err = newError(connect.CodeInvalidArgument, "%d bytes of data and zero_bytes %d at offset %d do not fit size_bytes %d",
+				len(data), zeroBytes, imageBytes-remainingBytes, imageBytes)
+			break
+		}
+		remainingBytes -= int64(len(data)) + zeroBytes
+		writer.appendData(data)
+		writer.appendZeros(zeroBytes)
+	}
+	if remainingBytes == 0 {
+		writer.appendZeros(roundUpToBlock(imageBytes) - imageBytes)
+		writer.flushExtent()
+		writer.flushHole()
+	}
+	if err = cmp.Or(writer.requests.Wait(), err, stream.Err()); err == nil && remainingBytes > 0 {
+		err = newError(connect.CodeInvalidArgument, "the stream ended after %d of %d bytes", imageBytes-remainingBytes, imageBytes)
+	}
+	return err
+}
+
+// imageWriter turns consecutive bytes into concurrent writes of whole extents, and one discard for
+// each run of zero extents.
+type imageWriter struct {
+	ctx      context.Context
+	device   *blockstore.Device
+	requests *errgroup.Group
+	// The holeBytes before offset have yet to be discarded, and extent has yet to be written at offset.
+	offset, holeBytes int64
+	extent            []byte
+}
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
+
+func (w *imageWriter) appendData(data []byte) {
+	for len(data) > 0 {
+		if w.extent == nil {
+			w.extent = make([]byte, 0, importExtentBytes)
+		}
+		length := min(len(data), importExtentBytes-len(w.extent))
+		if w.extent, data = append(w.extent, data[:length]...), data[length:]; len(w.extent) == importExtentBytes {
+			w.flushExtent()
+		}
+	}
+}
+
+func (w *imageWriter) appendZeros(byteCount int64) {
+	if len(w.extent) > 0 {
+		paddingBytes := min(byteCount, int64(importExtentBytes-len(w.extent)))
+		w.appendData(make([]byte, paddingBytes))
+		byteCount -= paddingBytes
+	}
+	tailBytes := byteCount % importExtentBytes
+	w.offset += byteCount - tailBytes
+	w.holeBytes += byteCount - tailBytes
+	w.appendData(make([]byte, tailBytes))
+}
+
+func (w *imageWriter) flushExtent() {
+	data, offset := w.extent, w.offset
+	if isZero(data) {
+		w.holeBytes += int64(len(data))
+	} else {
+		w.flushHole()
+		w.startRequest(func(ctx context.Context) error { return w.device.WriteAt(ctx, data, offset) })
+	}
+	w.extent, w.offset = nil, offset+int64(len(data))
+}
+
+func (w *imageWriter) flushHole() {
+	if offset, length := w.offset-w.holeBytes, w.holeBytes; length > 0 {
+		w.startRequest(func(ctx context.Context) error { return w.device.DiscardRange(ctx, offset, length) })
+	}
+	w.holeBytes = 0
+}
+
+func (w *imageWriter) startRequest(request func(context.Context) error) {
+	w.requests.Go(func() error {
+		ctx, cancel := context.WithTimeout(w.ctx, diskRequestTimeout)
+		defer cancel()
+		return request(ctx)
+	})
+}

@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"evac/api/client"
+	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/disk/blockstore"
+)
+
+// interceptor passes unary and streaming calls through Server.serveCall.
+type interceptor struct {
+	connect.UnaryInterceptorFunc
+	server *Server
+}
+
+func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+		}
+		err = s.serveCall(ctx, request.Header(), request.Spec(), func(ctx context.Context) error {
+			response, err = next(ctx, request)
+			return err
+		})
+		return response, err
+	}
+}
+
+// WrapStreamingHandler serves the disk transfers, which have no timeout.
+func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return i.server.serveCall(ctx, stream.RequestHeader(), stream.Spec(), func(ctx context.Context) error {
+			err := next(ctx, stream)
+			if errors.Is(err, blockstore.ErrStaleEpoch) {
+				return newError(connect.CodeAborted, "the VM was started, or another import or export took its disk: %w", err)
+			}
+			return err
+		})
+	}
+}
+
+func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect.Spec, handle func(context.Context) error) error {
+	if err := s.authorizeCall(header, spec); err != nil {
+		return err
+	}
+	ctx = recordArrival(ctx, header)
+	arrival := getArrival(ctx)
+	defer arrival.connection.recordResponse()
+	if header.Get(client.HeaderCanFailOver) != "" && s.isIsolated(ctx) {
+		return newRefusal(connect.CodeUnavailable, client.RefusalIsolated, "this agent cannot reach most catalog shards")
+	}
+	// An import validates its delay together with its revision.
+	if spec.StreamType == connect.StreamTypeUnary && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects && spec.Procedure != evacv1connect.EvacServiceReadConsoleProcedure {
+		if err := arrival.validateDelay(); err != nil {
+			return err
+		}
+	}
+	return convertError(handle(ctx))
+}
+
+// newRefusal returns the error of a call that has had no effect, and that a client may repeat.
+func newRefusal(code connect.Code, reason client.Refusal, format string, arguments ...any) *connect.Error {
+	err := connect.NewError(code, fmt.Errorf(format, arguments...))
+	err.Meta().Set(client.HeaderRefusal, string(reason))
+	return err
+}

@@ -1,0 +1,138 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"evac/api/client"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/provision"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// clockTimeout bounds the reading of another host's clock.
+const clockTimeout = 250 * time.Millisecond
+
+var clockMethod = transport.Method[struct{}, time.Time]{Name: "api.clock", Class: linksched.ClassControl}
+
+// ServeClock lets other agents compare their clocks with that of this host.
+func ServeClock(t *transport.Transport) {
+	clockMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (time.Time, error) { return time.Now(), nil })
+}
+
+type conditionalRequest interface {
+	GetName() string
+	GetVmId() string
+	GetRevision() uint64
+}
+
+// findTargetVM returns the VM that a change is meant for: the one with expectedID or, if that is
+// empty, the one that had the name when the request was sent.
+func (s *Server) findTargetVM(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
+	arrival := getArrival(ctx)
+	entry, err := s.findVM(ctx, name)
+	switch {
+	case err != nil:
+		return entry, err
+	case expectedID != "":
+		return entry, validateID("vm_id", name, entry.Record.ID, expectedID)
+	}
+	return entry, s.validateCreatedBefore(ctx, entry.Record, arrival)
+}
+
+// readTargetVM is findTargetVM with the VM's current record.
+func (s *Server) readTargetVM(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
+	entry, err := s.findTargetVM(ctx, name, expectedID)
+	if err != nil {
+		return entry, err
+	}
+	return s.refreshEntry(ctx, entry)
+}
+
+func validateID[ID ~uint64](field, name string, actual ID, expectedText string) error {
+	expected, err := ids.Parse[ID](expectedText)
+	if err != nil {
+		return newError(connect.CodeInvalidArgument, "%s: %w", field, err)
+	}
+	if actual != expected {
+		return newError(connect.CodeNotFound, "the name %s now belongs to ID %v, not to %s %v; nothing was changed", name, actual, field, expected)
+	}
+	return nil
+}
+
+// validateCreatedBefore refuses a VM that may be younger than the request. On a connection that was
+// idle, the request is most likely new, and is refused only if it could be meant for a deleted VM.
+func (s *Server) validateCreatedBefore(ctx context.Context, record vmrecord.Record, arrival arrival) error {
+	createTime := record.CreateTime.Add(-s.measureClockOffset(ctx, record.Creator))
+	if !createTime.After(arrival.earliestSendTime) {
+		return nil
+	}
+	if !arrival.isConnectionNew && !createTime.After(arrival.time) {
+		events, _, err := s.Catalog.ListEvents(ctx, record.Spec.Name, catalog.Cursor{})
+		if err != nil || !slices.ContainsFunc(events, func(event catalog.Event) bool { return event.Type == vmrecord.EventDeleted }) {
+			return err
+		}
+	}
+	return newRefusal(connect.CodeUnavailable, client.RefusalDelayed,
+		"VM %s with ID %s may have been created after the request was sent, so it was not executed; repeat it, or set vm_id", record.Spec.Name, record.ID)
+}
+
+// measureClockOffset returns by how much the clock of host is provably ahead of the local one, or
+// behind it. That is zero if the host does not answer.
+func (s *Server) measureClockOffset(ctx context.Context, host ids.HostID) time.Duration {
+	if member, _ := s.Members.GetMember(host); !member.Alive {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	sendTime := time.Now()
+	remoteTime, err := clockMethod.Call(ctx, s.Transport, host, struct{}{})
+	if err != nil {
+		return 0
+	}
+	return computeClockOffset(sendTime, remoteTime, time.Now())
+}
+
+// computeClockOffset returns the offset nearest to zero at which remoteTime lies within the round trip.
+func computeClockOffset(sendTime, remoteTime, receiveTime time.Time) time.Duration {
+	return min(max(0, remoteTime.Sub(receiveTime)), remoteTime.Sub(sendTime))
+}
+
+// getRevision returns the revision of the API, in which zero means no precondition.
+func getRevision(record vmrecord.Record) uint64 { return record.ChangeCount + 1 }
+
+// validateCounter compares a revision or an epoch. Without an expected value, actual is a valid
+// substitute only if the agent has not stalled before reading it.
+func validateCounter(ctx context.Context, name, field string, actual, expected uint64) error {
+	switch expected {
+	case 0:
+		return getArrival(ctx).validateDelay()
+	case actual:
+		return nil
+	}
+	return newRefusal(connect.CodeAborted, client.RefusalOutdated, "VM %s has changed: its %s is %d, expected %d; the request was not executed", name, field, actual, expected)
+}
+
+func requireRevision(ctx context.Context, expected uint64) provision.Precondition {
+	return func(record vmrecord.Record) error {
+		return validateCounter(ctx, record.Spec.Name, "revision", getRevision(record), expected)
+	}
+}
+
+// requireUnchangedSpec is requireRevision for an update. One without a revision that follows a GetVM
+// on its connection is the write of a read-modify-write, and needs the spec that was read.
+func requireUnchangedSpec(ctx context.Context, vm ids.VMID, expectedRevision uint64) provision.Precondition {
+	readSpec, wasRead := getArrival(ctx).connection.takeSpecRead(vm)
+	return func(record vmrecord.Record) error {
+		if expectedRevision == 0 && wasRead && !record.Spec.Equal(readSpec) {
+			return newRefusal(connect.CodeAborted, client.RefusalOutdated, "VM %s was updated after this client read it; the request was not executed", record.Spec.Name)
+		}
+		return requireRevision(ctx, expectedRevision)(record)
+	}
+}
