@@ -1,0 +1,142 @@
+//go:build cluster
+
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"evac/test/sandboxtest"
+)
+
+const waitTimeout = 90 * time.Second
+
+func TestMain(m *testing.M) { sandboxtest.RunMain(m, 2) }
+
+// cluster runs the current binaries on the data directories of an archive, with the names and addresses
+// that testdata/record-cluster used.
+type cluster struct {
+	*testing.T
+	directory string
+	nodes     []*exec.Cmd
+}
+
+// extractCluster must run in a sandbox.
+func extractCluster(t *testing.T, archiveName string) *cluster {
+	c := &cluster{T: t, directory: sandboxtest.GetTestPath("data")}
+	requireNoError(t, os.MkdirAll(c.directory, 0o700))
+	c.runProgram(openFixture(t, archiveName), "tar", "--extract")
+	c.runProgram(nil, "ip", "link", "set", "lo", "up")
+	c.runProgram(nil, "ip", "address", "add", "10.99.0.250/24", "dev", "lo")
+	t.Setenv("PATH", sandboxtest.GetBinaryPath("")+":"+os.Getenv("PATH"))
+	t.Setenv("EVAC_SERVER", "10.99.0.1,10.99.0.2,10.99.0.3")
+	t.Setenv("EVAC_CREDENTIALS", "expected/credentials.json")
+	t.Cleanup(c.killNodes)
+	return c
+}
+
+// tryProgram returns the standard output of a program.
+func (c *cluster) tryProgram(input io.Reader, name string, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), waitTimeout)
+	defer cancel()
+	var messages strings.Builder
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.Dir, command.Stdin, command.Stderr = c.directory, input, &messages
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s %v: %w: %s", name, arguments, err, &messages)
+	}
+	return output, err
+}
+
+func (c *cluster) runProgram(input io.Reader, name string, arguments ...string) []byte {
+	c.Helper()
+	output, err := c.tryProgram(input, name, arguments...)
+	requireNoError(c.T, err)
+	return output
+}
+
+func (c *cluster) runEvac(arguments ...string) []byte {
+	c.Helper()
+	return c.runProgram(nil, "evac", arguments...)
+}
+
+func (c *cluster) queryEvac(response proto.Message, arguments ...string) {
+	c.Helper()
+	requireNoError(c.T, protojson.Unmarshal(c.runEvac(append(arguments, "--output", "json")...), response))
+}
+
+func (c *cluster) readExpectedFile(name string) []byte {
+	c.Helper()
+	data, err := os.ReadFile(filepath.Join(c.directory, "expected", name))
+	requireNoError(c.T, err)
+	return data
+}
+
+func (c *cluster) startNode(role, name, address string, flags ...string) {
+	log, err := os.OpenFile(sandboxtest.GetTestPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireNoError(c.T, err)
+	defer log.Close()
+	command := exec.Command("evac", append([]string{
+		role, "--name", name, "--data-dir", name, "--listen", address + ":7400", "--metrics-listen", "off",
+	}, flags...)...)
+	command.Dir, command.Stderr = c.directory, log
+	requireNoError(c.T, command.Start())
+	c.nodes = append(c.nodes, command)
+}
+
+func (c *cluster) startAgent(index int, flags ...string) {
+	c.startNode("agent", fmt.Sprint("host-", index), fmt.Sprint("10.99.0.", index), append(flags,
+		"--zone", fmt.Sprint("zone-", index%3), "--allow-overcommit", "--memory", "1GiB", "--disk", "100GiB", "--link", "10Gbit")...)
+}
+
+// startNodes passes no --join, so the nodes depend on their member caches.
+func (c *cluster) startNodes(agentCount int) {
+	for index := range agentCount {
+		c.startAgent(index + 1)
+	}
+	c.startNode("gateway", "gateway", "10.99.0.100")
+}
+
+func (c *cluster) killNodes() {
+	for _, node := range c.nodes {
+		requireNoError(c.T, node.Process.Kill())
+	}
+	for _, node := range c.nodes {
+		if err := node.Wait(); node.ProcessState.Exited() {
+			c.Errorf("%s exited before it was killed: %v", node, err)
+		}
+	}
+	c.nodes = nil
+}
+
+func (c *cluster) waitUntilSuccess(attempt func() error) {
+	c.Helper()
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		err := attempt()
+		if err == nil {
+			return
+		}
+		if time.Since(start) > waitTimeout {
+			c.Fatalf("timeout after %v: %v", waitTimeout, err)
+		}
+	}
+}
+
+func (c *cluster) waitUntilHealthy() {
+	c.Helper()
+	c.waitUntilSuccess(func() error {
+		_, err := c.tryProgram(nil, "evac", "status", "--check")
+		return err
+	})
+}
