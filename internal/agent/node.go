@@ -167,6 +167,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: datadir.Disks.GetPath(config.FS, config.DataDirectory), CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
+		ReserveFraction: config.ReserveFraction, Removals: config.Removals,
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ package membership
 
 import (
 	"net/netip"
+	"time"
 
 	"evac/internal/base/ids"
 )
@@ -52,6 +53,8 @@ type Member struct {
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.
 	LastResort bool `cbor:"20,keyasint,omitempty"`
+	// ExpectedNotice is the time that the agent expects between a revocation notice and its deadline.
+	ExpectedNotice time.Duration `cbor:"25,keyasint,omitempty"`
 }
 
 // Directory is one node's view of the cluster.

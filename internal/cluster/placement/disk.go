@@ -4,62 +4,187 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/units"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
 )
 
 // DiskReplicaCount is the number of replicas of a disk in a fleet with at least that many hosts.
-const DiskReplicaCount = 3
+const DiskReplicaCount = diskrecord.TargetReplicaCount
 
 // diskSampleSize is how many hosts of one preference class are compared first.
 const diskSampleSize = 4
 
-// RankDiskHosts returns hosts with room for one more replica of a disk that keeps the replicas on
-// keep, best first. It prefers the zones with the fewest replicas; within them an on-demand host
-// if the disk has none, otherwise spot hosts; and then the emptiest disk.
-func (p *Placer) RankDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64, keep []ids.HostID) []ids.HostID {
-	zoneCounts, hasOnDemand := map[string]int{}, false
-	for _, host := range keep {
-		if member, ok := p.Members.GetMember(host); ok {
-			zoneCounts[member.Zone]++
-			hasOnDemand = hasOnDemand || member.OnDemand
-		}
+// DiskRequest asks for the host of one more replica of a disk.
+type DiskRequest struct {
+	Disk      ids.VMID
+	SizeBytes int64
+	// Keep holds the hosts whose replicas stay. Neither they nor Excluded are returned.
+	Keep, Excluded []ids.HostID
+	// IsNew is true for a disk that is being created. It cannot use the evacuation reserve.
+	IsNew bool
+}
+
+// IsUrgent reports whether the replica is one of the first two of an existing disk.
+func (r DiskRequest) IsUrgent() bool { return !r.IsNew && len(r.Keep) < diskrecord.MinCopyCount }
+
+func (r DiskRequest) isLastCopy() bool { return !r.IsNew && len(r.Keep) == 0 }
+
+// DiskLoadRequest holds the fields of a DiskRequest on which a DiskLoad depends.
+type DiskLoadRequest struct {
+	Disk ids.VMID     `cbor:"1,keyasint,omitempty"`
+	Keep []ids.HostID `cbor:"2,keyasint,omitempty"`
+}
+
+// DiskLoad is what a host reports about its replicas.
+type DiskLoad struct {
+	CapacityBytes int64 `cbor:"1,keyasint,omitempty"`
+	UsedBytes     int64 `cbor:"2,keyasint,omitempty"`
+	ReserveBytes  int64 `cbor:"3,keyasint,omitempty"`
+	// SharedBytes is the size of the disks that only this host and those of Keep hold.
+	SharedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// PrecedingCopyCount is the number of rebuilds that would get the link before the requested one.
+	PrecedingCopyCount int `cbor:"5,keyasint,omitempty"`
+	// HasReplica is true if UsedBytes already includes a replica of the disk.
+	HasReplica bool `cbor:"6,keyasint,omitempty"`
+	// IsLeaving and IsCordoned are more recent than gossip.
+	IsLeaving  bool `cbor:"7,keyasint,omitempty"`
+	IsCordoned bool `cbor:"8,keyasint,omitempty"`
+	// HasStorageFailed is true during the backoff after an I/O error.
+	HasStorageFailed bool `cbor:"9,keyasint,omitempty"`
+}
+
+// DiskLoadMethod is served by each host's block store.
+var DiskLoadMethod = transport.Method[DiskLoadRequest, DiskLoad]{Name: "placement.disk_load", Class: linksched.ClassControl}
+
+type diskCandidate struct {
+	membership.Member
+	load DiskLoad
+}
+
+func (r DiskRequest) hasRoom(candidate diskCandidate) bool {
+	load := candidate.load
+	freeBytes := load.CapacityBytes - load.UsedBytes
+	if r.IsNew {
+		freeBytes -= load.ReserveBytes
 	}
-	const classesPerZoneCount = 2
-	classes := make([][]membership.Member, classesPerZoneCount*(len(keep)+1))
-	for _, member := range p.listShuffledHosts(disk, keep) {
-		class := classesPerZoneCount * zoneCounts[member.Zone]
-		if member.OnDemand == hasOnDemand {
-			class++
-		}
-		classes[class] = append(classes[class], member)
+	return load.HasReplica || freeBytes >= r.SizeBytes
+}
+
+func (r DiskRequest) isOpen(candidate diskCandidate) bool {
+	return !candidate.load.IsLeaving && (!candidate.load.IsCordoned || r.isLastCopy())
+}
+
+func (r DiskRequest) isSuitable(candidate diskCandidate) bool {
+	return r.isOpen(candidate) && r.hasRoom(candidate) && !candidate.load.HasStorageFailed
+}
+
+// isFallback accepts a host whose storage has failed recently, or that must displace third copies.
+func (r DiskRequest) isFallback(candidate diskCandidate) bool {
+	return r.isOpen(candidate) && (r.IsNew && r.hasRoom(candidate) || r.IsUrgent() && candidate.load.CapacityBytes >= r.SizeBytes)
+}
+
+// RankDiskHosts returns hosts for the requested replica, best first. They come from the first of
+// listDiskClasses in which a host has room. If none has, an urgent request gets full hosts.
+func (p *Placer) RankDiskHosts(ctx context.Context, request DiskRequest) []ids.HostID {
+	fetchLoad := func(ctx context.Context, host membership.Member) (diskCandidate, error) {
+		load, err := DiskLoadMethod.Call(ctx, p.Transport, host.ID, DiskLoadRequest{Disk: request.Disk, Keep: request.Keep})
+		return diskCandidate{host, load}, err
 	}
-	hasRoom := func(candidate Candidate) bool {
-		return candidate.Load.Memory.ClosedReason == "" && candidate.Load.DiskBytes-candidate.Load.DiskUsedBytes >= sizeBytes
-	}
-	for _, hosts := range classes {
+	var fallbacks []diskCandidate
+	for _, hosts := range p.listDiskClasses(request) {
 		for size := diskSampleSize; len(hosts) > 0; size *= 4 {
 			sample := hosts[:min(size, len(hosts))]
 			hosts = hosts[len(sample):]
-			candidates := slices.DeleteFunc(p.FetchLoads(ctx, sample, hasRoom), func(candidate Candidate) bool { return !hasRoom(candidate) })
-			if len(candidates) > 0 {
-				return sortByDiskUse(candidates, disk)
+			var suitable []diskCandidate
+			for _, candidate := range fetchAnswers(ctx, sample, fetchLoad, request.isSuitable) {
+				if request.isSuitable(candidate) {
+					suitable = append(suitable, candidate)
+				} else if request.isFallback(candidate) {
+					fallbacks = append(fallbacks, candidate)
+				}
+			}
+			if len(suitable) > 0 {
+				return p.sortDiskCandidates(suitable, request)
 			}
 		}
 	}
-	return nil
+	return p.sortDiskCandidates(fallbacks, request)
 }
 
-func sortByDiskUse(candidates []Candidate, disk ids.VMID) []ids.HostID {
-	// Concurrent repairs see the same loads. The jitter of up to 5% of a disk spreads them.
-	computeScore := func(candidate Candidate) float64 {
-		jitter := float64(hashPair(uint64(disk), candidate.ID)%1000) / 20000
-		return float64(candidate.Load.DiskUsedBytes)/float64(candidate.Load.DiskBytes) + jitter
+func convertToInt(condition bool) int {
+	if condition {
+		return 1
 	}
-	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(computeScore(a), computeScore(b)) })
+	return 0
+}
+
+// listDiskClasses groups the hosts by what gossip shows, best class first. In order of importance, a
+// host should:
+//   - not be cordoned; such a host takes only a last copy;
+//   - not put all three replicas in one zone;
+//   - have no advisory cordon;
+//   - be in a zone with few replicas;
+//   - be on-demand if the disk has no such replica, and otherwise spot.
+func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Member) {
+	zoneCounts, hasOnDemand := map[string]int{}, false
+	for _, member := range getMembers(p.Members, request.Keep) {
+		zoneCounts[member.Zone]++
+		hasOnDemand = hasOnDemand || member.OnDemand
+	}
+	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
+		member.Cordoned = member.Cordoned && !request.isLastCopy()
+		return !IsUsable(member) || slices.Contains(request.Keep, member.ID) || slices.Contains(request.Excluded, member.ID)
+	})
+	ShuffleHosts(hosts, p.Members.ListMembers(), request.Disk)
+	type classKey [5]int
+	classes := map[classKey][]membership.Member{}
+	for _, member := range hosts {
+		zoneCount := zoneCounts[member.Zone]
+		key := classKey{
+			convertToInt(member.Cordoned), convertToInt(zoneCount >= DiskReplicaCount-1), convertToInt(member.LastResort),
+			zoneCount, convertToInt(member.OnDemand == hasOnDemand),
+		}
+		classes[key] = append(classes[key], member)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(classes), func(a, b classKey) int { return slices.Compare(a[:], b[:]) }) {
+		ordered = append(ordered, classes[key])
+	}
+	return ordered
+}
+
+// sortDiskCandidates prefers, for an urgent copy, a free and fast link. It then prefers a set of three
+// hosts whose disks could all be copied twice within a notice, and then the emptiest host.
+func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequest) []ids.HostID {
+	computeCopyTime := func(candidate diskCandidate) float64 {
+		if !request.IsUrgent() {
+			return 0
+		}
+		return float64(candidate.load.PrecedingCopyCount+1) / float64(max(candidate.LinkBytesPerSecond, 1))
+	}
+	kept := slices.Clip(getMembers(p.Members, request.Keep))
+	computeExcessBytes := func(candidate diskCandidate) int64 {
+		budget, isLimited := computeNoticeBudget(append(kept, candidate.Member))
+		if !isLimited || len(kept) != DiskReplicaCount-1 || candidate.load.SharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
+			return 0
+		}
+		return candidate.load.SharedBytes
+	}
+	// Concurrent repairs see the same loads. The jitter of up to 5% of a disk spreads them.
+	computeUsage := func(candidate diskCandidate) float64 {
+		jitter := float64(hashPair(uint64(request.Disk), candidate.ID)%1000) / 20000
+		return float64(candidate.load.UsedBytes)/float64(candidate.load.CapacityBytes) + jitter
+	}
+	slices.SortFunc(candidates, func(a, b diskCandidate) int {
+		return cmp.Or(cmp.Compare(computeCopyTime(a), computeCopyTime(b)), cmp.Compare(computeExcessBytes(a), computeExcessBytes(b)),
+			cmp.Compare(computeUsage(a), computeUsage(b)))
+	})
 	hosts := make([]ids.HostID, len(candidates))
 	for index, candidate := range candidates {
 		hosts[index] = candidate.ID
@@ -72,9 +197,9 @@ func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes i
 	replicaCount := max(1, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
 	var hosts []ids.HostID
 	for len(hosts) < replicaCount {
-		ranked := p.RankDiskHosts(ctx, disk, sizeBytes, hosts)
+		ranked := p.RankDiskHosts(ctx, DiskRequest{Disk: disk, SizeBytes: sizeBytes, Keep: hosts, IsNew: true})
 		if len(ranked) == 0 {
-			return nil, fmt.Errorf("%w: disk: %d replicas of %s needed, but only %d usable hosts have that much free; add hosts or delete VMs",
+			return nil, fmt.Errorf("%w: disk: %d replicas of %s needed, but only %d usable hosts have that much free beside the evacuation reserve; add hosts or delete VMs",
 				ErrNoCapacity, replicaCount, units.FormatBytes(sizeBytes), len(hosts))
 		}
 		hosts = append(hosts, ranked[0])

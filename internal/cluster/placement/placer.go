@@ -110,23 +110,31 @@ func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []members
 // FetchLoads asks hosts in parallel and returns those that answer in time. It stops waiting soon
 // after isAcceptable has returned true.
 func (p *Placer) FetchLoads(ctx context.Context, hosts []membership.Member, isAcceptable func(Candidate) bool) []Candidate {
+	return fetchAnswers(ctx, hosts, func(ctx context.Context, host membership.Member) (Candidate, error) {
+		load, err := loadMethod.Call(ctx, p.Transport, host.ID, struct{}{})
+		return Candidate{Member: host, Load: load}, err
+	}, isAcceptable)
+}
+
+func fetchAnswers[Answer any](ctx context.Context, hosts []membership.Member,
+	fetchAnswer func(context.Context, membership.Member) (Answer, error), isAcceptable func(Answer) bool,
+) []Answer {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var (
 		mu         sync.Mutex
-		candidates []Candidate
+		candidates []Answer
 		straggler  *time.Timer
 		group      sync.WaitGroup
 	)
 	for _, host := range hosts {
 		group.Go(func() {
-			load, err := loadMethod.Call(ctx, p.Transport, host.ID, struct{}{})
+			candidate, err := fetchAnswer(ctx, host)
 			if err != nil {
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			candidate := Candidate{Member: host, Load: load}
 			candidates = append(candidates, candidate)
 			if straggler == nil && isAcceptable(candidate) {
 				straggler = time.AfterFunc(stragglerTimeout, cancel)

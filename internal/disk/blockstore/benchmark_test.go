@@ -21,6 +21,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -50,7 +51,7 @@ func startBenchmarkStores(b *testing.B) []*Store {
 		store, err := Open(Config{
 			FS: vfs.Default, Directory: filepath.Join(directory, name, "disks"), CapacityBytes: benchmarkSizeBytes,
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
-			RankHosts: func(context.Context, ids.VMID, int64, []ids.HostID) []ids.HostID { return hosts },
+			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID { return hosts },
 		})
 		requireNoError(b, err)
 		b.Cleanup(func() { requireNoError(b, errors.Join(store.Close(), groups.Close())) })

@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport/simnet"
@@ -186,8 +187,8 @@ func (c *testCluster) startHost(number hostNumber) {
 		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
 		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints,
-		RankHosts: func(_ context.Context, _ ids.VMID, _ int64, keep []ids.HostID) []ids.HostID {
-			return rankHosts(directory, keep)
+		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
+			return subtractHosts(rankHosts(directory, request.Keep), request.Excluded...)
 		},
 	}
 	if c.options.directory != "" {

@@ -36,6 +36,8 @@ type controller struct {
 	published diskrecord.Record
 	// inspected holds the incarnation of each replica's host at its last successful inspection.
 	inspected map[ids.HostID]ids.Incarnation
+	// sealedVersion is the record version at which the last inspection sealed the replicas.
+	sealedVersion diskrecord.Version
 	// backoffs delays the repeated addition of a host.
 	backoffs map[ids.HostID]backoff
 	// rebalance delays the next search for a better placement.
@@ -146,20 +148,27 @@ func (c *controller) isAtFullStrength(record diskrecord.Record) bool {
 		len(filterHosts(record.ListCompleteHosts(), c.store.isStable)) == diskrecord.TargetReplicaCount
 }
 
-// needsInspection reports whether a host may have restarted since its replica was inspected.
+// needsInspection reports whether a host may have restarted since its replica was inspected, or
+// the replicas have not been sealed since a removal.
 func (c *controller) needsInspection(record diskrecord.Record) bool {
-	return slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+	return c.needsSeal(record) || slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		status := c.store.config.Liveness.GetStatus(replica.Host)
 		return !status.Suspect && status.Incarnation != c.inspected[replica.Host]
 	})
+}
+
+// needsSeal makes the fences of the remaining replicas differ from that of a removed one, which
+// identifies them if they return under another host ID.
+func (c *controller) needsSeal(record diskrecord.Record) bool {
+	return c.sealedVersion.SetVersion < record.RemovalVersion
 }
 
 // removeReplicas removes failed, invalid, leaving and surplus replicas, and maintains
 // Record.Lost and Record.FormerHosts. It reports whether it proposed a command.
 func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Record) bool {
 	s := c.store
-	removed := c.listUnneededHosts(record)
-	if len(removed) == 0 && !record.Lost && !c.needsInspection(record) {
+	unneeded := c.listUnneededHosts(record)
+	if len(unneeded) == 0 && !record.Lost && !c.needsInspection(record) {
 		if len(record.FormerHosts) == 0 || !c.isAtFullStrength(record) {
 			return false
 		}
@@ -168,26 +177,36 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 	}
 
 	result := c.inspectReplicas(ctx, record)
-	removed = append(subtractHosts(removed, result.invalid...), result.invalid...)
 	if isLost := c.isLost(record, result); isLost != record.Lost {
 		s.config.Logger.Warn("disk loss status changed", "disk", c.disk, "lost", isLost)
 		c.proposeChange(ctx, diskrecord.SetLost(record.GetVersion(), isLost))
 		return true
 	}
-	completeHosts := record.ListCompleteHosts()
-	confirmed := subtractHosts(result.trusted, removed...)
-	removed = filterHosts(removed, func(host ids.HostID) bool {
+	// Without a trusted replica, any member may hold the only copy of a batch, or expose a rollback.
+	if len(result.trusted) == 0 {
+		return false
+	}
+	if len(result.invalid) > 0 {
+		s.config.Logger.Warn("discarding missing or outdated disk replicas", "disk", c.disk, "hosts", result.invalid)
+		c.proposeChange(ctx, diskrecord.DiscardReplicas(record.GetVersion(), result.committed, result.invalid...))
+		return true
+	}
+	confirmed := subtractHosts(result.trusted, unneeded...)
+	removed := record.SelectRemovableHosts(filterHosts(unneeded, func(host ids.HostID) bool {
 		switch {
-		case !slices.Contains(completeHosts, host):
+		case !slices.Contains(record.ListCompleteHosts(), host):
 			return true
-		case slices.Contains(result.trusted, host):
+		case len(confirmed) < diskrecord.MinCopyCount:
+			return false
+		case slices.Contains(result.trusted, host) || !s.isFailed(host):
 			// A working replica is removed only if all remaining stable ones are confirmed.
-			return len(confirmed) > 0 && len(subtractHosts(subtractHosts(filterHosts(completeHosts, s.isStable), removed...), confirmed...)) == 0
+			remaining := subtractHosts(filterHosts(record.ListCompleteHosts(), s.isStable), unneeded...)
+			return len(remaining) >= minStableReplicaCount && len(subtractHosts(remaining, confirmed...)) == 0
 		}
 		// A silent replica may be the only one that outlives the notices, and the silence may be
 		// this host's own fault.
-		return len(filterHosts(result.trusted, s.isStable)) > 0 || len(result.trusted) > 0 && (slices.Contains(result.invalid, host) || s.isLeaving(host))
-	})
+		return slices.ContainsFunc(confirmed, s.isStable) || s.isLeaving(host)
+	}))
 	if len(removed) == 0 {
 		return false
 	}
@@ -217,7 +236,7 @@ func (c *controller) listUnneededHosts(record diskrecord.Record) []ids.HostID {
 			return false
 		}
 		if replica, _ := record.GetReplica(host); replica.Complete {
-			return len(stableComplete) > 0 && s.hasRedundancy(record, stableComplete)
+			return len(stableComplete) >= minStableReplicaCount
 		}
 		return len(filterHosts(record.ListHosts(), s.isStable)) >= minStableReplicaCount
 	})
@@ -230,7 +249,10 @@ func (c *controller) inspectReplicas(ctx context.Context, record diskrecord.Reco
 	for _, host := range record.ListHosts() {
 		incarnations[host] = s.config.Liveness.GetStatus(host).Incarnation
 	}
-	result := s.surveyReplicas(ctx, c.disk, record, diskrecord.Version{})
+	if c.needsSeal(record) {
+		c.sealedVersion = record.GetVersion()
+	}
+	result := s.surveyReplicas(ctx, c.disk, record, c.sealedVersion)
 	maps.DeleteFunc(incarnations, func(host ids.HostID, _ ids.Incarnation) bool {
 		status, ok := result.statuses[host]
 		switch {

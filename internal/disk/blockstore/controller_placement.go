@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 )
 
 const (
@@ -66,6 +67,8 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	if isFormerHostExpected {
 		targetCount = minStableReplicaCount
 	}
+	// A writer can drop its second copy only after another replica has joined to hold the tail.
+	targetCount = max(targetCount, minStableReplicaCount+len(filterHosts(kept, s.isSuspect)))
 	for len(kept)+len(added) < targetCount {
 		host, ok := c.selectHost(ctx, record, slices.Concat(kept, added))
 		if !ok {
@@ -84,33 +87,57 @@ func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, k
 	s := c.store
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	candidates := filterHosts(s.config.RankHosts(ctx, c.disk, record.SizeBytes, kept), func(host ids.HostID) bool {
-		return !record.HasReplica(host) && !slices.Contains(kept, host) && !s.isSuspect(host) && s.isStable(host)
-	})
-	index := slices.IndexFunc(candidates, func(host ids.HostID) bool { return !c.backoffs[host].isActive() })
-	if index < 0 && len(kept) < minStableReplicaCount {
-		index = slices.IndexFunc(candidates, func(host ids.HostID) bool {
-			return time.Until(c.backoffs[host].until) <= c.backoffs[host].delay-minAdditionBackoff
-		})
-	}
-	if index < 0 {
+	request := placement.DiskRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Keep: subtractHosts(kept, filterHosts(kept, s.isSuspect)...)}
+	findHost := func(isDelayed func(backoff) bool) (ids.HostID, bool) {
+		request.Excluded = slices.Concat(record.ListHosts(), kept)
+		for host, b := range c.backoffs {
+			if isDelayed(b) {
+				request.Excluded = append(request.Excluded, host)
+			}
+		}
+		for _, host := range subtractHosts(s.config.RankHosts(ctx, request), request.Excluded...) {
+			if !s.isSuspect(host) && s.isStable(host) {
+				return host, true
+			}
+		}
 		return 0, false
 	}
-	return candidates[index], true
+	if host, ok := findHost(backoff.isActive); ok || !request.IsUrgent() || len(c.backoffs) == 0 {
+		return host, ok
+	}
+	return findHost(func(b backoff) bool { return time.Until(b.until) > b.delay-minAdditionBackoff })
+}
+
+// prepareHost lets host overwrite a whole copy only while another replica can be its source.
+func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) error {
+	sendRequest := func() error {
+		ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+		defer cancel()
+		_, err := callHost(ctx, s, prepareMethod, host, request)
+		return err
+	}
+	err := sendRequest()
+	if errors.Is(err, errHoldsCopy) && len(s.surveyReplicas(ctx, request.Disk, record, diskrecord.Version{}).trusted) > 0 {
+		request.HasTrustedSource = true
+		err = sendRequest()
+	}
+	return err
 }
 
 // addHosts prepares replicas on hosts concurrently, and records each as soon as it is ready.
 func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo, hosts []ids.HostID) {
 	s := c.store
-	request := prepareRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters}
-	stableLimit := len(filterHosts(record.ListHosts(), s.isStable)) + len(hosts)
+	initial, stableHosts := record, filterHosts(record.ListHosts(), s.isStable)
+	stableLimit, responsiveCount := len(stableHosts)+len(hosts), len(stableHosts)-len(filterHosts(stableHosts, s.isSuspect))
 	prepared := make(chan ids.HostID, len(hosts)) // Zero reports a failure.
-	for _, host := range hosts {
+	for index, host := range hosts {
+		request := prepareRequest{
+			Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters,
+			IsUrgent: responsiveCount+index < minStableReplicaCount,
+		}
 		c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff)
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
-			defer cancel()
-			if _, err := callHost(ctx, s, prepareMethod, host, request); err != nil {
+			if err := s.prepareHost(ctx, initial, host, request); err != nil {
 				s.config.Logger.Debug("host refused a disk replica", "disk", c.disk, "error", err)
 				host = 0
 			}

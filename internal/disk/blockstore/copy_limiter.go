@@ -17,10 +17,21 @@ const (
 // copyLimiter admits a bounded number of copies, lowest rank first.
 type copyLimiter struct {
 	limit int
+	// maxRankBesideLastCopy is the highest rank that may run while a copy of rank 0 does. Link priorities
+	// alone would not protect that copy where the storage or the processors are the bottleneck.
+	maxRankBesideLastCopy int
 
 	mu sync.Mutex
 	// slots is in ascending order of rank, and then of start time.
 	slots []*copySlot
+}
+
+// newIncomingLimiter reserves the receiver for last copies while it has any.
+func newIncomingLimiter() copyLimiter { return copyLimiter{limit: maxIncomingCopies} }
+
+// newOutgoingLimiter lets second copies use the part of the uplink that a last copy's receiver cannot take.
+func newOutgoingLimiter() copyLimiter {
+	return copyLimiter{limit: maxOutgoingCopies, maxRankBesideLastCopy: 1}
 }
 
 type copySlot struct {
@@ -37,13 +48,17 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool
 	if isExclusive && len(l.slots) > 0 && l.slots[0].rank <= rank {
 		return nil, nil, false
 	}
+	if rank > l.maxRankBesideLastCopy && len(l.slots) > 0 && l.slots[0].rank == 0 {
+		return nil, nil, false
+	}
+	for rank == 0 && len(l.slots) > 0 && l.slots[len(l.slots)-1].rank > l.maxRankBesideLastCopy {
+		l.preemptLastSlotLocked()
+	}
 	if len(l.slots) == l.limit {
-		last := l.slots[len(l.slots)-1]
-		if last.rank <= rank {
+		if l.slots[len(l.slots)-1].rank <= rank {
 			return nil, nil, false
 		}
-		last.cancel()
-		l.slots = l.slots[:len(l.slots)-1]
+		l.preemptLastSlotLocked()
 	}
 	slot := &copySlot{rank: rank}
 	slotContext, slot.cancel = context.WithCancel(ctx)
@@ -55,4 +70,9 @@ func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool
 		defer l.mu.Unlock()
 		l.slots = slices.DeleteFunc(l.slots, func(other *copySlot) bool { return other == slot })
 	}, true
+}
+
+func (l *copyLimiter) preemptLastSlotLocked() {
+	l.slots[len(l.slots)-1].cancel()
+	l.slots = l.slots[:len(l.slots)-1]
 }

@@ -2,19 +2,58 @@ package blockstore
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/network/linksched"
 )
 
 const (
 	// urgencyMargin is added to the time that a second copy needs before its deadline.
 	urgencyMargin = 5 * time.Second
+	// estimateErrorDivisor adds a quarter to that time, for the guest traffic that shares the link.
+	estimateErrorDivisor = 4
 	// orderBits of a stream's rank order the copies of one rank. They hold a start time in
 	// milliseconds, which wraps after 37 hours, or a count of extents.
 	orderBits = 27
 	orderMask = 1<<orderBits - 1
 )
+
+// rebuildPlan holds the inputs of a copy's priority and source. A copy restarts if they change.
+type rebuildPlan struct {
+	joinVersion uint64
+	// rank is the number of copies that precede this one.
+	rank            int
+	hasStableSource bool
+}
+
+// isDeferred reports whether the copy waits for an earlier one, because it would be a third copy
+// that takes the uplinks of leaving hosts.
+func (p rebuildPlan) isDeferred() bool { return p.rank >= minStableReplicaCount && !p.hasStableSource }
+
+// planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
+func (s *Store) planRebuild(record diskrecord.Record) rebuildPlan {
+	return s.planRebuildOn(record, s.host)
+}
+
+func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID) rebuildPlan {
+	local, ok := record.GetReplica(host)
+	if !ok || local.Complete || record.Deleted {
+		return rebuildPlan{}
+	}
+	plan := rebuildPlan{joinVersion: local.JoinVersion}
+	localIndex := slices.Index(record.Replicas, local)
+	for index, replica := range record.Replicas {
+		if (replica.Complete || index < localIndex || s.isLeaving(host)) && s.isStable(replica.Host) {
+			plan.rank++
+			plan.hasStableSource = plan.hasStableSource || replica.Complete
+		}
+	}
+	plan.rank = min(plan.rank, diskrecord.TargetReplicaCount)
+	return plan
+}
 
 // copyPriority applies to a copy on every link that it shares with others.
 type copyPriority struct {
@@ -30,24 +69,27 @@ type copyPriority struct {
 // ahead, and leaves a busy source to the copies that have no other.
 func selectCopyPriority(rank int, start time.Time, remainingBytes int64, neededTime, timeToDeadline time.Duration) copyPriority {
 	class, order := selectCopyClass(rank, neededTime, timeToDeadline), int(start.UnixMilli()&orderMask)
-	if rank == 1 && class == linksched.ClassRepair && neededTime <= timeToDeadline {
+	if rank == 1 && maxIncomingCopies*neededTime+urgencyMargin < timeToDeadline {
 		order = 1<<orderBits | (orderMask - int(remainingBytes/extentBytes))
 	}
 	return copyPriority{class: class, order: rank<<(orderBits+1) | order}
 }
 
 // selectCopyClass decides whether a copy outranks guest memory. A disk's only lasting copy always
-// does. Its second one does while that is what gets it done by the deadline: not while there is
-// time for it and for one other copy, and not once it cannot make it anyway.
+// does. Its second one does while that is what gets it done by the deadline: not while it has slack,
+// and not once it cannot finish anyway.
 func selectCopyClass(rank int, neededTime, timeToDeadline time.Duration) linksched.Class {
-	isTight := neededTime <= timeToDeadline && timeToDeadline <= maxIncomingCopies*neededTime+urgencyMargin
+	isTight := neededTime <= timeToDeadline && timeToDeadline <= neededTime+neededTime/estimateErrorDivisor+urgencyMargin
 	if rank == 0 || rank == 1 && isTight {
 		return linksched.ClassUrgentRepair
 	}
 	return linksched.ClassRepair
 }
 
-func (w *replicaWorker) getCopyPriority(rank int) copyPriority {
+// getCopyPriority returns the priority of the stream from source. On the uplink of a leaving host only
+// a last copy outranks memory: its guests have no other path, but a second copy can also be made from
+// the first.
+func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriority {
 	s, timeToDeadline := w.store, time.Duration(-1)
 	for _, host := range w.getRecord().ListCompleteHosts() {
 		if deadline := s.config.Liveness.GetStatus(host).Deadline; !deadline.IsZero() {
@@ -55,7 +97,11 @@ func (w *replicaWorker) getCopyPriority(rank int) copyPriority {
 		}
 	}
 	remainingBytes := w.remainingBytes.Load()
-	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, s.estimateLinkTime(remainingBytes), timeToDeadline)
+	priority := selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, s.estimateLinkTime(remainingBytes), timeToDeadline)
+	if rank > 0 && s.isLeaving(source) {
+		priority.class = linksched.ClassRepair
+	}
+	return priority
 }
 
 func (s *Store) estimateLinkTime(byteCount int64) time.Duration {

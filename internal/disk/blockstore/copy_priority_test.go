@@ -17,7 +17,8 @@ func TestSecondCopyOutranksMemoryOnlyWhenThatMeetsTheDeadline(t *testing.T) {
 		{0, time.Hour, linksched.ClassUrgentRepair},
 		{0, time.Second, linksched.ClassUrgentRepair},
 		{1, 120 * time.Second, linksched.ClassRepair},
-		{1, 60 * time.Second, linksched.ClassUrgentRepair},
+		{1, 60 * time.Second, linksched.ClassRepair},
+		{1, 45 * time.Second, linksched.ClassUrgentRepair},
 		{1, 30 * time.Second, linksched.ClassRepair},
 		{2, 60 * time.Second, linksched.ClassRepair},
 	} {

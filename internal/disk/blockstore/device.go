@@ -196,6 +196,9 @@ func (d *Device) run() {
 		s.config.Logger.Warn("block device failed", "disk", d.disk, "epoch", d.epoch, "error", err)
 		d.cancel(err)
 		close(d.failed)
+		if record, acknowledged := d.getState(); errors.Is(err, ErrDiskLost) {
+			s.recordFinalStamp(d.disk, record, acknowledged)
+		}
 	}
 	unregister()
 	d.calls.Wait()

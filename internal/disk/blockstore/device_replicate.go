@@ -314,11 +314,10 @@ func (r *round) updateRecord() error {
 	if failedHosts = r.spareSecondCopy(record, failedHosts); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
 		return nil
 	}
-	updated, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.RemoveReplicas(record.GetVersion(), acknowledged, failedHosts...))
-	if err == nil {
-		d.store.config.Logger.Info("removed unresponsive disk replicas", "disk", d.disk, "hosts", failedHosts,
-			"suspect", filterHosts(failedHosts, d.store.isSuspect), "waited", time.Duration(r.tick)*roundTickInterval)
-	}
-	d.adoptRecord(updated)
+	unusableHosts := filterHosts(failedHosts, func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return r.getDelivery(replica).isReplicaUnusable()
+	})
+	d.adoptRecord(d.store.removeFailedReplicas(d.ctx, d.disk, record, acknowledged, failedHosts, unusableHosts))
 	return nil
 }

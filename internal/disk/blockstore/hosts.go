@@ -11,7 +11,7 @@ import (
 )
 
 // minStableReplicaCount is the number of replicas on stable hosts that an acknowledgement needs.
-const minStableReplicaCount = 2
+const minStableReplicaCount = diskrecord.MinCopyCount
 
 // watchSet keeps liveness watches on a changing set of hosts. One goroutine calls setHosts.
 type watchSet struct {

@@ -35,7 +35,7 @@ func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, 
 	if err == nil {
 		return nil
 	}
-	s.deleteReplicas(cleanupContext, hosts, deleteRequest{Disk: disk})
+	s.deleteReplicas(cleanupContext, hosts, deleteRequest{Disk: disk, OnlyIfUnused: true})
 	cleanupContext, cancel := context.WithTimeout(cleanupContext, groupTimeout)
 	defer cancel()
 	return errors.Join(fmt.Errorf("create group of disk %s: %w", disk, err),
@@ -63,23 +63,6 @@ func (s *Store) deleteReplicas(ctx context.Context, hosts []ids.HostID, request 
 	if err := callHosts(ctx, s, deleteMethod, hosts, request); err != nil {
 		s.config.Logger.Debug("replicas are left to garbage collection", "disk", request.Disk, "error", err)
 	}
-}
-
-// ForceRecoverDisk is an operator action for a disk that is unavailable because its only
-// reachable complete replica has restarted and cannot be compared with another. It trusts that
-// replica. If the replica's files were rolled back, acknowledged writes are lost.
-func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
-	record, err := diskrecord.Type.Read(ctx, s.config.Groups, disk)
-	if err != nil {
-		return fmt.Errorf("read record of disk %s: %w", disk, err)
-	}
-	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
-	if len(result.current) == 0 {
-		return fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListCompleteHosts(), disk, ErrDiskLost)
-	}
-	host := result.current[0]
-	_, err = callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: disk, Generation: result.statuses[host].Generation})
-	return err
 }
 
 // callHosts sends request to all hosts concurrently and joins the errors.

@@ -10,41 +10,10 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/network/linksched"
 )
 
 // maxPromotionAttempts bounds the compare-and-swaps of one rebuild attempt.
 const maxPromotionAttempts = 5
-
-// rebuildPlan holds the inputs of a copy's priority and source. A copy restarts if they change.
-type rebuildPlan struct {
-	joinVersion uint64
-	// rank is the number of copies that precede this one.
-	rank            int
-	hasStableSource bool
-}
-
-// planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
-func (s *Store) planRebuild(record diskrecord.Record) rebuildPlan {
-	return s.planRebuildOn(record, s.host)
-}
-
-func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID) rebuildPlan {
-	local, ok := record.GetReplica(host)
-	if !ok || local.Complete || record.Deleted {
-		return rebuildPlan{}
-	}
-	plan := rebuildPlan{joinVersion: local.JoinVersion}
-	localIndex := slices.Index(record.Replicas, local)
-	for index, replica := range record.Replicas {
-		if (replica.Complete || index < localIndex) && s.isStable(replica.Host) {
-			plan.rank++
-			plan.hasStableSource = plan.hasStableSource || replica.Complete
-		}
-	}
-	plan.rank = min(plan.rank, diskrecord.TargetReplicaCount)
-	return plan
-}
 
 // rebuildAttempt brings a replica up to date once. A later attempt skips the extents that this one
 // has copied.
@@ -52,6 +21,8 @@ type rebuildAttempt struct {
 	worker  *replicaWorker
 	replica *replicastore.Replica
 	plan    rebuildPlan
+	// mergeSource is the result of findMergeSource, or zero.
+	mergeSource ids.HostID
 }
 
 // copySource identifies the chain that is copied.
@@ -65,8 +36,6 @@ type copyPass struct {
 	source copySource
 	// isExclusive refuses a source that serves a copy of the same or a lower rank.
 	isExclusive bool
-	// yieldsToMigration keeps the stream out of the urgent class.
-	yieldsToMigration bool
 	// claimExtent reports whether the pass is to copy a differing extent. Nil accepts all.
 	claimExtent func(extent int64) bool
 	// reportProgress is called before each extent. It may be nil.
@@ -113,6 +82,11 @@ func (a *rebuildAttempt) listSources(ctx context.Context, record diskrecord.Reco
 	for _, host := range append(subtractHosts(result.trusted, leaving...), leaving...) {
 		sources = append(sources, copySource{host, result.statuses[host].Generation})
 	}
+	if local, ok := result.statuses[s.host]; ok && len(sources) == 0 {
+		if host, status, ok := s.findMergeSource(ctx, a.worker.disk, record, local); ok {
+			a.mergeSource, sources = host, append(sources, copySource{host, status.Generation})
+		}
+	}
 	return sources
 }
 
@@ -149,13 +123,7 @@ func (a *rebuildAttempt) runPass(ctx context.Context, pass copyPass) (localGener
 		return status.Generation, nil // The replica has missed no batch.
 	}
 
-	getPriority := func() copyPriority {
-		priority := a.worker.getCopyPriority(a.plan.rank)
-		if pass.yieldsToMigration {
-			priority.class = linksched.ClassRepair
-		}
-		return priority
-	}
+	getPriority := func() copyPriority { return a.worker.getCopyPriority(a.plan.rank, pass.source.host) }
 	stream, err := s.config.Transport.OpenStream(ctx, pass.source.host, copyStreamName, getPriority().class)
 	if err != nil {
 		return 0, err
@@ -216,7 +184,7 @@ func (a *rebuildAttempt) promoteReplica(ctx context.Context, source copySource, 
 	}
 	a.worker.repairCorruptBlocks(ctx, a.replica, record)
 	for range maxPromotionAttempts {
-		if s.planRebuild(record).joinVersion != a.plan.joinVersion || !slices.Contains(record.ListCompleteHosts(), source.host) {
+		if s.planRebuild(record).joinVersion != a.plan.joinVersion || !slices.Contains(append(record.ListCompleteHosts(), a.mergeSource), source.host) {
 			return fmt.Errorf("record version %s no longer has source %s or the rebuilding replica", record.GetVersion(), source.host)
 		}
 		var sourceProgress diskrecord.Stamp

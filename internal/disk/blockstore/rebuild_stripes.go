@@ -50,8 +50,6 @@ func (a *rebuildAttempt) copyStriped(ctx context.Context, sources []copySource) 
 		hasClaimed := false
 		pass := copyPass{
 			source: source, reportProgress: starvation.reset, stop: starvation.expired,
-			// A leaving host needs its uplink for its guests, unless the other sources were too busy.
-			yieldsToMigration: s.isLeaving(source.host) && a.plan.hasStableSource && !a.worker.wasStarved,
 			claimExtent: func(extent int64) bool {
 				isClaimed := cursor.claimExtent(extent)
 				hasClaimed = hasClaimed || isClaimed

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,6 +21,8 @@ import (
 const (
 	// relocationDelay is how long a rebuild waits before it may move. Small disks are done by then.
 	relocationDelay = 3 * time.Second
+	// urgentRelocationInterval is the time between two searches for a disk without a lasting copy.
+	urgentRelocationInterval = 250 * time.Millisecond
 	// claimTime keeps a host that has accepted a moved rebuild busy until the record names it.
 	claimTime = time.Second
 	// relocationSampleSize bounds the hosts that one search asks.
@@ -31,44 +32,45 @@ const (
 var errHostBusy = errors.New("host has a rebuild of the same or a lower rank")
 
 type backlogRequest struct {
-	Disk ids.VMID
-	Rank int
+	Disk ids.VMID `cbor:"1,keyasint,omitempty"`
+	Rank int      `cbor:"2,keyasint,omitempty"`
 	// QueueLimit is the number of rebuilds that may precede a new one.
-	QueueLimit int
+	QueueLimit int `cbor:"3,keyasint,omitempty"`
 }
 
 type backlogResponse struct {
 	// IsIdle is true if at most QueueLimit rebuilds would precede a new one of the rank.
-	IsIdle bool
+	IsIdle bool `cbor:"1,keyasint,omitempty"`
 	// IsWaiting is true if the rebuild of the disk is behind another and has copied little.
-	IsWaiting bool
+	IsWaiting bool `cbor:"2,keyasint,omitempty"`
 	// QueueIndex is the number of rebuilds that precede that of the disk.
-	QueueIndex int
+	QueueIndex int `cbor:"3,keyasint,omitempty"`
 }
 
-var backlogMethod = transport.Method[backlogRequest, backlogResponse]{Name: "disk.v1.backlog", Class: linksched.ClassControl}
+var (
+	backlogMethod = transport.Method[backlogRequest, backlogResponse]{Name: "disk.v2.backlog", Class: linksched.ClassControl}
+	claimMethod   = transport.Method[backlogRequest, struct{}]{Name: "disk.v2.claim", Class: linksched.ClassControl}
+)
 
 // pendingRebuild is the state of a local rebuilding replica.
 type pendingRebuild struct {
-	disk        ids.VMID
-	rank        int
-	since       time.Time
-	copiedBytes int64
-	sizeBytes   int64
+	disk           ids.VMID
+	rank           int
+	since          time.Time
+	copiedBytes    int64
+	sizeBytes      int64
+	remainingBytes int64
 }
 
 // listPendingRebuilds returns the local rebuilds in the order in which they get the link.
 func (s *Store) listPendingRebuilds() []pendingRebuild {
-	s.mu.Lock()
-	workers := slices.Collect(maps.Values(s.workers))
-	s.mu.Unlock()
 	var rebuilds []pendingRebuild
-	for _, worker := range workers {
+	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
 		if plan := s.planRebuild(record); plan.joinVersion != 0 {
 			rebuilds = append(rebuilds, pendingRebuild{
 				disk: worker.disk, rank: plan.rank, since: worker.getPreparationTime(),
-				copiedBytes: worker.copiedBytes.Load(), sizeBytes: record.SizeBytes,
+				copiedBytes: worker.copiedBytes.Load(), sizeBytes: record.SizeBytes, remainingBytes: worker.remainingBytes.Load(),
 			})
 		}
 	}
@@ -79,38 +81,59 @@ func (s *Store) listPendingRebuilds() []pendingRebuild {
 }
 
 func (s *Store) handleBacklog(_ context.Context, _ ids.HostID, request backlogRequest) (backlogResponse, error) {
-	if request.QueueLimit < 0 {
-		return backlogResponse{}, fmt.Errorf("queue limit %d is negative: %w", request.QueueLimit, ErrInvalidArgument)
+	if request.QueueLimit < 0 || request.Rank < 0 || request.Rank >= diskrecord.TargetReplicaCount {
+		return backlogResponse{}, fmt.Errorf("queue limit %d is negative, or rank %d is not from 0 to %d: %w",
+			request.QueueLimit, request.Rank, diskrecord.TargetReplicaCount-1, ErrInvalidArgument)
 	}
 	rebuilds := s.listPendingRebuilds()
 	s.mu.Lock()
-	isClaimed := time.Now().Before(s.claimExpiry)
+	isClaimed := s.isLinkClaimedLocked(request.Rank)
 	s.mu.Unlock()
 	response := backlogResponse{IsIdle: !isClaimed && (len(rebuilds) <= request.QueueLimit || rebuilds[request.QueueLimit].rank > request.Rank)}
 	if index := slices.IndexFunc(rebuilds, func(rebuild pendingRebuild) bool { return rebuild.disk == request.Disk }); index > 0 {
 		rebuild := rebuilds[index]
+		waitTime := time.Since(rebuild.since)
+		if rebuild.rank == 0 { // A last copy moves as soon as the wait is foreseeable.
+			waitTime += s.estimateLinkTime(rebuilds[0].remainingBytes)
+		}
 		response.QueueIndex = index
-		response.IsWaiting = time.Since(rebuild.since) > relocationDelay && rebuild.copiedBytes < rebuild.sizeBytes/4
+		response.IsWaiting = waitTime > relocationDelay && rebuild.copiedBytes < rebuild.sizeBytes/4
 	}
 	return response, nil
 }
 
+func (s *Store) isLinkClaimedLocked(rank int) bool {
+	return slices.ContainsFunc(s.claimExpiries[:rank+1], time.Now().Before)
+}
+
 // claimIdleLink succeeds for only one of several controllers that saw the host idle.
 func (s *Store) claimIdleLink(ctx context.Context, request backlogRequest) error {
-	backlog, _ := s.handleBacklog(ctx, s.host, request)
+	backlog, err := s.handleBacklog(ctx, s.host, request)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !backlog.IsIdle || time.Now().Before(s.claimExpiry) {
+	if !backlog.IsIdle || s.isLinkClaimedLocked(request.Rank) {
 		return errHostBusy
 	}
-	s.claimExpiry = time.Now().Add(claimTime)
+	s.claimExpiries[request.Rank] = time.Now().Add(claimTime)
 	return nil
+}
+
+func (s *Store) handleClaim(ctx context.Context, _ ids.HostID, request backlogRequest) (struct{}, error) {
+	return struct{}{}, s.claimIdleLink(ctx, request)
 }
 
 // startRelocation looks for a move in the background, so that the controller stays responsive.
 func (c *controller) startRelocation(record diskrecord.Record, groupHosts []ids.HostID) {
 	s := c.store
-	if time.Since(c.relocationTime) < relocationDelay/2 {
+	completeHosts, interval := record.ListCompleteHosts(), relocationDelay/2
+	if !slices.ContainsFunc(completeHosts, s.isStable) {
+		interval = urgentRelocationInterval
+	}
+	// Without a source, a rebuilding replica may hold the only copy of a batch.
+	if time.Since(c.relocationTime) < interval || record.Lost || len(filterHosts(completeHosts, s.isSuspect)) == len(completeHosts) {
 		return
 	}
 	c.relocationTime = time.Now()
@@ -145,11 +168,11 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 		candidates = s.listIdleHosts(ctx, sample, request)
 	}
 	for _, candidate := range candidates {
-		prepare := prepareRequest{
-			Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts,
-			IdleRank: &request.Rank, QueueLimit: request.QueueLimit,
+		if _, err := callHost(ctx, s, claimMethod, candidate, request); err != nil {
+			continue
 		}
-		if _, err := callHost(ctx, s, prepareMethod, candidate, prepare); err != nil {
+		prepare := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts}
+		if !record.HasReplica(candidate) && s.prepareHost(ctx, record, candidate, prepare) != nil {
 			continue
 		}
 		if _, err := s.proposeCommand(ctx, disk, diskrecord.MoveRebuild(record.GetVersion(), host, candidate)); err == nil {
@@ -162,23 +185,26 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 
 // sampleRelocationHosts returns hosts that could replace host, best placement first. A disk with
 // fewer than two lasting copies accepts a worse spread over zones, which is corrected later.
+// The hosts of later rebuilds come last. They only exchange positions with host.
 func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank int) []ids.HostID {
 	kept := slices.Clip(subtractHosts(filterHosts(record.ListHosts(), s.isStable), host))
 	scores := map[ids.HostID]int{}
 	currentScore := s.scorePlacement(append(kept, host))
 	var equal, worse []ids.HostID
+	isRemovable := len(record.SelectRemovableHosts([]ids.HostID{host})) > 0
 	members := s.listUsableMembers(record)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members {
 		switch score := s.scorePlacement(append(kept, member.ID)); {
-		case record.HasReplica(member.ID):
+		case record.HasReplica(member.ID), !isRemovable, member.LastResort && rank > 0:
 		case score >= currentScore && len(equal) < relocationSampleSize:
 			equal, scores[member.ID] = append(equal, member.ID), score
 		case score < currentScore && rank < minStableReplicaCount && len(worse) < relocationSampleSize:
 			worse, scores[member.ID] = append(worse, member.ID), score
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(append(equal, worse...)), func(a, b ids.HostID) int { return cmp.Compare(scores[b], scores[a]) })
+	hosts := slices.SortedStableFunc(slices.Values(append(equal, worse...)), func(a, b ids.HostID) int { return cmp.Compare(scores[b], scores[a]) })
+	return append(hosts, filterHosts(kept, func(other ids.HostID) bool { return rank == 0 && s.planRebuildOn(record, other).rank > 0 })...)
 }
 
 func (s *Store) listIdleHosts(ctx context.Context, hosts []ids.HostID, request backlogRequest) []ids.HostID {

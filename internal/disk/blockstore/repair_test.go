@@ -138,7 +138,7 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 }
 
 func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
-	limiter := copyLimiter{limit: 2}
+	limiter := copyLimiter{limit: 2, maxRankBesideLastCopy: 3}
 	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2, false)
 	newer, _, _ := limiter.tryAcquire(t.Context(), 2, false)
 	if _, _, ok := limiter.tryAcquire(t.Context(), 2, false); ok {

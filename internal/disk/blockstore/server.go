@@ -20,9 +20,6 @@ const (
 )
 
 var (
-	createMethod    = transport.Method[createRequest, struct{}]{Name: "disk.v1.create", Class: linksched.ClassControl}
-	prepareMethod   = transport.Method[prepareRequest, struct{}]{Name: "disk.v1.prepare", Class: linksched.ClassControl}
-	deleteMethod    = transport.Method[deleteRequest, struct{}]{Name: "disk.v1.delete", Class: linksched.ClassControl}
 	sealMethod      = transport.Method[sealRequest, replicastore.Status]{Name: "disk.v1.seal", Class: linksched.ClassControl}
 	verifyMethod    = transport.Method[verifyRequest, struct{}]{Name: "disk.v1.verify", Class: linksched.ClassControl}
 	writeMethod     = transport.Method[writeRequest, struct{}]{Name: "disk.v1.write", Class: linksched.ClassGuestIO}
@@ -34,31 +31,6 @@ var (
 type recordMessage struct {
 	Disk   ids.VMID
 	Record diskrecord.Record
-}
-
-// createRequest creates an empty, complete replica of a new disk.
-type createRequest struct {
-	Disk      ids.VMID
-	SizeBytes int64
-	// GroupHosts are the initial members of the disk group.
-	GroupHosts []ids.HostID
-}
-
-// prepareRequest creates or reuses a replica that is about to be added to the record.
-type prepareRequest struct {
-	Disk       ids.VMID
-	SizeBytes  int64
-	Version    diskrecord.Version
-	GroupHosts []ids.HostID
-	// IdleRank, if set, makes the host refuse if more than QueueLimit rebuilds would precede one of that rank.
-	IdleRank   *int
-	QueueLimit int
-}
-
-type deleteRequest struct {
-	Disk ids.VMID
-	// OnlyIfUnused keeps a replica that has been fenced or written.
-	OnlyIfUnused bool
 }
 
 // sealRequest raises the fence to Version. A zero Version only reads the status.
@@ -101,10 +73,6 @@ type lastBatchResponse struct {
 
 func (s *Store) registerHandlers() {
 	t := s.config.Transport
-	createMethod.Handle(t, s.handleCreate)
-	prepareMethod.Handle(t, s.handlePrepare)
-	backlogMethod.Handle(t, s.handleBacklog)
-	deleteMethod.Handle(t, s.handleDelete)
 	sealMethod.Handle(t, s.handleSeal)
 	verifyMethod.Handle(t, s.handleVerify)
 	writeMethod.Handle(t, s.handleWrite)
@@ -123,71 +91,6 @@ func (s *Store) handleRecordMessage(from ids.HostID, payload []byte) {
 	}
 	s.config.Groups.AddHints(message.Disk.GetGroup(ids.KindDisk), []ids.HostID{from})
 	s.distributeRecord(message.Disk, message.Record)
-}
-
-func validateUnused(status replicastore.Status) error {
-	if status.State != (replicastore.State{}) {
-		return fmt.Errorf("replica has fence %s and progress %s: %w", status.Fence, status.Progress, ErrDiskExists)
-	}
-	return nil
-}
-
-func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
-	replica, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{}, request.GroupHosts)
-	if err != nil {
-		return struct{}{}, err
-	}
-	status, err := replica.GetStatus()
-	return struct{}{}, errors.Join(err, validateUnused(status))
-}
-
-func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
-	if s.isLeaving(s.host) {
-		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
-	}
-	if request.IdleRank != nil {
-		if err := s.claimIdleLink(ctx, backlogRequest{Rank: *request.IdleRank, QueueLimit: request.QueueLimit}); err != nil {
-			return struct{}{}, err
-		}
-	}
-	state := replicastore.State{Fence: request.Version, Rebuilding: true}
-	replica, err := s.engine.GetReplica(request.Disk)
-	if err == nil {
-		s.startWorker(request.Disk)
-		return struct{}{}, replica.BeginRebuild(ctx, request.Version)
-	}
-	_, err = s.createReplica(ctx, request.Disk, request.SizeBytes, state, request.GroupHosts)
-	return struct{}{}, err
-}
-
-func (s *Store) createReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state replicastore.State,
-	groupHosts []ids.HostID,
-) (*replicastore.Replica, error) {
-	replica, err := s.engine.CreateReplica(ctx, disk, sizeBytes, state)
-	if replica != nil { // The creation may complete after a timeout.
-		s.config.Groups.AddHints(disk.GetGroup(ids.KindDisk), groupHosts)
-		s.startWorker(disk)
-	}
-	return replica, err
-}
-
-func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRequest) (struct{}, error) {
-	replica, err := s.engine.GetReplica(request.Disk)
-	if err == nil {
-		err = replica.Delete(ctx, func(status replicastore.Status) error {
-			if request.OnlyIfUnused {
-				return validateUnused(status)
-			}
-			return nil
-		})
-	}
-	if worker := s.getWorker(request.Disk); worker != nil {
-		worker.wake.Notify()
-	}
-	if errors.Is(err, replicastore.ErrNotFound) {
-		err = nil
-	}
-	return struct{}{}, err
 }
 
 func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealRequest) (replicastore.Status, error) {

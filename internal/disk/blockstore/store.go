@@ -13,10 +13,12 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 	"evac/internal/network/transport"
@@ -54,14 +56,16 @@ type Config struct {
 	Directory string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
-	Transport     *transport.Transport
-	Groups        *multiraft.Node
-	Liveness      *liveness.Monitor
-	Members       membership.Directory
-	Logger        *slog.Logger
-	// RankHosts returns usable hosts, best first, for one more replica of a disk that keeps the
-	// replicas on keep. It may return none.
-	RankHosts func(ctx context.Context, disk ids.VMID, sizeBytes int64, keep []ids.HostID) []ids.HostID
+	// ReserveFraction is the part of CapacityBytes that only replicas of existing disks may use.
+	ReserveFraction float64
+	Removals        removal.Gate
+	Transport       *transport.Transport
+	Groups          *multiraft.Node
+	Liveness        *liveness.Monitor
+	Members         membership.Directory
+	Logger          *slog.Logger
+	// RankHosts returns usable hosts, best first, for one more replica of a disk. It may return none.
+	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 	// JournalSegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
 	JournalSegmentBytes int64
 	// Failpoints is nil unless failpoints are enabled.
@@ -74,6 +78,8 @@ type Usage struct {
 	CapacityBytes, UsedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order.
 	Replicas []ids.VMID
+	// Quarantined lists those of Replicas that hold data and that no record is known to name.
+	Quarantined []ids.VMID
 	// StaleWritesRejected counts the block writes of superseded owners that replicas rejected.
 	StaleWritesRejected int64
 	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
@@ -97,6 +103,7 @@ type Store struct {
 
 	incomingCopies, outgoingCopies copyLimiter
 	slowness                       slownessMeter
+	admission                      admission
 
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 
@@ -105,8 +112,8 @@ type Store struct {
 	devices     map[*Device]struct{}
 	workers     map[ids.VMID]*replicaWorker
 	controllers map[ids.VMID]*controller
-	// claimExpiry is when the last moved rebuild stops counting as a claim on the link.
-	claimExpiry time.Time
+	// claimExpiries holds, by rank, when the last moved rebuild stops counting as a claim on the link.
+	claimExpiries [diskrecord.TargetReplicaCount]time.Time
 }
 
 // Open recovers the replicas in config.Directory and starts to serve and repair them.
@@ -121,7 +128,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, host: config.Transport.GetHost(), engine: engine,
-		incomingCopies: copyLimiter{limit: maxIncomingCopies}, outgoingCopies: copyLimiter{limit: maxOutgoingCopies},
+		incomingCopies: newIncomingLimiter(), outgoingCopies: newOutgoingLimiter(),
 		devices:     make(map[*Device]struct{}),
 		workers:     make(map[ids.VMID]*replicaWorker),
 		controllers: make(map[ids.VMID]*controller),
@@ -129,6 +136,7 @@ func Open(config Config) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runScrub)
 	s.registerHandlers()
+	s.registerReplicaSetHandlers()
 	s.subscriptions = []func(){
 		config.Groups.OnChange(ids.KindDisk, s.handleGroupChange),
 		config.Liveness.Subscribe(s.handleLivenessChange),
@@ -164,6 +172,7 @@ func (s *Store) GetUsage() Usage {
 		UsedBytes:             s.engine.GetUsedBytes(),
 		StaleWritesRejected:   s.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.repairedBlockCount.Load(),
+		Quarantined:           s.listQuarantinedDisks(),
 		CopiedBytes:           s.copiedBytes.Load(),
 	}
 	for _, replica := range s.engine.ListReplicas() {
@@ -175,12 +184,6 @@ func (s *Store) GetUsage() Usage {
 // ExpectReturn makes the host keep the files of removed replicas although it is leaving, so that it
 // needs only a delta resync after a restart.
 func (s *Store) ExpectReturn() { s.isReturning.Store(true) }
-
-// ReserveSpace subtracts bytes from the capacity until release is called, or returns
-// ErrNoCapacity.
-func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
-	return s.engine.ReserveSpace(bytes)
-}
 
 // GetSyncLatency returns how long the local replicas currently wait for a sync.
 func (s *Store) GetSyncLatency() time.Duration { return s.engine.GetSyncLatency() }

@@ -82,7 +82,7 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		hasVerified = hasVerified || status.Verified
 	}
 	slices.SortStableFunc(result.current, func(a, b ids.HostID) int { return statuses[b].Progress.Compare(statuses[a].Progress) })
-	if hasVerified || answerCount >= 2 || len(statuses)+len(missing) == len(record.Replicas) {
+	if hasVerified || record.IsAcknowledgedFinal() || answerCount >= 2 || len(statuses)+len(missing) == len(record.Replicas) {
 		result.trusted = filterHosts(result.current, func(host ids.HostID) bool {
 			return statuses[host].Verified || statuses[host].Progress == statuses[result.current[0]].Progress
 		})

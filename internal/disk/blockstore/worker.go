@@ -12,7 +12,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
@@ -22,6 +21,9 @@ const (
 	auditInterval = 30 * time.Second
 	// workerRetryInterval is the mean delay after a failed or refused step.
 	workerRetryInterval = 400 * time.Millisecond
+	// withdrawalDelay is how long the storage must have failed before a replica withdraws. It spans
+	// two attempts of the engine to recover.
+	withdrawalDelay = 12 * time.Second
 	// additionTimeout is the time for which a prepared replica waits to be added to the record.
 	additionTimeout = 15 * time.Second
 	// creationTimeout is the time for which a replica waits for its group to exist.
@@ -46,10 +48,17 @@ type replicaWorker struct {
 	// remainingBytes is the last estimate of what a rebuild has left to copy.
 	remainingBytes atomic.Int64
 
+	// isQuarantined is set while the replica holds data and no record is known to name it.
+	isQuarantined atomic.Bool
+
 	// Only run uses these fields.
 	wasStarved         bool
 	failedAttemptCount int
 	failedReadCount    int
+	// auditTime is when the local group replica was last compared with its leader.
+	auditTime time.Time
+	// failureTime is when the storage was first seen to fail, or zero while it works.
+	failureTime time.Time
 
 	mu sync.Mutex
 	// record is the latest committed record seen, or the zero record.
@@ -57,6 +66,9 @@ type replicaWorker struct {
 	// preparedAt is the time of the last creation or preparation, or of the start of the store.
 	preparedAt    time.Time
 	corruptBlocks map[int64]struct{}
+	// preparedProgress is the replica's progress before its last preparation, or nil if that preceded
+	// the start of the store.
+	preparedProgress *diskrecord.Stamp
 }
 
 // startWorker starts the worker of disk, or restarts its additionTimeout and creationTimeout.
@@ -65,7 +77,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	defer s.mu.Unlock()
 	worker := s.workers[disk]
 	if worker == nil {
-		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), corruptBlocks: make(map[int64]struct{})}
+		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), auditTime: time.Now(), corruptBlocks: make(map[int64]struct{})}
 		s.workers[disk] = worker
 		defer s.startGoroutineLocked(worker.run)
 	}
@@ -80,6 +92,12 @@ func (s *Store) getWorker(disk ids.VMID) *replicaWorker {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.workers[disk]
+}
+
+func (s *Store) listWorkers() []*replicaWorker {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.workers))
 }
 
 func (w *replicaWorker) adoptRecord(record diskrecord.Record) {
@@ -123,10 +141,11 @@ func (w *replicaWorker) run() {
 		}
 		s.mu.Unlock()
 		if err == nil {
+			w.failureTime = time.Time{}
 			delay = w.maintainReplica(s.ctx, replica)
 		} else {
 			delay = 10 * workerRetryInterval
-			w.withdrawReplica(s.ctx)
+			w.handleStorageFailure(s.ctx)
 		}
 	}
 }
@@ -139,12 +158,12 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	if err != nil {
 		return retryDelay
 	}
-	local, _, hasGroup := diskrecord.Type.GetLocal(s.config.Groups, w.disk)
+	local, info, hasGroup := diskrecord.Type.GetLocal(s.config.Groups, w.disk)
 	w.adoptRecord(local)
 	record := w.getRecord()
 	member, isMember := record.GetReplica(s.host)
 	// A local group replica reports every later change, so no read is needed.
-	if !hasGroup || !isMember || record.Deleted || member.Complete && status.Rebuilding {
+	if !hasGroup || !isMember || record.Deleted || member.Complete && status.Rebuilding || w.isGroupReplicaOutdated(ctx, info) {
 		if record, err = s.readRecord(ctx, w.disk); err != nil {
 			return w.handleReadError(ctx, replica, status, err)
 		}
@@ -155,9 +174,10 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	if !isMember || member.Complete {
 		w.watches.setHosts(s.config.Liveness, nil)
 	}
+	w.setQuarantined(!isMember && !record.Deleted && !slices.Contains(record.FormerHosts, s.host) && isWholeCopy(status))
 	switch {
 	case record.Deleted:
-		return w.deleteReplica(ctx, replica, status)
+		return w.deleteReplica(ctx, replica, status, newDeletion(w.disk))
 	case !isMember:
 		return w.collectUnrecordedReplica(ctx, replica, status, record)
 	case !member.Complete:
@@ -169,48 +189,14 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	return workqueue.AlignDelay(auditInterval)
 }
 
-func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, err error) time.Duration {
-	// ErrGroupUnknown does not prove that the disk is deleted, so it never costs written data.
-	isNeverCreated := errors.Is(err, multiraft.ErrGroupUnknown) && status.Progress.IsZero() && w.getRemainingTime(creationTimeout) <= 0
-	if isNeverCreated || errors.Is(err, multiraft.ErrGroupNotFound) {
-		return w.deleteReplica(ctx, replica, status)
-	}
-	w.failedReadCount = min(w.failedReadCount+1, 6)
-	return workerRetryInterval << (w.failedReadCount - 1)
-}
-
-// collectUnrecordedReplica deletes a replica that the current record does not name, unless it
-// may be about to be added or is useful for a delta resync.
-func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *replicastore.Replica,
-	status replicastore.Status, record diskrecord.Record,
-) time.Duration {
-	s := w.store
-	if !s.isLeaving(s.host) || s.isReturning.Load() {
-		if slices.Contains(record.FormerHosts, s.host) {
-			return auditInterval
-		}
-		if remaining := w.getRemainingTime(additionTimeout); remaining > 0 {
-			return remaining
-		}
-	}
-	return w.deleteReplica(ctx, replica, status)
-}
-
-// deleteReplica deletes the replica unless it has been prepared since status was read.
-func (w *replicaWorker) deleteReplica(ctx context.Context, replica *replicastore.Replica, status replicastore.Status) time.Duration {
-	err := replica.Delete(ctx, func(current replicastore.Status) error { return current.ValidateGeneration(status.Generation) })
-	if err == nil {
-		w.store.config.Logger.Debug("deleted disk replica", "disk", w.disk)
-		w.wake.Notify()
-	}
-	return workerRetryInterval
-}
-
 // rebuildReplica runs one attempt, which it cancels if the plan changes.
 func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
 	s := w.store
 	w.watches.setHosts(s.config.Liveness, record.ListHosts())
 	plan := s.planRebuild(record)
+	if plan.isDeferred() {
+		return
+	}
 	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank, false)
 	if !ok {
 		return
@@ -246,29 +232,14 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 		return
 	}
 	status, err := replica.GetStatus()
-	if err == nil && w.withdrawReplica(s.ctx) {
+	if err == nil && w.withdrawReplica(s.ctx, isDiverged) {
 		w.failedAttemptCount = 0
 		if isDiverged {
-			w.deleteReplica(s.ctx, replica, status)
+			_ = s.deleteRedundantReplica(s.ctx, replica, status) // Otherwise collectUnrecordedReplica deletes it.
+		} else {
+			s.admission.recordStorageFailure()
 		}
 	}
-}
-
-// withdrawReplica removes the local replica from the record if another one is trusted. A disk
-// without writes has no device that would notice the failure.
-func (w *replicaWorker) withdrawReplica(ctx context.Context) bool {
-	s := w.store
-	record, err := s.readRecord(ctx, w.disk)
-	if err != nil || !record.HasReplica(s.host) {
-		return false
-	}
-	result := s.surveyReplicas(ctx, w.disk, record, diskrecord.Version{})
-	if len(subtractHosts(result.trusted, s.host)) == 0 {
-		return false
-	}
-	s.config.Logger.Warn("withdrawing unusable disk replica", "disk", w.disk)
-	_, err = s.proposeCommand(ctx, w.disk, diskrecord.RemoveReplicas(record.GetVersion(), result.committed, s.host))
-	return err == nil
 }
 
 // reportCorruptBlocks schedules the repair of the corrupt ones among local blocks.

@@ -263,7 +263,7 @@ func TestVMWithoutRoomWaitsVisiblyAndStartsWhenRoomAppears(t *testing.T) {
 }
 
 func TestConcurrentCreatesFillButNeverExceedCapacity(t *testing.T) {
-	for resource, options := range map[string]Options{"memory": fullHostOptions, "disk": {HostCount: 3, DiskBytes: 4 * DefaultDiskBytes}} {
+	for resource, options := range map[string]Options{"memory": fullHostOptions, "disk": {HostCount: 3, DiskBytes: 5 * DefaultDiskBytes}} {
 		t.Run(resource, func(t *testing.T) {
 			runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
 				var createdCount atomic.Int32

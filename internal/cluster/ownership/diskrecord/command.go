@@ -15,6 +15,7 @@ var (
 	ErrStaleEpoch      = wire.NewError("disk.stale_epoch", "stale disk epoch")
 	ErrVersionMismatch = wire.NewError("disk.version_mismatch", "disk record version mismatch")
 	ErrDeleted         = wire.NewError("disk.deleted", "disk is deleted")
+	ErrTooFewCopies    = wire.NewError("disk.too_few_copies", "too few disk copies would remain")
 	ErrInvalidCommand  = wire.NewError("disk.invalid_command", "invalid disk command")
 )
 
@@ -28,12 +29,17 @@ type Operation uint8
 const (
 	operationAttach Operation = iota + 2
 	operationAddReplicas
-	operationRemoveReplicas
+	operationRemoveReplicas // Only logs of version 1 contain it.
 	operationPromoteReplica
 	operationClearFormerHosts
 	operationSetLost
 	operationMarkDeleted
-	operationMoveRebuild
+	operationMoveRebuild // Only logs of version 1 contain it.
+	operationRemoveIntactReplicas
+	operationDiscardReplicas
+	operationRelocateRebuild
+	operationAdoptReplica
+	operationDetach
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -46,6 +52,12 @@ var operationVersions = map[Operation]version.Number{
 	operationSetLost:          version.V1,
 	operationMarkDeleted:      version.V1,
 	operationMoveRebuild:      version.V1,
+
+	operationRemoveIntactReplicas: version.V2,
+	operationDiscardReplicas:      version.V2,
+	operationRelocateRebuild:      version.V2,
+	operationAdoptReplica:         version.V2,
+	operationDetach:               version.V2,
 }
 
 // GetVersion implements wire.Enum.
@@ -76,15 +88,34 @@ func AddReplicas(expected Version, hosts ...ids.HostID) Command {
 	return Command{Operation: operationAddReplicas, Expected: expected, Hosts: hosts}
 }
 
-// RemoveReplicas removes the replicas on hosts and raises Record.Acknowledged to acknowledged.
-// It is rejected with ErrInvalidCommand if no complete replica would remain.
+// RemoveReplicas removes the replicas on hosts, which may be intact, and raises Record.Acknowledged
+// to acknowledged. It is rejected with ErrTooFewCopies if it would lower Record.CountCopies below
+// MinCopyCount. Only the writer may remove the second-last complete replica, because acknowledged
+// becomes Replica.TailBase.
 func RemoveReplicas(expected Version, acknowledged Stamp, hosts ...ids.HostID) Command {
-	return Command{Operation: operationRemoveReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
+	return Command{Operation: operationRemoveIntactReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
 }
 
-// MoveRebuild replaces the rebuilding replica on from by a new one on to, at the same position.
+// DiscardReplicas is RemoveReplicas for hosts that have reported a missing or diverged replica, which
+// is no copy. It is rejected with ErrInvalidCommand if no complete replica would remain.
+func DiscardReplicas(expected Version, acknowledged Stamp, hosts ...ids.HostID) Command {
+	return Command{Operation: operationDiscardReplicas, Expected: expected, Acknowledged: acknowledged, Hosts: hosts}
+}
+
+// AdoptReplica records the existing files on host as a complete replica.
+func AdoptReplica(expected Version, host ids.HostID) Command {
+	return Command{Operation: operationAdoptReplica, Expected: expected, Hosts: []ids.HostID{host}}
+}
+
+// Detach records that the latest device has stopped after it acknowledged the given batch.
+func Detach(expected Version, acknowledged Stamp) Command {
+	return Command{Operation: operationDetach, Expected: expected, Acknowledged: acknowledged}
+}
+
+// MoveRebuild gives the position of the rebuilding replica on from to a new one on to. If to has a
+// rebuilding replica already, the two exchange their positions.
 func MoveRebuild(expected Version, from, to ids.HostID) Command {
-	return Command{Operation: operationMoveRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
+	return Command{Operation: operationRelocateRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
 }
 
 // PromoteReplica marks the replica on host as complete.
@@ -142,6 +173,18 @@ func (r *Record) applyCommand(command Command) error {
 		return r.promoteReplicas(command.Hosts)
 	case operationMoveRebuild:
 		return r.moveRebuild(command.Hosts)
+	case operationRemoveIntactReplicas:
+		return r.removeIntactReplicas(command.Hosts, command.Acknowledged)
+	case operationDiscardReplicas:
+		r.RemovalVersion = r.SetVersion
+		return r.removeReplicas(command.Hosts, command.Acknowledged)
+	case operationRelocateRebuild:
+		return r.relocateRebuild(command.Hosts)
+	case operationAdoptReplica:
+		return r.adoptReplicas(command.Hosts)
+	case operationDetach:
+		r.Detached = true
+		r.raiseAcknowledged(command.Acknowledged)
 	case operationClearFormerHosts:
 		r.FormerHosts = nil
 	case operationSetLost:
@@ -178,7 +221,7 @@ func (r *Record) attachDevice(command Command) error {
 		return fmt.Errorf("epoch %d has reached the limit of %d attachments: %w", r.Epoch, MaxAttachCount, ErrStaleEpoch)
 	}
 	r.AttachCount++
-	r.AttachID = command.AttachID
+	r.AttachID, r.Detached = command.AttachID, false
 	return nil
 }
 
@@ -193,24 +236,6 @@ func (r *Record) addReplicas(hosts []ids.HostID) error {
 		r.Replicas = append(r.Replicas, Replica{Host: host, JoinVersion: r.SetVersion})
 	}
 	r.FormerHosts = slices.DeleteFunc(r.FormerHosts, r.HasReplica)
-	return nil
-}
-
-func (r *Record) removeReplicas(hosts []ids.HostID, acknowledged Stamp) error {
-	for _, host := range hosts {
-		if !r.HasReplica(host) {
-			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
-		}
-		r.Replicas = slices.DeleteFunc(r.Replicas, func(replica Replica) bool { return replica.Host == host })
-		r.FormerHosts = append(r.FormerHosts, host)
-	}
-	if len(r.ListCompleteHosts()) == 0 {
-		return fmt.Errorf("removal of hosts %v leaves no complete replica: %w", hosts, ErrInvalidCommand)
-	}
-	r.FormerHosts = r.FormerHosts[max(0, len(r.FormerHosts)-maxFormerHostCount):]
-	if r.Acknowledged.IsBefore(acknowledged) {
-		r.Acknowledged = acknowledged
-	}
 	return nil
 }
 
@@ -235,6 +260,11 @@ func (r *Record) promoteReplicas(hosts []ids.HostID) error {
 			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
 		}
 		r.Replicas[index].Complete = true
+	}
+	if len(r.ListCompleteHosts()) >= MinCopyCount {
+		for index := range r.Replicas {
+			r.Replicas[index].HoldsTail, r.Replicas[index].TailBase = false, Stamp{}
+		}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@
 //   - Epoch never decreases, and one epoch has one owner.
 //   - Every change to the replica set is a compare-and-swap on Version and increments SetVersion.
 //   - The set always contains a complete replica, even if its host no longer exists.
+//   - Only DiscardReplicas lowers Record.CountCopies below MinCopyCount.
 //   - A command that is applied twice has no further effect.
 package diskrecord
 
@@ -20,6 +21,8 @@ import (
 const (
 	// TargetReplicaCount is the number of replicas of a disk at full strength.
 	TargetReplicaCount = 3
+	// MinCopyCount is the number of copies that the removal of an intact replica leaves.
+	MinCopyCount = 2
 	// MaxReplicaCount bounds the set while replicas are being replaced.
 	MaxReplicaCount = 12
 	// MaxAttachCount bounds the attachments under one epoch.
@@ -35,6 +38,12 @@ type Replica struct {
 	Complete bool `cbor:"2,keyasint" v1:"Complete"`
 	// JoinVersion is the SetVersion that added the replica.
 	JoinVersion uint64 `cbor:"3,keyasint" v1:"JoinVersion"`
+	// HoldsTail is set on a rebuilding replica that was in the set when the second-last complete
+	// one was removed. It has every batch that the removed one lacks, so the two can be merged.
+	HoldsTail bool `cbor:"4,keyasint,omitempty"`
+	// TailBase is the last batch that the writer had acknowledged at that removal. It is zero if
+	// the writer was still attaching.
+	TailBase Stamp `cbor:"5,keyasint,omitzero"`
 }
 
 // Stamp identifies one batch of writes. Stamps increase in the order of writing.
@@ -64,7 +73,8 @@ type Record struct {
 	SetVersion  uint64 `cbor:"6,keyasint" v1:"SetVersion"`
 	// Replicas is in the order of addition. A moved rebuild keeps its position.
 	Replicas []Replica `cbor:"7,keyasint" v1:"Replicas"`
-	// FormerHosts held a replica that was removed. They keep its files for a delta resync.
+	// FormerHosts held a replica that was removed. They keep its files until the disk is at full
+	// strength, for a delta resync or a merge.
 	FormerHosts []ids.HostID `cbor:"8,keyasint" v1:"FormerHosts"`
 	// Acknowledged is a lower bound on the last acknowledged write. A replica with less
 	// progress has been rolled back.
@@ -73,6 +83,10 @@ type Record struct {
 	Lost bool `cbor:"10,keyasint" v1:"Lost"`
 	// Deleted reports that the replicas are being deleted. It is never cleared.
 	Deleted bool `cbor:"11,keyasint" v1:"Deleted"`
+	// RemovalVersion is the SetVersion at which a replica last left the set.
+	RemovalVersion uint64 `cbor:"12,keyasint,omitempty"`
+	// Detached reports that the latest device has stopped, and that Acknowledged is its last batch.
+	Detached bool `cbor:"13,keyasint,omitempty"`
 }
 
 // NewRecord returns the record of an empty disk with a complete replica on each of hosts.

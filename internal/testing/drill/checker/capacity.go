@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -116,7 +117,9 @@ func (c *checker) checkRefusal(create history.Create, agents []*hostHistory) {
 		if before == nil || after == nil || before.State != hostStateReady || after.State != hostStateReady {
 			continue
 		}
-		if host.DiskBytes-max(before.DiskUsedBytes, after.DiskUsedBytes) >= create.DiskBytes {
+		// The disk and the memory have the same reserve fraction.
+		diskReserveBytes := int64(math.Ceil(float64(host.DiskBytes) * float64(after.MemoryReserveBytes+1) / float64(host.MemoryBytes)))
+		if host.DiskBytes-diskReserveBytes-max(before.DiskUsedBytes, after.DiskUsedBytes) >= create.DiskBytes {
 			diskHostCount++
 		}
 		if freeBytes := host.MemoryBytes - after.MemoryReserveBytes - max(before.MemoryUsedBytes, after.MemoryUsedBytes); freeBytes >= create.MemoryBytes {

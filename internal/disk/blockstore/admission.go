@@ -1,0 +1,253 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// minStorageBackoff is how long a host refuses third copies after its storage has failed. The time
+// doubles with each failure that follows within maxBackoff.
+const minStorageBackoff = 5 * time.Second
+
+var errHoldsCopy = wire.NewError("blockstore.holds_copy", "host holds a copy that a rebuild would overwrite")
+
+var (
+	createMethod  = transport.Method[createRequest, struct{}]{Name: "disk.v2.create", Class: linksched.ClassControl}
+	prepareMethod = transport.Method[prepareRequest, struct{}]{Name: "disk.v2.prepare", Class: linksched.ClassControl}
+)
+
+// createRequest creates an empty, complete replica of a new disk.
+type createRequest struct {
+	Disk      ids.VMID `cbor:"1,keyasint,omitempty"`
+	SizeBytes int64    `cbor:"2,keyasint,omitempty"`
+	// GroupHosts are the initial members of the disk group.
+	GroupHosts []ids.HostID `cbor:"3,keyasint,omitempty"`
+}
+
+// prepareRequest creates or reuses a replica that is about to be added to the record.
+type prepareRequest struct {
+	Disk       ids.VMID           `cbor:"1,keyasint,omitempty"`
+	SizeBytes  int64              `cbor:"2,keyasint,omitempty"`
+	Version    diskrecord.Version `cbor:"3,keyasint,omitzero"`
+	GroupHosts []ids.HostID       `cbor:"4,keyasint,omitempty"`
+	// IsUrgent is set for one of the first two replicas on stable hosts. It may displace third copies.
+	IsUrgent bool `cbor:"5,keyasint,omitempty"`
+	// HasTrustedSource permits the resync of a whole copy. Without it, the result is errHoldsCopy.
+	HasTrustedSource bool `cbor:"6,keyasint,omitempty"`
+}
+
+// admission holds the state by which a host accepts replicas. The zero value is ready for use.
+type admission struct {
+	mu sync.Mutex
+	// pending holds the admitted replicas whose creation has not returned.
+	pending        []*pendingReplica
+	storageBackoff backoff
+}
+
+type pendingReplica struct {
+	disk      ids.VMID
+	sizeBytes int64
+}
+
+func (a *admission) recordStorageFailure() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.storageBackoff.until) > maxBackoff {
+		a.storageBackoff = backoff{}
+	}
+	if !a.storageBackoff.isActive() {
+		a.storageBackoff = a.storageBackoff.extend(minStorageBackoff)
+	}
+}
+
+func (a *admission) hasStorageFailed() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.storageBackoff.isActive()
+}
+
+func (s *Store) registerReplicaSetHandlers() {
+	t := s.config.Transport
+	placement.DiskLoadMethod.Handle(t, s.handleDiskLoad)
+	createMethod.Handle(t, s.handleCreate)
+	prepareMethod.Handle(t, s.handlePrepare)
+	backlogMethod.Handle(t, s.handleBacklog)
+	claimMethod.Handle(t, s.handleClaim)
+	deleteMethod.Handle(t, s.handleDelete)
+	leaderVersionMethod.Handle(t, s.handleLeaderVersion)
+	mergeMethod.Handle(t, s.handleMerge)
+}
+
+func (s *Store) getReserveBytes() int64 {
+	return int64(float64(s.config.CapacityBytes) * s.config.ReserveFraction)
+}
+
+// getUsedBytesLocked includes the pending replicas. The caller must hold s.admission.mu.
+func (s *Store) getUsedBytesLocked() int64 {
+	var pendingBytes int64
+	for _, pending := range s.admission.pending {
+		if _, err := s.engine.GetReplica(pending.disk); err != nil {
+			pendingBytes += pending.sizeBytes
+		}
+	}
+	return pendingBytes + s.engine.GetUsedBytes()
+}
+
+func (s *Store) validateSpaceLocked(sizeBytes, reserveBytes int64) error {
+	if freeBytes := s.config.CapacityBytes - reserveBytes - s.getUsedBytesLocked(); sizeBytes > freeBytes {
+		return fmt.Errorf("%d bytes requested, %d of %d bytes free beside a reserve of %d: %w",
+			sizeBytes, max(freeBytes, 0), s.config.CapacityBytes, reserveBytes, ErrNoCapacity)
+	}
+	return nil
+}
+
+// ReserveSpace subtracts bytes from the capacity until release is called. It returns ErrNoCapacity
+// if they do not fit beside the evacuation reserve.
+func (s *Store) ReserveSpace(bytes int64) (release func(), err error) {
+	s.admission.mu.Lock()
+	defer s.admission.mu.Unlock()
+	if err := s.validateSpaceLocked(bytes, s.getReserveBytes()); err != nil {
+		return nil, err
+	}
+	return s.engine.ReserveSpace(bytes)
+}
+
+// admitReplica counts pending as used until release is called. An urgent replica is always
+// admitted, so that no other takes the space that is freed for it.
+func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64, isUrgent bool) (release func(), err error) {
+	if err := replicastore.ValidateSize(pending.sizeBytes); err != nil {
+		return nil, err
+	}
+	a := &s.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, err := s.engine.GetReplica(pending.disk); err != nil && !isUrgent {
+		if err := s.validateSpaceLocked(pending.sizeBytes, reserveBytes); err != nil {
+			return nil, err
+		}
+	}
+	a.pending = append(a.pending, pending)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.pending = slices.DeleteFunc(a.pending, func(other *pendingReplica) bool { return other == pending })
+	}, nil
+}
+
+func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placement.DiskLoadRequest) (placement.DiskLoad, error) {
+	local, _ := s.config.Members.GetMember(s.host)
+	_, err := s.engine.GetReplica(request.Disk)
+	load := placement.DiskLoad{
+		CapacityBytes: s.config.CapacityBytes, ReserveBytes: s.getReserveBytes(), HasReplica: err == nil,
+		IsLeaving: s.isLeaving(s.host), IsCordoned: local.Cordoned,
+		HasStorageFailed: errors.Is(err, replicastore.ErrStorageFailed) || s.admission.hasStorageFailed(),
+	}
+	for _, worker := range s.listWorkers() {
+		record := worker.getRecord()
+		if plan := s.planRebuild(record); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
+			load.PrecedingCopyCount++
+		}
+		if others := subtractHosts(record.ListHosts(), s.host); record.HasReplica(s.host) && len(subtractHosts(others, request.Keep...)) == 0 {
+			load.SharedBytes += record.SizeBytes
+		}
+	}
+	s.admission.mu.Lock()
+	defer s.admission.mu.Unlock()
+	load.UsedBytes = s.getUsedBytesLocked()
+	return load, nil
+}
+
+func validateUnused(status replicastore.Status) error {
+	if status.State != (replicastore.State{}) {
+		return fmt.Errorf("replica has fence %s and progress %s: %w", status.Fence, status.Progress, ErrDiskExists)
+	}
+	return nil
+}
+
+func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
+	release, err := s.admitReplica(&pendingReplica{request.Disk, request.SizeBytes}, s.getReserveBytes(), false)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer release()
+	replica, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{}, request.GroupHosts)
+	if err != nil {
+		return struct{}{}, err
+	}
+	status, err := replica.GetStatus()
+	return struct{}{}, errors.Join(err, validateUnused(status))
+}
+
+func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
+	if s.isLeaving(s.host) {
+		return struct{}{}, fmt.Errorf("host %s is leaving: %w", s.host, ErrNoCapacity)
+	}
+	if !request.IsUrgent && s.admission.hasStorageFailed() {
+		return struct{}{}, fmt.Errorf("host %s takes no third copy during its backoff: %w", s.host, replicastore.ErrStorageFailed)
+	}
+	progress, err := s.prepareReplica(ctx, request)
+	if errors.Is(err, replicastore.ErrStorageFailed) {
+		s.admission.recordStorageFailure()
+	}
+	if worker := s.getWorker(request.Disk); worker != nil && err == nil {
+		worker.mu.Lock()
+		defer worker.mu.Unlock()
+		worker.preparedProgress = &progress
+	}
+	return struct{}{}, err
+}
+
+// prepareReplica returns the progress that the replica had before.
+func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (diskrecord.Stamp, error) {
+	replica, err := s.engine.GetReplica(request.Disk)
+	if err != nil {
+		return diskrecord.Stamp{}, s.createRebuildingReplica(ctx, request)
+	}
+	status, err := replica.GetStatus()
+	if err != nil {
+		return status.Progress, err
+	}
+	if isWholeCopy(status) && !request.HasTrustedSource {
+		return status.Progress, errHoldsCopy
+	}
+	s.config.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)
+	s.startWorker(request.Disk)
+	return status.Progress, replica.BeginRebuild(ctx, request.Version)
+}
+
+func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequest) error {
+	release, err := s.admitReplica(&pendingReplica{request.Disk, request.SizeBytes}, 0, request.IsUrgent)
+	if err != nil {
+		return err
+	}
+	defer release()
+	for {
+		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true}, request.GroupHosts)
+		if !request.IsUrgent || !errors.Is(err, ErrNoCapacity) || !s.displaceThirdCopy(ctx, request) {
+			return err
+		}
+	}
+}
+
+func (s *Store) createReplica(ctx context.Context, disk ids.VMID, sizeBytes int64, state replicastore.State,
+	groupHosts []ids.HostID,
+) (*replicastore.Replica, error) {
+	replica, err := s.engine.CreateReplica(ctx, disk, sizeBytes, state)
+	if replica != nil { // The creation may complete after a timeout.
+		s.config.Groups.AddHints(disk.GetGroup(ids.KindDisk), groupHosts)
+		s.startWorker(disk)
+	}
+	return replica, err
+}

@@ -1,0 +1,203 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// Every deletion of a replica's files is in this file, and passes its evidence to Config.Removals.
+
+// collectionInterval is the period at which a replica that the record does not name looks for evidence.
+const collectionInterval = 10 * time.Second
+
+var (
+	deleteMethod        = transport.Method[deleteRequest, struct{}]{Name: "disk.v2.delete", Class: linksched.ClassControl}
+	leaderVersionMethod = transport.Method[ids.VMID, uint64]{Name: "disk.v2.leader_version", Class: linksched.ClassControl}
+)
+
+// deleteRequest reports that the deletion of Disk is committed, unless OnlyIfUnused is set.
+type deleteRequest struct {
+	Disk ids.VMID `cbor:"1,keyasint,omitempty"`
+	// OnlyIfUnused keeps a replica that has been fenced or written.
+	OnlyIfUnused bool `cbor:"2,keyasint,omitempty"`
+}
+
+// isWholeCopy reports whether a replica holds a written disk as of some batch.
+func isWholeCopy(status replicastore.Status) bool {
+	return !status.Rebuilding && !status.Progress.IsZero()
+}
+
+func newDeletion(disk ids.VMID) removal.Deletion {
+	return removal.Deletion{Group: disk.GetGroup(ids.KindDisk)}
+}
+
+// deleteFiles deletes replica if getEvidence, which sees the status after all earlier changes, justifies it.
+func (s *Store) deleteFiles(ctx context.Context, replica *replicastore.Replica,
+	getEvidence func(replicastore.Status) (removal.Evidence, error),
+) error {
+	disk := replica.GetDisk()
+	subject, worker := removal.NewDiskSubject(disk, s.host), s.getWorker(disk)
+	if worker != nil && worker.isQuarantined.Load() {
+		subject = removal.NewQuarantinedSubject(disk, s.host)
+	}
+	err := replica.Delete(ctx, func(status replicastore.Status) error {
+		evidence, err := getEvidence(status)
+		if err == nil {
+			_, err = s.config.Removals.Authorize(subject, evidence)
+		}
+		return err
+	})
+	if worker != nil && err == nil {
+		worker.wake.Notify()
+	}
+	return err
+}
+
+// deleteUnlessPrepared deletes replica unless it has been prepared since status was read. Nil
+// evidence deletes only a replica that was never written.
+func (s *Store) deleteUnlessPrepared(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, evidence removal.Evidence) error {
+	return s.deleteFiles(ctx, replica, func(current replicastore.Status) (removal.Evidence, error) {
+		// A rebuild appends the last batch of its source before it copies a block.
+		unwritten := removal.NeverWritten{Disk: replica.GetDisk(), HasProgress: !current.Progress.IsZero()}
+		return cmp.Or[removal.Evidence](evidence, unwritten), current.ValidateGeneration(status.Generation)
+	})
+}
+
+func (w *replicaWorker) deleteReplica(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, evidence removal.Evidence) time.Duration {
+	if err := w.store.deleteUnlessPrepared(ctx, replica, status, evidence); err != nil {
+		w.store.config.Logger.Debug("disk replica was not deleted", "disk", w.disk, "error", err)
+	}
+	return workerRetryInterval
+}
+
+func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRequest) (struct{}, error) {
+	replica, err := s.engine.GetReplica(request.Disk)
+	if err == nil {
+		err = s.deleteFiles(ctx, replica, func(status replicastore.Status) (removal.Evidence, error) {
+			if request.OnlyIfUnused {
+				return removal.NeverWritten{Disk: request.Disk, HasProgress: !status.Progress.IsZero()}, validateUnused(status)
+			}
+			return newDeletion(request.Disk), nil
+		})
+	}
+	if errors.Is(err, replicastore.ErrNotFound) {
+		err = nil
+	}
+	return struct{}{}, err
+}
+
+// listLastingCopies returns the other stable hosts that confirm a complete and current replica.
+func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record) []ids.HostID {
+	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) < minStableReplicaCount {
+		return nil
+	}
+	return filterHosts(subtractHosts(s.surveyReplicas(ctx, disk, record, diskrecord.Version{}).trusted, s.host), s.isStable)
+}
+
+// confirmRedundancy takes the result of a linearizable read.
+func (s *Store) confirmRedundancy(ctx context.Context, disk ids.VMID, record diskrecord.Record) removal.Redundancy {
+	return removal.Redundancy{
+		Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: s.listLastingCopies(ctx, disk, record),
+	}
+}
+
+// deleteRedundantReplica deletes a replica that has left the set, if enough others are confirmed.
+func (s *Store) deleteRedundantReplica(ctx context.Context, replica *replicastore.Replica, status replicastore.Status) error {
+	record, err := s.readRecord(ctx, replica.GetDisk())
+	if err != nil {
+		return err
+	}
+	return s.deleteUnlessPrepared(ctx, replica, status, s.confirmRedundancy(ctx, replica.GetDisk(), record))
+}
+
+// collectUnrecordedReplica handles a replica that record, the result of a linearizable read, does not name.
+func (w *replicaWorker) collectUnrecordedReplica(ctx context.Context, replica *replicastore.Replica,
+	status replicastore.Status, record diskrecord.Record,
+) time.Duration {
+	s := w.store
+	if record.Lost && isProvablyCurrent(record, status) {
+		_ = s.adoptReplica(ctx, w.disk, record, s.host) // The next step repeats it.
+		return workerRetryInterval
+	}
+	retryDelay := 2 * workerRetryInterval
+	if !s.isLeaving(s.host) || s.isReturning.Load() {
+		retryDelay = collectionInterval
+		if slices.Contains(record.FormerHosts, s.host) {
+			return retryDelay
+		}
+		if remaining := w.getRemainingTime(additionTimeout); remaining > 0 {
+			return remaining
+		}
+	}
+	var evidence removal.Evidence
+	if !status.Progress.IsZero() {
+		evidence = s.confirmRedundancy(ctx, w.disk, record)
+	}
+	w.deleteReplica(ctx, replica, status, evidence)
+	return retryDelay
+}
+
+func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, err error) time.Duration {
+	isUnknown := errors.Is(err, multiraft.ErrGroupUnknown)
+	// A replica that was prepared but never added has no group that would keep its hints current.
+	isUnused := isUnknown || status.Rebuilding && !w.getRecord().HasReplica(w.store.host)
+	switch {
+	case errors.Is(err, multiraft.ErrGroupNotFound):
+		return w.deleteReplica(ctx, replica, status, newDeletion(w.disk))
+	case isUnused && status.Progress.IsZero() && w.getRemainingTime(creationTimeout) <= 0:
+		return w.deleteReplica(ctx, replica, status, nil)
+	case isUnknown:
+		w.setQuarantined(isWholeCopy(status))
+	}
+	w.failedReadCount = min(w.failedReadCount+1, 6)
+	return workerRetryInterval << (w.failedReadCount - 1)
+}
+
+func (w *replicaWorker) setQuarantined(isQuarantined bool) {
+	if wasQuarantined := w.isQuarantined.Swap(isQuarantined); isQuarantined && !wasQuarantined {
+		w.store.config.Logger.Info("no record names a disk replica; it is quarantined until its disk is at full strength or gone", "disk", w.disk)
+	}
+}
+
+func (s *Store) listQuarantinedDisks() (disks []ids.VMID) {
+	for _, worker := range s.listWorkers() {
+		if worker.isQuarantined.Load() {
+			disks = append(disks, worker.disk)
+		}
+	}
+	slices.Sort(disks)
+	return disks
+}
+
+// isGroupReplicaOutdated asks the leader once per auditInterval, without waking the group. An idle
+// group replica that missed its own removal would otherwise keep the disk replica forever.
+func (w *replicaWorker) isGroupReplicaOutdated(ctx context.Context, info multiraft.GroupInfo) bool {
+	if info.IsLeader || time.Since(w.auditTime) < auditInterval-time.Second {
+		return false
+	}
+	w.auditTime = time.Now()
+	if info.Leader == 0 {
+		return true
+	}
+	setVersion, err := callHost(ctx, w.store, leaderVersionMethod, info.Leader, w.disk)
+	return err != nil || setVersion != w.getRecord().SetVersion
+}
+
+// handleLeaderVersion returns zero unless the local host leads the group of disk.
+func (s *Store) handleLeaderVersion(_ context.Context, _ ids.HostID, disk ids.VMID) (uint64, error) {
+	if record, info, _ := diskrecord.Type.GetLocal(s.config.Groups, disk); info.IsLeader {
+		return record.SetVersion, nil
+	}
+	return 0, nil
+}

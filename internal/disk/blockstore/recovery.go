@@ -1,0 +1,218 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// This file restores a disk that has no trusted replica. See journal/replica-set-durability.md.
+
+// maxDetachAttemptCount bounds the proposals of recordFinalStamp.
+const maxDetachAttemptCount = 5
+
+// mergeMethod trusts the called host's rebuilding replica, and reports whether it has a merge source.
+var mergeMethod = transport.Method[ids.VMID, bool]{Name: "disk.v2.merge", Class: linksched.ClassControl}
+
+// fetchStatuses returns the status of the replica of disk on each of hosts that has one and answers.
+func (s *Store) fetchStatuses(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]replicastore.Status {
+	var (
+		mu       sync.Mutex
+		calls    sync.WaitGroup
+		statuses = make(map[ids.HostID]replicastore.Status)
+	)
+	for _, host := range hosts {
+		calls.Go(func() {
+			if status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				statuses[host] = status
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+// findMergeSource returns a removed replica that holds every acknowledged block which the local
+// rebuilding replica, whose status is local, has not received in a batch.
+func (s *Store) findMergeSource(ctx context.Context, disk ids.VMID, record diskrecord.Record, local replicastore.Status,
+) (host ids.HostID, status replicastore.Status, ok bool) {
+	worker := s.getWorker(disk)
+	member, isMember := record.GetReplica(s.host)
+	if worker == nil || !isMember {
+		return 0, status, false
+	}
+	worker.mu.Lock()
+	tail := replicaTail{record: record, member: member, status: local, preparedProgress: worker.preparedProgress}
+	worker.mu.Unlock()
+	for candidate, candidateStatus := range s.fetchStatuses(ctx, disk, record.FormerHosts) {
+		if tail.canMergeWith(candidateStatus) && (!ok || status.Progress.IsBefore(candidateStatus.Progress)) {
+			host, status, ok = candidate, candidateStatus, true
+		}
+	}
+	if ok {
+		s.config.Logger.Warn("merging a removed disk replica with the later batches", "disk", disk, "source", host, "source_progress", status.Progress)
+	}
+	return host, status, ok
+}
+
+// replicaTail describes the batches that a rebuilding replica has received.
+type replicaTail struct {
+	record diskrecord.Record
+	member diskrecord.Replica
+	status replicastore.Status
+	// preparedProgress is nil if the host has restarted since the replica was added.
+	preparedProgress *diskrecord.Stamp
+}
+
+func (t replicaTail) canMergeWith(source replicastore.Status) bool {
+	local, acknowledged := t.status, t.record.Acknowledged
+	if !isWholeCopy(source) {
+		return false
+	}
+	if t.preparedProgress != nil && *t.preparedProgress == local.Progress {
+		// No batch has arrived, so none has been acknowledged since the writer recorded TailBase.
+		return !t.member.TailBase.IsZero() && !source.Progress.IsBefore(acknowledged) && !source.Progress.IsBefore(local.Progress)
+	}
+	mayBeRolledBack := t.preparedProgress == nil && !local.Verified && !t.record.IsAcknowledgedFinal()
+	if mayBeRolledBack || local.Progress.IsBefore(acknowledged) || source.Progress.IsBefore(local.Base) {
+		return false
+	}
+	// A takeover may have discarded the source's last batches, unless a batch of the same writer
+	// that is on the surviving chain follows them.
+	return replicastore.IsSameWriter(source.Progress, local.Progress) ||
+		slices.ContainsFunc([]diskrecord.Stamp{local.Base, local.First, acknowledged}, func(survivor diskrecord.Stamp) bool {
+			return replicastore.IsSameWriter(source.Progress, survivor) && !survivor.IsBefore(source.Progress)
+		})
+}
+
+func (s *Store) handleMerge(ctx context.Context, _ ids.HostID, disk ids.VMID) (bool, error) {
+	record, err := s.readRecord(ctx, disk)
+	if err != nil {
+		return false, err
+	}
+	status, err := s.handleSeal(ctx, s.host, sealRequest{Disk: disk})
+	if err != nil {
+		return false, err
+	}
+	status.Verified = true
+	if _, _, ok := s.findMergeSource(ctx, disk, record, status); !ok {
+		return false, nil
+	}
+	_, err = s.handleVerify(ctx, s.host, verifyRequest{Disk: disk, Generation: status.Generation})
+	return err == nil, err
+}
+
+// recordFinalStamp commits, in the background, the last batch of a device that has lost its disk and
+// acknowledges no other. record is the device's. A single holder that returns is then checked against it.
+func (s *Store) recordFinalStamp(disk ids.VMID, record diskrecord.Record, acknowledged diskrecord.Stamp) {
+	writer := record.GetVersion()
+	attachment := diskrecord.Stamp{Epoch: writer.Epoch, Sequence: writer.AttachCount << replicastore.WriterShift}
+	if acknowledged.IsZero() || !replicastore.IsSameWriter(acknowledged, attachment) {
+		return // The device did not finish its attachment.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startGoroutineLocked(func() {
+		for range maxDetachAttemptCount {
+			updated, err := s.proposeCommand(s.ctx, disk, diskrecord.Detach(record.GetVersion(), acknowledged))
+			if errors.Is(err, diskrecord.ErrVersionMismatch) {
+				record = updated
+			}
+			if err == nil || record.Detached || record.GetVersion().CompareWriter(writer) != 0 {
+				return
+			}
+		}
+	})
+}
+
+// isProvablyCurrent reports whether a replica has every acknowledged write, wherever it comes from.
+func isProvablyCurrent(record diskrecord.Record, status replicastore.Status) bool {
+	return record.IsAcknowledgedFinal() && isWholeCopy(status) && !status.Progress.IsBefore(record.Acknowledged)
+}
+
+func (s *Store) adoptReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) error {
+	_, err := s.proposeCommand(ctx, disk, diskrecord.AdoptReplica(record.GetVersion(), host))
+	if err == nil {
+		s.config.Logger.Warn("adopted a disk replica that the record did not name", "disk", disk, "host", host)
+	}
+	return err
+}
+
+// ForceRecoverDisk is an operator action for a disk without a trusted replica. It trusts a copy that
+// cannot be compared with another: a recorded one, a quarantined one, or the merge of a removed and a
+// rebuilding one. If its files were rolled back, acknowledged writes are lost. A copy that is known
+// to be old is never used.
+func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
+	for {
+		record, err := diskrecord.Type.Read(ctx, s.config.Groups, disk)
+		if err != nil {
+			return fmt.Errorf("read record of disk %s: %w", disk, err)
+		}
+		result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
+		if len(result.current) > 0 {
+			if err = s.trustReplica(ctx, disk, record, result); err == nil {
+				return nil
+			}
+		} else if host, ok := s.findAdoptableReplica(ctx, disk, record, result.committed); ok {
+			err = s.adoptReplica(ctx, disk, record, host)
+		} else {
+			return s.forceMerge(ctx, disk, record)
+		}
+		if err != nil && !errors.Is(err, diskrecord.ErrVersionMismatch) {
+			return err
+		}
+	}
+}
+
+// trustReplica verifies the most advanced replica. If no other one answers, it also discards the
+// others, because a cluster without a second host could never replace them.
+func (s *Store) trustReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) error {
+	host := result.current[0]
+	_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: disk, Generation: result.statuses[host].Generation})
+	if others := subtractHosts(record.ListHosts(), host); err == nil && len(result.statuses) == 1 && len(others) > 0 {
+		_, err = s.proposeCommand(ctx, disk, diskrecord.DiscardReplicas(record.GetVersion(), result.committed, others...))
+	}
+	return err
+}
+
+// findAdoptableReplica returns the most advanced whole copy that the record does not name, among those
+// that were still in the set after its last removal.
+func (s *Store) findAdoptableReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, committed diskrecord.Stamp) (best ids.HostID, ok bool) {
+	var hosts []ids.HostID
+	for _, member := range s.config.Members.ListMembers() {
+		if member.Role == membership.RoleAgent && !record.HasReplica(member.ID) {
+			hosts = append(hosts, member.ID)
+		}
+	}
+	for host, status := range s.fetchStatuses(ctx, disk, hosts) {
+		wasMember := isWholeCopy(status) && !record.HasRemovalSince(status.Fence) && !slices.Contains(record.FormerHosts, host)
+		if (wasMember || isProvablyCurrent(record, status)) && !status.Progress.IsBefore(committed) {
+			best, committed, ok = host, status.Progress, true
+		}
+	}
+	return best, ok
+}
+
+func (s *Store) forceMerge(ctx context.Context, disk ids.VMID, record diskrecord.Record) error {
+	for _, host := range subtractHosts(record.ListHosts(), record.ListCompleteHosts()...) {
+		// The host itself waits for one read and for former hosts that do not answer.
+		callCtx, cancel := context.WithTimeout(ctx, groupTimeout+2*callTimeout)
+		canMerge, err := mergeMethod.Call(callCtx, s.config.Transport, host, disk)
+		cancel()
+		if err == nil && canMerge {
+			return nil
+		}
+	}
+	return fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListCompleteHosts(), disk, ErrDiskLost)
+}
