@@ -62,7 +62,7 @@ func openStore(files vfs.FS, directory string, logger *slog.Logger) (*store, err
 	}
 	// The store is read only at startup, so it needs almost no block cache.
 	options := &pebble.Options{
-		FS:                 files,
+		FS:                 orderedMarkerFS{files},
 		CacheSize:          1 << 20,
 		MemTableSize:       1 << 20,
 		MaxOpenFiles:       64,
