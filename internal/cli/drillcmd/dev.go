@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"evac/internal/base/durable"
 	"evac/internal/base/units"
 	"evac/internal/testing/drill"
 	"evac/internal/testing/drill/scenario"
@@ -113,10 +116,7 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.ReplaceFile(vfs.Default, path, data)
 }
 
 func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []string) error {
@@ -137,7 +137,10 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 	} else if pid != 0 {
 		return fmt.Errorf("a cluster is already running in %s; stop it with `evac dev down`, or choose another --state-dir", state)
 	}
-	if err := errors.Join(state.removeCluster(), writeJSONFile(state.getPath(devConfigFileName), config)); err != nil {
+	if err := state.removeCluster(); err != nil {
+		return err
+	}
+	if err := state.createCluster(config); err != nil {
 		return err
 	}
 	output := command.OutOrStdout()
@@ -168,11 +171,15 @@ func (o *devOptions) startCluster(command *cobra.Command, state devState, _ []st
 
 // startSupervisor starts the detached sandbox and waits until its cluster is ready.
 func startSupervisor(ctx context.Context, state devState) error {
-	log, err := os.OpenFile(state.getPath("supervisor.log"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	log, err := os.OpenFile(state.getPath("supervisor.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
+	logOffset, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	process, err := testbed.StartDetachedSandbox(testbed.Sandbox{
 		InitArguments: formatInitArguments(state.getPath(devDataDirectoryName), false, "dev", "supervise", "--state-dir", string(state)),
 		Stdout:        log, Stderr: log,
@@ -182,18 +189,18 @@ func startSupervisor(ctx context.Context, state devState) error {
 	}
 	identity, err := identifyProcess(process.Process.Pid)
 	if err == nil {
-		err = writeJSONFile(state.getPath("init.json"), identity)
+		err = writeJSONFile(state.getPath(devInitFileName), identity)
 	}
 	exited := make(chan error, 1)
 	go func() { exited <- process.Wait() }()
 	for err == nil {
-		if _, err := os.Stat(state.getPath("ready.json")); err == nil {
+		if _, err := os.Stat(state.getPath(devReadyFileName)); err == nil {
 			return nil
 		}
 		select {
 		case err := <-exited:
 			message, _ := os.ReadFile(log.Name()) // the exit status is reported in any case
-			return fmt.Errorf("the cluster did not start (%w): %s", err, strings.TrimSpace(string(message)))
+			return fmt.Errorf("the cluster did not start (%w): %s", err, strings.TrimSpace(string(message[min(int(logOffset), len(message)):])))
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-time.After(50 * time.Millisecond):
@@ -222,7 +229,7 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	startCtx, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
 	local, err := testbed.NewLocal(testbed.Config{
-		DataDirectory: state.getPath(devDataDirectoryName), LogDirectory: state.getPath(drill.LogDirectoryName),
+		DataDirectory: state.getPath(devDataDirectoryName), LogDirectory: state.getPath(drill.LogDirectoryName), KeepsLogs: true,
 		OnExit: func(_ string, err error) {
 			fmt.Fprintln(command.ErrOrStderr(), err)
 			abortStart(errors.New("a node ended during the start"))
@@ -239,7 +246,7 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	if err != nil {
 		return err
 	}
-	if err := writeJSONFile(state.getPath("ready.json"), cluster.ListAPIAddresses()); err != nil {
+	if err := writeJSONFile(state.getPath(devReadyFileName), cluster.ListAPIAddresses()); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -280,7 +287,7 @@ func executeInCluster(_ *cobra.Command, state devState, arguments []string) erro
 		return fmt.Errorf("no cluster is running in %s; start one with `evac dev up`, as the same user", state)
 	}
 	var servers []string
-	if err := readJSONFile(state.getPath("ready.json"), &servers); err != nil {
+	if err := readJSONFile(state.getPath(devReadyFileName), &servers); err != nil {
 		return fmt.Errorf("the cluster is not ready yet: %w", err)
 	}
 	executable, err := os.Executable()

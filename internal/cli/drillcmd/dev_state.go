@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"evac/internal/base/durable"
 	"evac/internal/testing/drill/scenario"
 )
 
@@ -16,6 +18,10 @@ const (
 	devStateVersion      = 1
 	devDataDirectoryName = "evac-data"
 	devConfigFileName    = "evac-dev.json"
+	devInitFileName      = "init.json"
+	devReadyFileName     = "ready.json"
+	// devMarkerFileName is in a data directory that `dev up` created.
+	devMarkerFileName = ".created-by-evac-dev"
 )
 
 // devState is the directory of one development cluster:
@@ -23,7 +29,10 @@ const (
 //	evac-dev.json   what `dev up` asked for
 //	init.json       the PID of the sandbox's init process
 //	ready.json      the API addresses, once the cluster is ready
-//	supervisor.log, logs/, evac-data/
+//	evac-data/      the data directories of the nodes
+//	supervisor.log, logs/
+//
+// It may hold other files. Logs are appended to, and the other names must be free at `dev up`.
 type devState string
 
 type devConfig struct {
@@ -72,7 +81,7 @@ func identifyProcess(pid int) (devProcess, error) {
 // findInitProcess returns the PID of the cluster's init process, or 0 if it is not running.
 func (s devState) findInitProcess() (int, error) {
 	var recorded devProcess
-	if err := readJSONFile(s.getPath("init.json"), &recorded); errors.Is(err, fs.ErrNotExist) {
+	if err := readJSONFile(s.getPath(devInitFileName), &recorded); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
@@ -87,15 +96,42 @@ func (s devState) findInitProcess() (int, error) {
 	return recorded.PID, nil
 }
 
+// createCluster writes the configuration and creates the data directory. It fails if another file
+// has one of the names that removeCluster removes.
+func (s devState) createCluster(config devConfig) error {
+	for _, name := range []string{devDataDirectoryName, devReadyFileName, devInitFileName} {
+		if _, err := os.Lstat(s.getPath(name)); err == nil {
+			return fmt.Errorf("%s exists and is not known to come from evac dev; move it, or choose another --state-dir", s.getPath(name))
+		}
+	}
+	if err := writeJSONFile(s.getPath(devConfigFileName), config); err != nil {
+		return err
+	}
+	if err := os.Mkdir(s.getPath(devDataDirectoryName), 0o700); err != nil {
+		return err
+	}
+	return durable.ReplaceFile(vfs.Default, s.getMarkerPath(), nil)
+}
+
+func (s devState) getMarkerPath() string {
+	return filepath.Join(s.getPath(devDataDirectoryName), devMarkerFileName)
+}
+
 // removeCluster removes all that belongs to an ended cluster, except its logs.
 func (s devState) removeCluster() error {
-	var errs []error
 	// Without its configuration, the directory is not known to be a state directory.
 	if _, err := os.Stat(s.getPath(devConfigFileName)); err != nil {
 		return nil
 	}
-	for _, name := range []string{devDataDirectoryName, "ready.json", "init.json", devConfigFileName} {
-		errs = append(errs, os.RemoveAll(s.getPath(name)))
+	if _, err := os.Stat(s.getMarkerPath()); err == nil {
+		if err := os.RemoveAll(s.getPath(devDataDirectoryName)); err != nil {
+			return err
+		}
 	}
-	return errors.Join(errs...)
+	for _, name := range []string{devReadyFileName, devInitFileName, devConfigFileName} {
+		if err := os.Remove(s.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }

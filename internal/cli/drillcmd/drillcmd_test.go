@@ -76,3 +76,25 @@ func TestDevDownKeepsFilesOfOtherPrograms(t *testing.T) {
 		t.Errorf("dev down gave %v, and the file %v", downErr, err)
 	}
 }
+
+func TestDevKeepsFilesThatItDidNotCreate(t *testing.T) {
+	for _, name := range []string{"evac-data/authority", "init.json", "ready.json"} {
+		t.Run(name, func(t *testing.T) {
+			state := devState(t.TempDir())
+			path := state.getPath(name)
+			err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("{}"), 0o600))
+			if createErr := state.createCluster(devConfig{}); createErr == nil {
+				t.Error("a cluster was created over the file")
+			}
+			if filepath.Dir(name) == devDataDirectoryName {
+				// A cluster that ended by itself has removed its data and left its configuration.
+				err = errors.Join(err, writeJSONFile(state.getPath(devConfigFileName), devConfig{}))
+			}
+			_, downErr := executeCommand(t, "dev", "down", "--state-dir", string(state))
+			_, statErr := os.Stat(path)
+			if err := errors.Join(err, downErr, statErr); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -24,6 +24,8 @@ type Config struct {
 	LogDirectory string
 	// ZoneRTT is added to each round trip between hosts of different zones.
 	ZoneRTT time.Duration
+	// KeepsLogs appends to the files in LogDirectory instead of truncating them.
+	KeepsLogs bool
 	// OnExit, if set, is called when the main process of a node has ended by itself. The node has
 	// then been crashed.
 	OnExit func(name string, err error)
@@ -139,7 +141,11 @@ func (l *Local) AddNode(spec NodeSpec) (Node, error) {
 		l.nodes[spec.Name] = node
 		return node.Node, l.tunnels.routeNode(address, span.NodeMachines[spec.Name])
 	}
-	if err := errors.Join(os.Mkdir(node.DataDirectory, 0o700), os.WriteFile(node.LogPath, nil, 0o600)); err != nil {
+	err := os.Mkdir(node.DataDirectory, 0o700)
+	if err == nil && !l.config.KeepsLogs {
+		err = os.WriteFile(node.LogPath, nil, 0o600)
+	}
+	if err != nil {
 		return Node{}, err
 	}
 	if spec.IsGateway {
