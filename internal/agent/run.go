@@ -12,6 +12,7 @@ import (
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/hostcontrol"
@@ -163,7 +164,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		},
 		StandbyOptions:  config.StandbyOptions,
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
-		Webhook: config.Webhook,
+		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger},
 	}
 	if config.EnableFailpoints {
 		nodeConfig.Failpoints = &failpoint.Set{}

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -61,12 +62,16 @@ func startAgent(t *testing.T, config Config) (stop func()) {
 		}
 	})
 	t.Cleanup(stop)
+	waitUntilListening(t, config)
+	return stop
+}
+
+func waitUntilListening(t *testing.T, config Config) {
 	for deadline := time.Now().Add(testTimeout); !isAPIListening(config.Member.Address); time.Sleep(10 * time.Millisecond) {
 		if t.Failed() || time.Now().After(deadline) {
 			t.Fatalf("agent %s did not start", config.Member.Name)
 		}
 	}
-	return stop
 }
 
 func isAPIListening(node netip.AddrPort) bool {
@@ -119,6 +124,100 @@ func TestNewerAgentGivesWayToRunningAgentOfItsName(t *testing.T) {
 	startAgent(t, first)
 	second.Seeds, second.TokenFile = []string{first.Member.Address.String()}, filepath.Join(first.DataDirectory, datadir.JoinTokenFile)
 	requireRefusal(t, second, "is also named first")
+}
+
+func newJoiningConfig(t *testing.T, name string, seed Config) Config {
+	config := newTestConfig(t, name)
+	config.Seeds, config.TokenFile = []string{seed.Member.Address.String()}, filepath.Join(seed.DataDirectory, datadir.JoinTokenFile)
+	return config
+}
+
+func TestAtMostOneOfSimultaneousCopiesStarts(t *testing.T) {
+	const copyCount = 3
+	seed := newClusterConfig(t)
+	startAgent(t, seed)
+	original := newJoiningConfig(t, "original", seed)
+	startAgent(t, original)()
+	var copies []Config
+	for index := range copyCount {
+		copies = append(copies, newJoiningConfig(t, fmt.Sprint("copy-", index), seed))
+		requireNoError(t, os.CopyFS(copies[index].DataDirectory, os.DirFS(original.DataDirectory)))
+	}
+	results := make(chan error, copyCount)
+	for _, config := range copies {
+		t.Cleanup(startTask(t.Context(), func(ctx context.Context) { results <- Run(ctx, config) }))
+	}
+	for range copyCount - 1 {
+		if err := receiveResult(t, results); !errors.Is(err, membership.ErrDuplicateID) {
+			t.Errorf("error is %v, expected ErrDuplicateID", err)
+		}
+	}
+}
+
+func receiveResult[T any](t *testing.T, results <-chan T) (result T) {
+	t.Helper()
+	select {
+	case result = <-results:
+	case <-time.After(testTimeout):
+		t.Fatalf("no result within %v", testTimeout)
+	}
+	return result
+}
+
+func TestTokenOfAnotherClusterIsRefused(t *testing.T) {
+	recycled, seed := newClusterConfig(t), newClusterConfig(t)
+	config := newJoiningConfig(t, "recycled", seed)
+	config.DataDirectory = recycled.DataDirectory
+	requireRefusal(t, config, "belongs to cluster")
+	requireNoError(t, os.Remove(filepath.Join(config.DataDirectory, "authority")))
+	requireRefusal(t, config, "belongs to cluster")
+}
+
+func TestJoinPassesSilentSeedsAndConnectsFromListenAddress(t *testing.T) {
+	seed := newClusterConfig(t)
+	startAgent(t, seed)
+	config := newJoiningConfig(t, "second", seed)
+	var listeners []net.Listener
+	for range 3 {
+		silent := newTestConfig(t, "silent").Member.Address
+		config.Seeds = append([]string{silent.String()}, config.Seeds...)
+		for _, port := range []uint16{silent.Port(), silent.Port() + membership.GossipPortOffset} {
+			listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(silent.Addr(), port)))
+			requireNoError(t, err)
+			defer listener.Close()
+			requireNoError(t, listener.SetDeadline(time.Now().Add(testTimeout)))
+			listeners = append(listeners, listener)
+		}
+	}
+	startAgent(t, config)
+	for _, listener := range listeners {
+		connection, err := listener.Accept()
+		requireNoError(t, err)
+		if source := netip.MustParseAddrPort(connection.RemoteAddr().String()).Addr(); source != config.Member.Address.Addr() {
+			t.Errorf("the connection to %s came from %s, expected %s", listener.Addr(), source, config.Member.Address.Addr())
+		}
+		connection.Close()
+	}
+}
+
+func TestAgentExitsWhenItsDirectoryIsReplaced(t *testing.T) {
+	config, results := newClusterConfig(t), make(chan error, 1)
+	t.Cleanup(startTask(t.Context(), func(ctx context.Context) { results <- Run(ctx, config) }))
+	waitUntilListening(t, config)
+	path := filepath.Join(config.DataDirectory, "disks")
+	requireNoError(t, errors.Join(os.Rename(path, path+".hidden"), os.Mkdir(path, 0o700)))
+	err := receiveResult(t, results)
+	if entries, _ := os.ReadDir(path); err == nil || !strings.Contains(err.Error(), "mounted over") || len(entries) > 0 {
+		t.Errorf("error is %v and the new directory holds %v, expected an exit and no files", err, entries)
+	}
+}
+
+func TestCleanupThatHangsDoesNotPreventTheExit(t *testing.T) {
+	var cleanup cleanupStack
+	cleanup.pushCloser(func() { <-t.Context().Done() })
+	if err := cleanup.runWithTimeout(time.Millisecond); err == nil {
+		t.Error("the cleanup reported no timeout")
+	}
 }
 
 func TestEveryValidSpecFitsTheStorageLimits(t *testing.T) {

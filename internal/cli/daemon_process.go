@@ -32,7 +32,7 @@ func (f *nodeFlags) startDaemon(command *cobra.Command) (*slog.Logger, *metrics.
 	command.Root().SetErr(queue) // Execute prints the final error and flushes the queue.
 	server, err := f.monitoring.startServer(logger)
 	if err == nil {
-		server.ReportDroppedLogLines(queue.GetDroppedCount)
+		server.SetLog(queue)
 	}
 	return logger, server, err
 }

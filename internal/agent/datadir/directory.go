@@ -182,10 +182,12 @@ func (d *Directory) writeIdentities(found *inventory, cluster string) error {
 		d.FormerDiskHost = disks.identity.Host
 	}
 	d.HasLostDisks = found.wasUsed(Disks) && disks.isEmpty()
-	if knownDisks := found.listKnownDirectories(Disks); disks.isAbsent {
-		root.AbsentDisks = knownDisks
-	} else if index := slices.Index(knownDisks, root.Parts[Disks]); index > 0 {
-		root.AbsentDisks = knownDisks[:index]
+	predecessors := found.listKnownDirectories(Disks)
+	if index := slices.Index(predecessors, root.Parts[Disks]); index >= 0 {
+		predecessors = predecessors[:index]
+	}
+	if len(predecessors) > 0 && !disks.isAccepted {
+		root.AbsentDisks = predecessors
 	}
 	if err := found.parts[Root].updateIdentity(d.files, root); err != nil {
 		return err

@@ -57,6 +57,28 @@ func TestHealthyPairSendsOneDatagramPerInterval(t *testing.T) {
 	})
 }
 
+func TestMonitorIsSilentAndSuspectsNoHostUntilStart(t *testing.T) {
+	runPair(t, func(t *testing.T, network *simnet.Network, watcher, _ *Monitor) {
+		peers, err := network.NewTransport(3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		starting := NewStopped(peers, 30)
+		defer starting.Close()
+		starting.Watch(1)
+		watcher.Watch(3)
+		time.Sleep(2 * FailureTimeout)
+		if seen, own := watcher.GetStatus(3), starting.GetStatus(1); !seen.Failed || own != (Status{}) {
+			t.Errorf("before Start the host has status %+v and sees %+v, expected a failed and a zero one", seen, own)
+		}
+		starting.Start()
+		time.Sleep(2 * heartbeatInterval)
+		if seen, own := watcher.GetStatus(3), starting.GetStatus(1); seen.Suspect || own.Suspect || own.Incarnation != 10 {
+			t.Errorf("after Start the host has status %+v and sees %+v, expected contact", seen, own)
+		}
+	})
+}
+
 func TestLossOfEitherDirectionFailsPeerUntilHealed(t *testing.T) {
 	for _, direction := range [][2]ids.HostID{{1, 2}, {2, 1}} {
 		runPair(t, func(t *testing.T, network *simnet.Network, watcher, _ *Monitor) {

@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"evac/internal/base/logqueue"
 )
 
 const maxConcurrentScrapes = 4
@@ -33,14 +35,14 @@ type Source interface {
 // Server outlives its sources, so that it answers while a host joins or rejoins its cluster.
 type Server struct {
 	httpServer *http.Server
-	registry   *prometheus.Registry
 	source     atomic.Pointer[Source]
+	log        atomic.Pointer[logqueue.Writer]
 }
 
 // NewServer returns a server without a source. It listens only after Serve.
 func NewServer(enablePprof bool) *Server {
+	s := &Server{}
 	registry := prometheus.NewRegistry()
-	s := &Server{registry: registry}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), sourceCollector{s})
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
@@ -66,11 +68,8 @@ func (s *Server) Serve(listener net.Listener) error {
 // Close closes the listener and all connections.
 func (s *Server) Close() error { return s.httpServer.Close() }
 
-// ReportDroppedLogLines exports the result of getCount. It must be called at most once.
-func (s *Server) ReportDroppedLogLines(getCount func() int64) {
-	options := prometheus.CounterOpts{Name: "evac_log_lines_dropped_total", Help: "Log lines that standard error did not accept."}
-	s.registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getCount()) }))
-}
+// SetLog reports on the queue of the process's log.
+func (s *Server) SetLog(queue *logqueue.Writer) { s.log.Store(queue) }
 
 // SetSource reports on source until unset is called.
 func (s *Server) SetSource(source Source) (unset func()) {
@@ -106,6 +105,11 @@ type sourceCollector struct{ server *Server }
 func (sourceCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c sourceCollector) Collect(samples chan<- prometheus.Metric) {
+	var droppedCount int64
+	if queue := c.server.log.Load(); queue != nil {
+		droppedCount = queue.GetDroppedCount()
+	}
+	sendCounter(samples, "evac_log_lines_dropped_total", "Log lines that standard error did not accept.", droppedCount)
 	if source := c.server.source.Load(); source != nil {
 		(*source).Collect(samples)
 	}

@@ -227,6 +227,10 @@ func (h *Host) startProcessLocked() error {
 		c.options.ConfigureNode(h, &config)
 	}
 	if p.node, err = agent.StartNode(config); err != nil {
+		c.network.Crash(id)
+		c.oracle.recordCrash(p)
+		c.members.SetAlive(id, false)
+		peers.Close()
 		link.Close()
 		return err
 	}

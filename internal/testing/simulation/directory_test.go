@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/agent"
+	"evac/internal/agent/datadir"
+	"evac/internal/base/durable"
+)
+
+// emptyDiskDirectory crashes host and leaves only fileNames in its directory of disk replicas.
+func emptyDiskDirectory(c *Cluster, host *Host, fileNames ...string) {
+	host.Crash()
+	data := host.CopyData()
+	path := datadir.Disks.GetPath(data, dataDirectory)
+	c.RequireNoError(errors.Join(data.RemoveAll(path), durable.CreateDirectory(data, path)))
+	for _, name := range fileNames {
+		c.RequireNoError(durable.ReplaceFile(data, data.PathJoin(path, name), nil))
+	}
+	host.ReplaceData(data)
+}
+
+func TestLateVolumesOfAllHoldersLoseNoWrite(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 2)
+		volumes := map[*Host]*vfs.MemFS{}
+		for _, host := range c.ListHosts() {
+			host.Crash()
+			volumes[host] = host.CopyData()
+			emptyDiskDirectory(c, host)
+			if err := host.TryStart(); !errors.Is(err, datadir.ErrRefused) {
+				t.Fatalf("the start of %s returned %v, expected ErrRefused", host.Name, err)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		for host, data := range volumes {
+			host.ReplaceData(data)
+			host.Start()
+		}
+		c.WaitUntilConverged()
+	})
+}
+
+func TestAcceptedEmptyVolumeIsRefilled(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 2)
+		host := c.ListHosts()[1]
+		formerID := host.GetID()
+		emptyDiskDirectory(c, host, datadir.AcceptFile)
+		host.Start()
+		c.WaitUntilConverged()
+		if count := len(host.GetNode().Disks.GetUsage().Replicas); host.GetID() != formerID || count != 2 {
+			t.Errorf("host %s holds %d replicas, expected host %s with 2", host.GetID(), count, formerID)
+		}
+	})
+}
+
+func TestOwnerThatFailsEveryStartIsReplaced(t *testing.T) {
+	var failingHost *Host
+	errStart := errors.New("the last step of the start failed")
+	options := Options{ConfigureNode: func(host *Host, config *agent.NodeConfig) {
+		if host == failingHost {
+			config.Announce = func() error {
+				time.Sleep(200 * time.Millisecond)
+				return errStart
+			}
+		}
+	}}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		name := createVMs(c, 1)[0]
+		owner := getVMHosts(c, name).owner
+		owner.Crash()
+		failingHost = owner
+		for start := time.Now(); time.Since(start) < restartLimit; time.Sleep(800 * time.Millisecond) {
+			if err := owner.TryStart(); !errors.Is(err, errStart) {
+				t.Fatalf("the start returned %v, expected the injected error", err)
+			}
+		}
+		if getVMHosts(c, name).owner == owner {
+			t.Errorf("%s still owns the VM after %v", owner.Name, restartLimit)
+		}
+		failingHost = nil
+		restoreCluster(c)
+		requireBootCount(c, name, 2)
+	})
+}
