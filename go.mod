@@ -29,6 +29,11 @@ require golang.org/x/term v0.49.0
 require github.com/ulikunitz/xz v0.5.17
 
 require (
+	golang.org/x/mod v0.43.0 // indirect
+	golang.org/x/tools v0.53.0
+)
+
+require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect
 	github.com/RaduBerinde/btreemap v0.0.0-20250419174037-3d62b7205d54 // indirect
