@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -88,15 +89,23 @@ func runCommand(t *testing.T, expectedStatus int, arguments ...string) (stdout, 
 }
 
 // startFakeCluster selects a fakeService on loopback, and returns the data directory of its cluster.
-func startFakeCluster(t *testing.T) string {
+func startFakeCluster(t *testing.T) string { return startService(t, &fakeService{}) }
+
+// connectionKey is the context key of the net.Conn of a call.
+type connectionKey struct{}
+
+func startService(t *testing.T, service evacv1connect.EvacServiceHandler) string {
 	directory := t.TempDir()
 	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: 3})
 	requireNoError(t, err)
 	requireNoError(t, authority.Save(vfs.Default, directory))
 	mux := http.NewServeMux()
-	mux.Handle(evacv1connect.NewEvacServiceHandler(&fakeService{}))
+	mux.Handle(evacv1connect.NewEvacServiceHandler(service))
 	server := httptest.NewUnstartedServer(mux)
 	server.TLS = authority.GetAPIServerTLSConfig()
+	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, conn)
+	}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	credentials, _ := runCommand(t, 0, "credentials", "create", "--data-dir", directory)
