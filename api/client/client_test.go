@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -72,5 +75,17 @@ func TestClientSkipsUnresponsiveAndForeignServers(t *testing.T) {
 			t.Errorf("servers %v: error is %v, expected code %s", servers, err, expected)
 		}
 		c.Close()
+	}
+}
+
+func TestCredentialsMayHaveByteOrderMark(t *testing.T) {
+	_, expected := createCluster(t)
+	data, err := json.Marshal(expected)
+	path := filepath.Join(t.TempDir(), "credentials.json")
+	if err := errors.Join(err, os.WriteFile(path, []byte("\ufeff"+string(data)+"\r\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if credentials, err := client.LoadCredentials(path); err != nil || credentials != expected {
+		t.Errorf("the loaded credentials differ from the saved ones (error: %v)", err)
 	}
 }

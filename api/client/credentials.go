@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // CredentialsVersion is the version of the credentials file format.
@@ -30,6 +33,8 @@ func LoadCredentials(path string) (Credentials, error) {
 	if err != nil {
 		return Credentials{}, fmt.Errorf("load credentials: %w", err)
 	}
+	// Editors and shells on Windows add a byte order mark, or write UTF-16. Invalid text fails below.
+	data, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	var credentials Credentials
 	if err = json.Unmarshal(data, &credentials); err == nil {
 		_, err = credentials.parseCertificatePool()

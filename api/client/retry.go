@@ -63,7 +63,7 @@ func classifyError(ctx context.Context, err error) error {
 	}
 	if code := apiError.Code(); code == connect.CodeCanceled || code == connect.CodeUnknown || code == connect.CodeInvalidArgument || errors.Is(err, io.ErrUnexpectedEOF) {
 		// The cause is not wrapped, because it can be context.Canceled.
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the connection to the agent was lost: %s", apiError.Message()))
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the connection to the agent was lost, and a change may have taken effect: %s", apiError.Message()))
 	}
 	return err
 }

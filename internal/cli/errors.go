@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"evac/api/client"
 )
 
 // The exit statuses. exitStatusHelp describes them.
@@ -90,6 +92,8 @@ func classifyError(err error) (status int, advice string) {
 	switch message := err.Error(); {
 	case !ok:
 		return exitFailed, ""
+	case client.GetRefusal(err) != "":
+		return class.status, "check the current state, and repeat the command"
 	case code == connect.CodeUnavailable && !connect.IsWireError(err):
 		return class.status, "check that an agent runs at --server (its --listen port plus 3), and that --credentials belongs to its cluster"
 	case strings.Contains(message, "see evac ") || strings.Contains(message, "run evac "):

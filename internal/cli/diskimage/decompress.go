@@ -2,10 +2,14 @@ package diskimage
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"compress/bzip2"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 
@@ -23,6 +27,22 @@ func openBzip2(input io.Reader) (io.ReadCloser, error) {
 func openXZ(input io.Reader) (io.ReadCloser, error) {
 	reader, err := xz.NewReader(input)
 	return io.NopCloser(reader), err
+}
+
+// convertXZ checks the stream footer itself, because the library takes a file that ends between two
+// blocks for a complete one. The footer is a CRC32, the 6 bytes that it covers and "YZ"; zeros may follow.
+func convertXZ(ctx context.Context, input *Image, output *os.File, diskBytes int64) error {
+	const footerBytes = 12
+	tail, err := readAvailableBytes(input.file, max(input.SizeBytes-maxChunkBytes, 0), int(min(input.SizeBytes, maxChunkBytes)))
+	if err != nil {
+		return err
+	}
+	tail = bytes.TrimRight(tail, "\x00")
+	footer := tail[max(len(tail)-footerBytes, 0):]
+	if len(footer) < footerBytes || string(footer[10:]) != "YZ" || binary.LittleEndian.Uint32(footer) != crc32.ChecksumIEEE(footer[4:10]) {
+		return errors.New("it is truncated: the stream footer is missing")
+	}
+	return newDecompressor(openXZ)(ctx, input, output, diskBytes)
 }
 
 func openZstd(input io.Reader) (io.ReadCloser, error) {

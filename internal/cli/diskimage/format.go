@@ -30,7 +30,7 @@ var formats = []format{
 	{name: "gzip", signature: "\x1f\x8b\x08", convert: newDecompressor(openGzip)},
 	{name: "zstd", signature: "\x28\xb5\x2f\xfd", convert: newDecompressor(openZstd)},
 	{name: "zstd", signature: "\x50\x2a\x4d\x18", convert: newDecompressor(openZstd)}, // pzstd starts with a skippable frame.
-	{name: "xz", signature: "\xfd7zXZ\x00", convert: newDecompressor(openXZ)},
+	{name: "xz", signature: "\xfd7zXZ\x00", convert: convertXZ},
 	{name: "bzip2", signature: "BZh", convert: newDecompressor(openBzip2)},
 
 	{name: "VMDK", signature: "KDMV", advice: convertAdvice},

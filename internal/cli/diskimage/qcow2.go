@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,23 +49,51 @@ func convertQCOW2(ctx context.Context, input *Image, output *os.File, diskBytes 
 	if err := validateQCOW2(io.NewSectionReader(input.file, 0, input.SizeBytes), diskBytes); err != nil {
 		return err
 	}
-	const inputPath, outputPath = "/dev/fd/3", "/dev/fd/4"
-	runQEMUImg := func(arguments ...string) error {
-		command := exec.CommandContext(ctx, "qemu-img", arguments...)
-		command.ExtraFiles = []*os.File{input.file, output}
-		messages, err := command.CombinedOutput()
-		if errors.Is(err, exec.ErrNotFound) {
-			return fmt.Errorf("%w; install it (Debian: qemu-utils)", err)
-		} else if err != nil {
-			firstLine, _, _ := bytes.Cut(messages, []byte("\n"))
-			return fmt.Errorf("qemu-img %s: %w: %s", arguments[0], err, firstLine)
-		}
-		return nil
+	if err := validateClusters(ctx, input); err != nil {
+		return err
 	}
-	// A conversion alone would read the missing clusters of a truncated image as zeros.
-	err := runQEMUImg("check", "-f", "qcow2", inputPath)
+	_, err := runQEMUImg(ctx, []string{"convert", "-O", "raw"}, input.file, output)
+	return err
+}
+
+// validateClusters refuses a truncated image, whose missing data a conversion would read as zeros.
+func validateClusters(ctx context.Context, input *Image) error {
+	_, err := runQEMUImg(ctx, []string{"check"}, input.file)
 	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != leakExitStatus) {
 		return err
 	}
-	return runQEMUImg("convert", "-f", "qcow2", "-O", "raw", inputPath, outputPath)
+	// The check tolerates a file that ends within its last cluster.
+	output, err := runQEMUImg(ctx, []string{"map", "--output=json"}, input.file)
+	if err != nil {
+		return err
+	}
+	var extents []struct{ Offset, Length int64 }
+	if err := json.Unmarshal(output, &extents); err != nil {
+		return fmt.Errorf("parse the output of qemu-img map: %w", err)
+	}
+	for _, extent := range extents {
+		if endOffset := extent.Offset + extent.Length; extent.Offset != 0 && endOffset > input.SizeBytes {
+			return fmt.Errorf("it is truncated: it has %d bytes, expected at least %d", input.SizeBytes, endOffset)
+		}
+	}
+	return nil
+}
+
+// runQEMUImg appends files to arguments as descriptors. The first is a qcow2 image.
+func runQEMUImg(ctx context.Context, arguments []string, files ...*os.File) ([]byte, error) {
+	const firstDescriptor = 3
+	command := exec.CommandContext(ctx, "qemu-img", append(arguments, "-f", "qcow2")...)
+	command.ExtraFiles = files
+	for index := range files {
+		command.Args = append(command.Args, fmt.Sprintf("/dev/fd/%d", firstDescriptor+index))
+	}
+	output, err := command.Output()
+	if errors.Is(err, exec.ErrNotFound) {
+		return nil, fmt.Errorf("%w; install it (Debian: qemu-utils)", err)
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		firstLine, _, _ := bytes.Cut(exit.Stderr, []byte("\n"))
+		return nil, fmt.Errorf("qemu-img %s: %w: %s", arguments[0], err, firstLine)
+	}
+	return output, err
 }

@@ -214,11 +214,8 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 		return nil, err
 	}
 	precondition := requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
-	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (command vmrecord.Command, err error) {
-		if !record.Spec.Equal(spec) {
-			err = precondition(record)
-		}
-		return vmrecord.UpdateSpec(record.Revision, spec), err
+	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.UpdateSpec(record.Revision, spec), precondition(record)
 	})
 	if err != nil {
 		return nil, err

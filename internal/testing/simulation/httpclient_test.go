@@ -81,7 +81,7 @@ func (g *sendGate) holdWrites() (release func()) {
 	return func() { close(released) }
 }
 
-// queuedConn has a send buffer. Its Close sends nothing, as if the FIN were lost.
+// queuedConn has a send buffer.
 type queuedConn struct {
 	net.Conn
 	writes chan []byte
@@ -92,14 +92,13 @@ func (q queuedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (q queuedConn) Close() error { return q.SetReadDeadline(time.Now()) }
-
 func (n *apiNetwork) dialHost(name string, gate *sendGate) net.Conn {
 	c := n.cluster
 	clientEnd, serverEnd := net.Pipe()
 	n.listeners[name].conns <- serverEnd
 	conn := queuedConn{Conn: clientEnd, writes: make(chan []byte, 1024)}
 	c.tasks.Go(func() {
+		defer clientEnd.Close()
 		for {
 			select {
 			case data := <-conn.writes:

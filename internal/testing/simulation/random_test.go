@@ -206,7 +206,7 @@ func (e *episode) planStopAndStart() {
 	caller, name, pause, staysStopped := e.drawHost(), e.drawName(), e.drawDuration(time.Second), e.random.IntN(4) == 0
 	if e.claimName(name) {
 		e.addAction(func() {
-			_ = caller.StopVM(name)
+			e.stopWithDelayedCopy(caller, name)
 			if !staysStopped {
 				time.Sleep(pause)
 				_ = caller.StartVM(name)
@@ -225,6 +225,6 @@ func (e *episode) planCreates() {
 
 func (e *episode) planDelete() {
 	if caller, name := e.drawHost(), e.drawName(); e.claimName(name) {
-		e.addAction(func() { _ = caller.DeleteVM(name) })
+		e.addAction(func() { e.deleteWithDelayedCopy(caller, name) })
 	}
 }

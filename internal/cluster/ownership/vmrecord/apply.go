@@ -3,6 +3,7 @@ package vmrecord
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -239,13 +240,18 @@ func (r *Record) updateSpec(command Command) error {
 	if command.Spec == nil || !r.Spec.HasEqualResources(*command.Spec) {
 		return fmt.Errorf("%w: the memory, disk and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, r.Spec.Name)
 	}
-	if r.Spec.Equal(*command.Spec) {
+	isEqual := r.Spec.Equal(*command.Spec)
+	// A command of version 1 has no ID.
+	if slices.Contains(r.UpdateIDs, command.UpdateID) || isEqual && (command.UpdateID == 0 || r.Revision == command.Revision) {
 		return errNoChange
 	}
 	if r.Revision != command.Revision {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
 	r.Spec = *command.Spec
+	if command.UpdateID != 0 {
+		r.UpdateIDs = append(r.UpdateIDs[max(0, len(r.UpdateIDs)+1-maxUpdateIDCount):], command.UpdateID)
+	}
 	return nil
 }
 

@@ -75,6 +75,7 @@ type Command struct {
 	// IsCounted makes a command that has an effect increment Record.ChangeCount.
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
+	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -138,7 +139,7 @@ func SetIntent(revision uint64, intent Intent) Command {
 
 // UpdateSpec replaces the spec of the record with the given revision by one with equal resources.
 func UpdateSpec(revision uint64, spec Spec) Command {
-	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec, IsCounted: true}
+	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec, IsCounted: true, UpdateID: ids.New[UpdateID]()}
 }
 
 // SetStandbyHolder records where the owner of epoch keeps standby pages.

@@ -44,6 +44,11 @@ type Migration struct {
 	Target Owner     `cbor:"2,keyasint" v1:"Target"`
 }
 
+// UpdateID tells the repetition of an update from another update to the same spec. It is random.
+type UpdateID uint64
+
+const maxUpdateIDCount = 8
+
 // Record is the replicated state of one VM.
 type Record struct {
 	ID         ids.VMID   `cbor:"1,keyasint" v1:"ID"`
@@ -90,6 +95,8 @@ type Record struct {
 	ImportState ImportState `cbor:"52,keyasint,omitempty"`
 	// ImportID identifies the latest import that has begun.
 	ImportID ImportID `cbor:"53,keyasint,omitempty"`
+	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.
+	UpdateIDs []UpdateID `cbor:"54,keyasint,omitempty"`
 
 	// Events holds the latest maxEventCount events, oldest first.
 	Events []Event `cbor:"22,keyasint,omitempty" v1:"Events"`
