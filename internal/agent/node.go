@@ -214,10 +214,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Controller.Close)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 
-	provisioner := &provision.Provisioner{Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, GroupSize: settings.GroupSize}
+	provisioner := &provision.Provisioner{Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, InitialGroupSize: settings.GroupSize}
 	n.Reconciler = reconciler.Start(reconciler.Config{
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
-		Provisioner: provisioner, GroupSize: settings.GroupSize, Logger: logger,
+		Provisioner: provisioner, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Reconciler.Close)
 	n.Metrics.Host = n.Controller

@@ -62,19 +62,20 @@ func newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "data directory of the first agent")
 	flags.TextVar(&settings.VMNetwork, "vm-network", netip.MustParsePrefix("10.200.0.0/16"), "IPv4 `prefix` from which VMs get their addresses")
-	flags.IntVar(&settings.GroupSize, "group-size", 3, "voters of each VM, disk and address group: 3 or 5")
+	flags.IntVar(&settings.GroupSize, "group-size", placement.DefaultGroupSize, "voters of each VM, disk and address group: 3 or 5")
 	return command
 }
 
 // maxVMPrefixLength leaves each catalog shard at least two addresses.
 const maxVMPrefixLength = 26
 
-// validateSettings guards the settings that cannot change later.
+// validateSettings guards the settings of a new cluster, whose network cannot change later.
 func validateSettings(settings pki.Settings) error {
 	network := settings.VMNetwork
+	if err := placement.ValidateGroupSize(settings.GroupSize); err != nil {
+		return fmt.Errorf("--group-size: %w", err)
+	}
 	switch {
-	case settings.GroupSize != 3 && settings.GroupSize != 5:
-		return fmt.Errorf("--group-size is %d, expected 3 or 5", settings.GroupSize)
 	case !network.Addr().Is4() || !network.Addr().IsGlobalUnicast() || network.Bits() > maxVMPrefixLength:
 		return fmt.Errorf("--vm-network is %s, expected a routable IPv4 prefix of at most %d bits, such as 10.200.0.0/16", network, maxVMPrefixLength)
 	case network != network.Masked():

@@ -3675,6 +3675,221 @@ func (x *HostPlan) GetVmsAtRisk() []string {
 	return nil
 }
 
+// Settings holds what applies to the whole cluster and can be changed while it runs.
+type Settings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of voters of each VM, disk and address group: 3 or 5.
+	GroupSize     int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Settings) GetGroupSize() int32 {
+	if x != nil {
+		return x.GroupSize
+	}
+	return 0
+}
+
+type GetSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+}
+
+type GetSettingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse) Reset() {
+	*x = GetSettingsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse) ProtoMessage() {}
+
+func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *GetSettingsResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type UpdateSettingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Existing groups are resized in the background.
+	GroupSize     *int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3,oneof" json:"group_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateSettingsRequest) Reset() {
+	*x = UpdateSettingsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSettingsRequest) ProtoMessage() {}
+
+func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
+func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *UpdateSettingsRequest) GetGroupSize() int32 {
+	if x != nil && x.GroupSize != nil {
+		return *x.GroupSize
+	}
+	return 0
+}
+
+type UpdateSettingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateSettingsResponse) Reset() {
+	*x = UpdateSettingsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSettingsResponse) ProtoMessage() {}
+
+func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
+func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *UpdateSettingsResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3683,7 +3898,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3910,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3923,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 type GetStatusResponse struct {
@@ -3738,7 +3953,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3965,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3978,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3875,7 +4090,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +4102,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +4115,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -3928,7 +4143,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4155,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4168,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -3988,7 +4203,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4215,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4228,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4059,7 +4274,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4286,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4299,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -4352,7 +4567,19 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\x12\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\")\n" +
+	"\bSettings\x12\x1d\n" +
+	"\n" +
+	"group_size\x18\x01 \x01(\x05R\tgroupSize\"\x14\n" +
+	"\x12GetSettingsRequest\"D\n" +
+	"\x13GetSettingsResponse\x12-\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"J\n" +
+	"\x15UpdateSettingsRequest\x12\"\n" +
+	"\n" +
+	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01B\r\n" +
+	"\v_group_size\"G\n" +
+	"\x16UpdateSettingsResponse\x12-\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
 	"\x10GetStatusRequest\"\xb2\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -4421,7 +4648,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xb8\r\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xda\x0e\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -4448,7 +4675,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"CordonHost\x12\x1a.evac.v1.CordonHostRequest\x1a\x1b.evac.v1.CordonHostResponse\x12V\n" +
 	"\x0ePlanEvacuation\x12\x1e.evac.v1.PlanEvacuationRequest\x1a\x1f.evac.v1.PlanEvacuationResponse\"\x03\x90\x02\x01\x12G\n" +
-	"\tGetStatus\x12\x19.evac.v1.GetStatusRequest\x1a\x1a.evac.v1.GetStatusResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\tGetStatus\x12\x19.evac.v1.GetStatusRequest\x1a\x1a.evac.v1.GetStatusResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\vGetSettings\x12\x1b.evac.v1.GetSettingsRequest\x1a\x1c.evac.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\x0eUpdateSettings\x12\x1e.evac.v1.UpdateSettingsRequest\x1a\x1f.evac.v1.UpdateSettingsResponse\x12J\n" +
 	"\n" +
 	"ListEvents\x12\x1a.evac.v1.ListEventsRequest\x1a\x1b.evac.v1.ListEventsResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\fSetFailpoint\x12\x1c.evac.v1.SetFailpointRequest\x1a\x1d.evac.v1.SetFailpointResponseB\x19Z\x17evac/api/evac/v1;evacv1b\x06proto3"
@@ -4466,7 +4695,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -4524,42 +4753,47 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*PlanEvacuationRequest)(nil),   // 53: evac.v1.PlanEvacuationRequest
 	(*PlanEvacuationResponse)(nil),  // 54: evac.v1.PlanEvacuationResponse
 	(*HostPlan)(nil),                // 55: evac.v1.HostPlan
-	(*GetStatusRequest)(nil),        // 56: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 57: evac.v1.GetStatusResponse
-	(*ListEventsRequest)(nil),       // 58: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 59: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 60: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 61: evac.v1.SetFailpointResponse
-	nil,                             // 62: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 63: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 64: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 65: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 66: evac.v1.GetStatusResponse.VmCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 67: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 68: google.protobuf.Duration
+	(*Settings)(nil),                // 56: evac.v1.Settings
+	(*GetSettingsRequest)(nil),      // 57: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 58: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 59: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 60: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 61: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 62: evac.v1.GetStatusResponse
+	(*ListEventsRequest)(nil),       // 63: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 64: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 65: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 66: evac.v1.SetFailpointResponse
+	nil,                             // 67: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 68: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 69: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 70: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 71: evac.v1.GetStatusResponse.VmCountsEntry
+	(*timestamppb.Timestamp)(nil),   // 72: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 73: google.protobuf.Duration
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	62, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	63, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	67, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	68, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	4,  // 2: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 3: evac.v1.VM.state:type_name -> evac.v1.VMState
 	6,  // 4: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	7,  // 5: evac.v1.VM.groups:type_name -> evac.v1.Group
-	67, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	72, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 7: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 8: evac.v1.Host.state:type_name -> evac.v1.HostState
-	68, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	68, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	68, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	73, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	73, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	73, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	9,  // 12: evac.v1.Host.migrations:type_name -> evac.v1.Migration
 	3,  // 13: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	11, // 14: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	68, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	67, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	73, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	72, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	4,  // 17: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 18: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 19: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	64, // 20: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	69, // 20: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,  // 21: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	5,  // 22: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	4,  // 23: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -4569,76 +4803,82 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	5,  // 27: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 28: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 29: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	68, // 30: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	68, // 31: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	73, // 30: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	73, // 31: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	8,  // 32: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	8,  // 33: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	10, // 34: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	68, // 35: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	73, // 35: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	8,  // 36: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	8,  // 37: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	8,  // 38: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	68, // 39: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	73, // 39: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	55, // 40: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	68, // 41: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	68, // 42: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	65, // 43: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	66, // 44: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	12, // 45: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	68, // 46: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	13, // 47: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	15, // 48: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	17, // 49: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	19, // 50: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	21, // 51: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	23, // 52: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	25, // 53: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	27, // 54: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	29, // 55: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	31, // 56: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	33, // 57: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	35, // 58: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	37, // 59: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	39, // 60: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	41, // 61: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	43, // 62: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	45, // 63: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	47, // 64: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	49, // 65: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	51, // 66: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	53, // 67: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	56, // 68: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	58, // 69: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	60, // 70: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	14, // 71: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	16, // 72: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	18, // 73: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	20, // 74: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	22, // 75: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	24, // 76: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	26, // 77: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	28, // 78: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	30, // 79: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	32, // 80: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	34, // 81: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	36, // 82: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	38, // 83: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	40, // 84: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	42, // 85: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	44, // 86: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	46, // 87: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	48, // 88: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	50, // 89: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	52, // 90: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	54, // 91: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	57, // 92: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	59, // 93: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	61, // 94: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	71, // [71:95] is the sub-list for method output_type
-	47, // [47:71] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	73, // 41: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	73, // 42: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	56, // 43: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	56, // 44: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	70, // 45: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	71, // 46: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	12, // 47: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	73, // 48: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	13, // 49: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	15, // 50: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	17, // 51: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	19, // 52: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	21, // 53: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	23, // 54: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	25, // 55: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	27, // 56: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	29, // 57: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	31, // 58: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	33, // 59: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	35, // 60: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	37, // 61: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	39, // 62: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	41, // 63: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	43, // 64: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	45, // 65: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	47, // 66: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	49, // 67: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	51, // 68: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	53, // 69: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	61, // 70: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	57, // 71: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	59, // 72: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	63, // 73: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	65, // 74: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	14, // 75: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	16, // 76: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	18, // 77: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	20, // 78: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	22, // 79: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	24, // 80: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	26, // 81: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	28, // 82: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	30, // 83: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	32, // 84: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	34, // 85: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	36, // 86: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	38, // 87: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	40, // 88: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	42, // 89: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	44, // 90: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	46, // 91: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	48, // 92: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	50, // 93: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	52, // 94: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	54, // 95: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	62, // 96: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	58, // 97: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	60, // 98: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	64, // 99: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	66, // 100: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	75, // [75:101] is the sub-list for method output_type
+	49, // [49:75] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -4646,13 +4886,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
+	file_evac_v1_evac_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   63,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,7 +42,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.hostCount, "hosts", 6, "number of hosts")
 	flags.IntVar(&options.zoneCount, "zones", 3, "number of zones, named a, b, ...")
 	flags.IntVar(&options.gatewayCount, "gateways", 2, "number of gateways")
-	flags.IntVar(&options.groupSize, "group-size", 3, "members of each Raft group: 3 or 5")
+	flags.IntVar(&options.groupSize, "group-size", 5, "members of each Raft group: 3 or 5")
 	flags.StringVar(&options.memory, "memory", "2GiB", "VM memory of each host")
 	flags.StringVar(&options.disk, "disk", "1TiB", "disk capacity of each host; files are sparse")
 	flags.StringVar(&options.link, "link", "1Gbit", "link rate of each host")

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"evac/internal/cluster/placement"
 	"evac/internal/testing/drill"
 	"evac/internal/testing/drill/checker"
 	"evac/internal/testing/drill/history"
@@ -46,6 +47,7 @@ type runOptions struct {
 	outputDirectory, dataParentDirectory, logLevel string
 	seed                                           uint64
 	scale                                          int64
+	groupSize                                      int
 	disableStandby, isDryRun                       bool
 	machines                                       machineOptions
 }
@@ -88,6 +90,7 @@ Exit status: 0 passed; 1 a promise or expectation failed, or an event was not ap
 	flags.StringVar(&options.dataParentDirectory, "data-dir", "", "directory under which the hosts keep their data during the run (default: the output directory)")
 	flags.Uint64Var(&options.seed, "seed", 0, "override the scenario's seed")
 	flags.Int64Var(&options.scale, "scale", 0, "override the scenario's scale")
+	flags.IntVar(&options.groupSize, "group-size", 0, "override the scenario's group size: 3 or 5")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the scenario and print the resolved plan as JSON")
 	options.machines.addFlags(command)
@@ -105,6 +108,12 @@ func resolvePlan(command *cobra.Command, path string, options runOptions) (*scen
 	}
 	if command.Flags().Changed("scale") {
 		parsed.Scale = options.scale
+	}
+	if command.Flags().Changed("group-size") {
+		if err := placement.ValidateGroupSize(options.groupSize); err != nil {
+			return nil, fmt.Errorf("--group-size: %w", err)
+		}
+		parsed.GroupSize = options.groupSize
 	}
 	parsed.Standby = parsed.Standby && !options.disableStandby
 	return parsed.Resolve()

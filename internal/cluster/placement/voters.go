@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +12,23 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 )
+
+const (
+	// DefaultGroupSize is the smallest size at which a group verifies a restarted voter although another
+	// one is dead. See journal/voter-restart.md.
+	DefaultGroupSize = 5
+	// MinVoterCount is the smallest size at which a group survives a crash. A group uses cordoned hosts,
+	// and keeps leaving ones, rather than have fewer voters.
+	MinVoterCount = 3
+)
+
+// ValidateGroupSize accepts the numbers of voters that a cluster can be configured with.
+func ValidateGroupSize(size int) error {
+	if size != MinVoterCount && size != DefaultGroupSize {
+		return fmt.Errorf("group size is %d, expected %d or %d", size, MinVoterCount, DefaultGroupSize)
+	}
+	return nil
+}
 
 // VoterRequest describes the voters that a group should have.
 type VoterRequest struct {
@@ -24,6 +42,8 @@ type VoterRequest struct {
 	// Sticky prefers Current to other hosts of an equally used zone. Without it the choice
 	// depends only on Key and the fleet.
 	Sticky bool
+	// IsShard is false if Key is a VM, whose neighborhood is then preferred.
+	IsShard bool
 	// Excluded hosts are known to be failed or leaving.
 	Excluded []ids.HostID
 }
@@ -46,7 +66,9 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 		answers := p.FetchLoads(ctx, unconfirmed, func(Candidate) bool { return false })
 		excludedCount := len(request.Excluded)
 		for _, member := range unconfirmed {
-			if !slices.ContainsFunc(answers, func(answer Candidate) bool { return answer.ID == member.ID && answer.Load.Memory.ClosedReason == "" }) {
+			if !slices.ContainsFunc(answers, func(answer Candidate) bool {
+				return answer.ID == member.ID && (answer.Load.Memory.ClosedReason == "" || member.Cordoned)
+			}) {
 				request.Excluded = append(request.Excluded, member.ID)
 			}
 		}
@@ -66,11 +88,13 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 		member, _ := p.Members.GetMember(voter)
 		zoneCounts[member.Zone]++
 	}
+	isCurrent := func(member membership.Member) bool { return slices.Contains(request.Current, member.ID) }
 	isEligible := func(member membership.Member) bool {
 		return !slices.Contains(voters, member.ID) && !slices.Contains(request.Excluded, member.ID)
 	}
-	candidates := p.listUsableHosts(func(member membership.Member) bool {
-		return isEligible(member) && !slices.Contains(request.Current, member.ID)
+	members := p.Members.ListMembers()
+	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
+		return member.Role != membership.RoleAgent || !member.Alive || member.Leaving || !isEligible(member) || isCurrent(member)
 	})
 	for _, host := range request.Current {
 		member, _ := p.Members.GetMember(host)
@@ -78,27 +102,41 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 			candidates = append(candidates, member)
 		}
 	}
-	getPreference := func(member membership.Member) int {
-		switch {
-		case request.Sticky && slices.Contains(request.Current, member.ID):
-			return 0
-		case member.OnDemand:
-			return 1
-		}
-		return 2
+	var neighbors map[ids.HostID]bool
+	if !request.IsShard {
+		neighbors = findNeighborhood(members, ids.VMID(request.Key))
 	}
+	isOpen := func(member membership.Member) bool { return isCurrent(member) || IsUsable(member) }
 	for len(voters) < request.Count && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
 			return cmp.Or(
+				preferTrue(isOpen(a), isOpen(b)),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
-				cmp.Compare(getPreference(a), getPreference(b)),
+				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
+				preferTrue(!a.LastResort, !b.LastResort),
+				preferTrue(neighbors[a.ID], neighbors[b.ID]),
+				preferTrue(a.OnDemand, b.OnDemand),
 				cmp.Compare(hashPair(request.Key, a.ID), hashPair(request.Key, b.ID)))
 		})
+		if !isOpen(best) && len(voters) >= MinVoterCount {
+			break
+		}
 		voters = append(voters, best.ID)
 		zoneCounts[best.Zone]++
 		candidates = slices.DeleteFunc(candidates, func(member membership.Member) bool { return member.ID == best.ID })
 	}
 	return voters
+}
+
+// preferTrue orders true before false.
+func preferTrue(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
 }
 
 // hashPair orders hosts for rendezvous hashing.

@@ -67,6 +67,7 @@ type Controller struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
+	recordedDisks *recordedDisks
 	// isRequestingExit is set from before a shutdown counts the staying hosts; see waitUntilAdmitted.
 	isRequestingExit atomic.Bool
 	// saveTurn is held while the state file is written.
@@ -81,6 +82,7 @@ type Controller struct {
 func Start(config Config) *Controller {
 	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.recordedDisks = startRecordedDisks(config)
 	c.restoreState()
 	ChangeMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, change Change) (Status, error) {
 		c.ApplyChange(change)
@@ -100,6 +102,7 @@ func (c *Controller) Close() {
 	c.cancel()
 	c.mu.Unlock()
 	c.group.Wait()
+	c.recordedDisks.stopFollowing()
 }
 
 // GetState returns the host's current state.

@@ -2,7 +2,6 @@ package hostcontrol
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +58,10 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 			return fmt.Errorf("%d guests had not left within the drain timeout of %v; those that were stopped restart elsewhere", lateGuestCount, timeout)
 		} else if guestCount+voterCount+diskCount == 0 {
 			return nil
+		}
+		if guestCount+diskCount == 0 {
+			// Only votes remain. A group without a successor keeps them until the deadline.
+			c.ApplyChange(Change{exitDeadline: time.Now()})
 		}
 		if time.Since(lastLog) >= shutdownLogInterval {
 			lastLog = time.Now()
@@ -159,17 +162,11 @@ func (c *Controller) countVoters() (voterCount int) {
 // countRecordedReplicas counts the local replicas that their disks' records may still name, and adds
 // the others to released.
 func (c *Controller) countRecordedReplicas(ctx context.Context, released map[ids.VMID]bool) (replicaCount int) {
-	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
-	defer cancel()
 	disks := slices.DeleteFunc(c.Disks.GetUsage().Replicas, func(disk ids.VMID) bool { return released[disk] })
 	isReleased := make([]bool, len(disks))
 	var reads sync.WaitGroup
 	for index, disk := range disks {
-		reads.Go(func() {
-			record, err := diskrecord.Type.Read(ctx, c.Groups, disk)
-			isReleased[index] = errors.Is(err, multiraft.ErrGroupNotFound) ||
-				err == nil && (record.Deleted || !record.HasReplica(c.Transport.GetHost()))
-		})
+		reads.Go(func() { isReleased[index] = c.recordedDisks.confirmRemoval(ctx, disk) })
 	}
 	reads.Wait()
 	for index, disk := range disks {

@@ -36,7 +36,7 @@ type Status struct {
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
-	// VMsEvacuated and Released stay true until the host stops leaving.
+	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk or group needs it.
 	VMsEvacuated, Released bool        `cbor:",omitempty"`
 	Migrations             []Migration `cbor:",omitempty"`
 	// VMsAtRisk is set if the request has a notice.
@@ -92,7 +92,7 @@ func (c *Controller) GetStatus(request StatusRequest) Status {
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount,
 		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
 	}
-	status.Released = status.VMsEvacuated && raft.ReplicaCount == 0 && len(replicas) == 0
+	status.Released = status.VMsEvacuated && !c.isNeeded(state, replicas)
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)

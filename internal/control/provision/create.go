@@ -110,9 +110,10 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	if err != nil {
 		return err
 	}
+	groupSize, _ := p.GetGroupSize()
 	summary := catalog.Summary{
 		Record: vmrecord.Record{ID: c.vm, Spec: c.Spec},
-		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: p.GroupSize, Required: diskHosts}),
+		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: groupSize, Required: diskHosts}),
 	}
 	summary.Record.Spec.Name = c.entryName
 	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))

@@ -39,11 +39,12 @@ const (
 
 // Provisioner has no state of its own.
 type Provisioner struct {
-	Groups    *multiraft.Node
-	Catalog   *catalog.Client
-	Disks     *blockstore.Store
-	Placer    *placement.Placer
-	GroupSize int
+	Groups  *multiraft.Node
+	Catalog *catalog.Client
+	Disks   *blockstore.Store
+	Placer  *placement.Placer
+	// InitialGroupSize is the one that the cluster was created with. See GetGroupSize.
+	InitialGroupSize int
 }
 
 var errActivated = errors.New("the creation has succeeded")

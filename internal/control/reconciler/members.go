@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,10 @@ import (
 // diskRepairDelay is how long a missing voter waits for disk repair to choose a host. A VM's
 // groups belong on the hosts of its replicas, so an earlier choice would be replaced again.
 const diskRepairDelay = 500 * time.Millisecond
+
+// voteReleaseMargin is the time before its deadline at which a voter without a successor is removed. It
+// covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
+const voteReleaseMargin = 5 * time.Second
 
 var (
 	errShortOfVoters      = errors.New("no usable host can replace a voter")
@@ -65,7 +70,7 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 // isReplacementDue returns false only for a group whose one problem is a single voter under notice,
 // and only early in that notice. Every other group is repaired at once.
 func (r *Reconciler) isReplacementDue(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) bool {
-	if len(info.Voters) != r.GroupSize || !hasVoters(info, info.Voters) || len(request.Current) != r.GroupSize-1 {
+	if len(info.Voters) != request.Count || !hasVoters(info, info.Voters) || len(request.Current) != request.Count-1 {
 		return true
 	}
 	isDue := true
@@ -86,7 +91,7 @@ func (r *Reconciler) buildVoterRequest(ctx context.Context, vm ids.VMID) (placem
 		return placement.VoterRequest{}, multiraft.GroupInfo{}, nil
 	}
 	request := r.classifyVoters(info)
-	request.Count, request.Sticky = r.GroupSize, true
+	request.Count, request.Sticky = r.getGroupSize(info), true
 	// A disk group without a quorum must not keep the other two from being repaired.
 	disk, _ := r.getDisk(ctx, vm)
 	replicas := slices.Clone(disk.Replicas)
@@ -99,6 +104,14 @@ func (r *Reconciler) buildVoterRequest(ctx context.Context, vm ids.VMID) (placem
 		}
 	}
 	return request, info, ctx.Err()
+}
+
+// getGroupSize keeps the size that a group has until this host knows the cluster's setting.
+func (r *Reconciler) getGroupSize(info multiraft.GroupInfo) int {
+	if size, isKnown := r.Provisioner.GetGroupSize(); isKnown {
+		return size
+	}
+	return max(placement.MinVoterCount, len(info.Voters))
 }
 
 func rankReplica(replica diskrecord.Replica) int {
@@ -128,7 +141,7 @@ func (r *Reconciler) isHealthy(host ids.HostID) bool {
 }
 
 func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterRequest {
-	request := placement.VoterRequest{Key: info.Group.Key}
+	request := placement.VoterRequest{Key: info.Group.Key, IsShard: info.Group.Kind == ids.KindCatalog}
 	for _, host := range slices.Concat(info.Voters, info.Learners) {
 		if r.isHealthy(host) {
 			request.Current = append(request.Current, host)
@@ -143,21 +156,51 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 // could not be replaced.
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	voters := r.Placer.ChooseVoters(ctx, request)
-	if len(voters) == 0 || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return info.Voters, errShortOfVoters
 	}
 	if len(voters) >= min(len(info.Voters), request.Count) {
 		return voters, nil
 	}
+	if voters = append(voters, r.listRetainedVoters(info, voters)...); len(voters) == 0 {
+		return info.Voters, errShortOfVoters
+	}
 	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
-	// for one of them beside an even number of healthy voters. A leaving one will not return.
-	healthyCount := len(voters)
+	// for one of them beside an even number of running voters. A leaving one will not return.
+	runningCount := len(voters)
 	for _, host := range info.Voters {
-		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, healthyCount|1) {
+		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}
 	}
 	return voters, errShortOfVoters
+}
+
+// listRetainedVoters returns the leaving voters that keep their votes because staying has too few hosts
+// to survive a crash. Those with the latest deadlines are preferred, and a drain has none.
+func (r *Reconciler) listRetainedVoters(info multiraft.GroupInfo, staying []ids.HostID) (retained []ids.HostID) {
+	remainingTimes := map[ids.HostID]time.Duration{}
+	for _, host := range info.Voters {
+		status := r.Liveness.GetStatus(host)
+		if remainingTimes[host] = math.MaxInt64; !status.Deadline.IsZero() {
+			remainingTimes[host] = time.Until(status.Deadline)
+		}
+		if !slices.Contains(staying, host) && !status.Failed && remainingTimes[host] > voteReleaseMargin {
+			retained = append(retained, host)
+		}
+	}
+	if len(staying) == 0 {
+		return retained
+	}
+	// A suspect host must not displace one that answers.
+	getValue := func(host ids.HostID) time.Duration {
+		if r.Liveness.GetStatus(host).Suspect {
+			return 0
+		}
+		return remainingTimes[host]
+	}
+	slices.SortStableFunc(retained, func(a, b ids.HostID) int { return cmp.Compare(getValue(b), getValue(a)) })
+	return retained[:min(len(retained), max(0, placement.MinVoterCount-len(staying)))]
 }
 
 func hasVoters(info multiraft.GroupInfo, voters []ids.HostID) bool {

@@ -45,9 +45,7 @@ type Config struct {
 	Placer      *placement.Placer
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
-	// GroupSize is the number of voters of each VM, disk and address group.
-	GroupSize int
-	Logger    *slog.Logger
+	Logger      *slog.Logger
 }
 
 // vmState is what a host remembers about a VM of whose VM or address group it has a replica.
@@ -112,6 +110,7 @@ func Start(config Config) *Reconciler {
 	}
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
 	provision.RepublishMethod.Handle(r.Transport, r.handleRepublish)
+	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
 }

@@ -121,7 +121,7 @@ func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary
 	if health.isShort(completeHosts, placement.DiskReplicaCount) {
 		status.DegradedDisks = append(status.DegradedDisks, name)
 	}
-	if !summary.GroupsConverged || health.isShort(summary.Voters, s.Authority.GetSettings().GroupSize) {
+	if groupSize, _ := s.Provisioner.GetGroupSize(); !summary.GroupsConverged || health.isShort(summary.Voters, groupSize) {
 		status.DegradedGroups = append(status.DegradedGroups, name)
 	}
 	if !slices.ContainsFunc(completeHosts, func(host ids.HostID) bool { return health.staying[host].OnDemand }) {

@@ -131,3 +131,12 @@ func (h *Host) Revoke(notice time.Duration) error {
 	_, err := CallAPI(h, (*apiserver.Server).RevokeHost, &evacv1.RevokeHostRequest{Name: h.Name, Notice: durationpb.New(notice)})
 	return err
 }
+
+// SetGroupSize changes the cluster's group size, which convergence then requires.
+func (h *Host) SetGroupSize(size int32) error {
+	_, err := CallAPI(h, (*apiserver.Server).UpdateSettings, &evacv1.UpdateSettingsRequest{GroupSize: &size})
+	if err == nil {
+		h.cluster.groupSize.Store(size)
+	}
+	return err
+}

@@ -37,6 +37,7 @@ import (
 	"evac/internal/agent"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -54,6 +55,8 @@ type Options struct {
 	Seed uint64
 	// HostCount (6) hosts are assigned to ZoneCount (3) zones round-robin.
 	HostCount, ZoneCount int
+	// GroupSize (5) is the initial number of voters of each VM, disk and address group.
+	GroupSize int
 	// AllowWaitingVMs lets a VM for which no host has room count as converged.
 	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
@@ -73,6 +76,7 @@ func (o Options) applyDefaults() Options {
 	o.HostCount, o.ZoneCount, o.GatewayCount = cmp.Or(o.HostCount, 6), cmp.Or(o.ZoneCount, 3), cmp.Or(o.GatewayCount, 2)
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)
+	o.GroupSize = cmp.Or(o.GroupSize, placement.DefaultGroupSize)
 	o.LogLevel = cmp.Or[slog.Leveler](o.LogLevel, slog.LevelDebug)
 	return o
 }
@@ -93,6 +97,7 @@ type Cluster struct {
 	closed         chan struct{}
 	violationCount atomic.Int32
 	stepCount      atomic.Int64
+	groupSize      atomic.Int32
 	trigger        atomic.Pointer[Trigger]
 
 	mu    sync.Mutex
@@ -106,14 +111,16 @@ type Cluster struct {
 
 // RunCluster calls test in a synctest bubble with a converged cluster that has no VMs.
 func RunCluster(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
+	options = options.applyDefaults()
 	synctest.Test(t, func(t *testing.T) {
 		c := &Cluster{
-			t: t, options: options.applyDefaults(), network: simnet.New(options.Seed), members: membership.NewStatic(),
+			t: t, options: options, network: simnet.NewWithGroupSize(options.Seed, options.GroupSize), members: membership.NewStatic(),
 			closed: make(chan struct{}), blocked: map[[2]ids.HostID]bool{}, isolated: map[ids.HostID]bool{},
 			expectations: map[string]expectation{},
 		}
 		c.logger = slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: c.options.LogLevel, ReplaceAttr: shortenTime}))
 		c.oracle = newOracle(c)
+		c.groupSize.Store(int32(options.GroupSize))
 		defer c.closeCluster()
 		for range c.options.GatewayCount {
 			c.gateways = append(c.gateways, c.startGateway())

@@ -124,7 +124,7 @@ func (s *clusterSnapshot) findDrift() error {
 		if group.Kind == ids.KindCatalog {
 			continue
 		}
-		if err := s.checkGroup(group, s.network.GetAuthority().GetSettings().GroupSize); err != nil {
+		if err := s.checkGroup(group, int(s.groupSize.Load())); err != nil {
 			return err
 		}
 	}
@@ -178,8 +178,16 @@ func (s *clusterSnapshot) checkGroup(group ids.GroupID, voterCount int) error {
 		return fmt.Errorf("group %s has replicas on %v and no leader", group, holders)
 	}
 	voters := slices.Sorted(slices.Values(info.Voters))
+	// A group takes a cordoned host only to reach placement.MinVoterCount.
+	eligibleCount := 0
+	for host := range s.staying {
+		if state := s.processes[host].node.Controller.GetState(); !state.Cordoned || state.IsLastResort || slices.Contains(voters, host) {
+			eligibleCount++
+		}
+	}
+	eligibleCount = min(max(eligibleCount, placement.MinVoterCount), len(s.staying))
 	// A fleet that is too small may keep one failed voter if that does not raise the quorum.
-	if len(s.staying) < voterCount && len(voters) == len(s.staying)|1 {
+	if eligibleCount < voterCount && len(voters) == eligibleCount|1 {
 		voters = slices.DeleteFunc(voters, func(host ids.HostID) bool { return s.processes[host] == nil })
 	}
 	if len(info.Learners)+len(info.OutgoingVoters)+len(info.Unverified) > 0 || !slices.Equal(holders, voters) {
@@ -190,7 +198,7 @@ func (s *clusterSnapshot) checkGroup(group ids.GroupID, voterCount int) error {
 			return fmt.Errorf("the replica of group %s on %s is behind: %+v", group, host, replica)
 		}
 	}
-	if err := s.checkPlacement(voters, voterCount); err != nil {
+	if err := s.checkPlacement(voters, min(voterCount, eligibleCount)); err != nil {
 		return fmt.Errorf("group %s: %w", group, err)
 	}
 	return nil

@@ -90,8 +90,9 @@ func TestVMThatOutrunsLinkAndItsNeighborsMeetDeadline(t *testing.T) {
 // holdPostcopy starts a migration whose source answers page faults but pushes no pages.
 func holdPostcopy(c *Cluster) (source, target *Host, result <-chan error) {
 	createVMs(c, 1)
-	outsiders := listOtherHosts(c, getVMHosts(c, subjectVM).replicas...)
-	source, target = outsiders[0], outsiders[1]
+	hosts := getVMHosts(c, subjectVM)
+	target = getAPIHost(c, hosts.voters...)
+	source = getAPIHost(c, append(hosts.replicas, target)...)
 	moveVM(c, subjectVM, source)
 	setWorkload(c, subjectVM, HotWorkload)
 	source.SetFailpoint(failpoint.Postcopy, &failpoint.Rule{})

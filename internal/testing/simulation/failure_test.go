@@ -74,7 +74,7 @@ func TestHostThatCannotReceiveEvictsNoHealthyVM(t *testing.T) {
 	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		hosts := getVMHosts(c, subjectVM)
-		moveVM(c, subjectVM, getAPIHost(c, hosts.replicas...))
+		moveVM(c, subjectVM, getAPIHost(c, hosts.voters...))
 		hosts.leader.BlockInput()
 		time.Sleep(20 * time.Second)
 		restoreCluster(c)
@@ -86,7 +86,7 @@ func TestLeaderWithoutLinkToOwnerEvictsNothing(t *testing.T) {
 	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		hosts := getVMHosts(c, subjectVM)
-		owner := getAPIHost(c, hosts.replicas...)
+		owner := getAPIHost(c, hosts.voters...)
 		moveVM(c, subjectVM, owner)
 		c.BlockLink(owner, hosts.leader)
 		time.Sleep(20 * time.Second)
@@ -232,8 +232,8 @@ func TestVotersThatReturnFromIsolationEvictNoHealthyVM(t *testing.T) {
 	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		hosts := getVMHosts(c, subjectVM)
-		moveVM(c, subjectVM, getAPIHost(c, hosts.replicas...))
-		for _, host := range hosts.replicas {
+		moveVM(c, subjectVM, getAPIHost(c, hosts.voters...))
+		for _, host := range hosts.voters {
 			host.Isolate()
 		}
 		// Connections return long before the next heartbeat does.

@@ -28,10 +28,27 @@ func getSetting(t *testing.T, name string, defaultValue int) int {
 // getFirstSeed returns EVAC_SIMULATION_SEED, which every test of the package uses.
 func getFirstSeed(t *testing.T) uint64 { return uint64(getSetting(t, "EVAC_SIMULATION_SEED", 1)) }
 
+// groupSizes are the sizes with which every fault is tested.
+var groupSizes = []int{5, 3}
+
+// chooseGroupSize returns EVAC_SIMULATION_GROUP_SIZE, or else alternates between groupSizes with index.
+func chooseGroupSize(t *testing.T, index uint64) int {
+	return getSetting(t, "EVAC_SIMULATION_GROUP_SIZE", groupSizes[index%uint64(len(groupSizes))])
+}
+
+// runParallelCluster runs test with each of groupSizes, unless options.GroupSize is set.
 func runParallelCluster(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 	t.Parallel()
 	options.Seed = getFirstSeed(t)
-	RunCluster(t, options, test)
+	if options.GroupSize != 0 {
+		RunCluster(t, options, test)
+		return
+	}
+	for _, size := range groupSizes {
+		options.GroupSize = size
+		sized := options
+		t.Run(fmt.Sprint("voters=", size), func(t *testing.T) { runParallelCluster(t, sized, test) })
+	}
 }
 
 // createVMs creates vm-0 and so on, and waits until they run.
@@ -54,8 +71,8 @@ func listOtherHosts(c *Cluster, excluded ...*Host) []*Host {
 
 // vmHosts holds the hosts that have a role for a VM.
 type vmHosts struct {
-	owner, leader *Host
-	replicas      []*Host
+	owner, leader    *Host
+	replicas, voters []*Host
 }
 
 func getVMHosts(c *Cluster, name string) vmHosts {
@@ -65,6 +82,9 @@ func getVMHosts(c *Cluster, name string) vmHosts {
 	hosts := vmHosts{owner: c.FindHost(vm.Host), leader: c.FindHost(vm.Groups[0].Leader)}
 	for _, replica := range vm.DiskReplicas {
 		hosts.replicas = append(hosts.replicas, c.FindHost(replica.Host))
+	}
+	for _, voter := range vm.Groups[0].Voters {
+		hosts.voters = append(hosts.voters, c.FindHost(voter))
 	}
 	return hosts
 }

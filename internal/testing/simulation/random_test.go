@@ -31,6 +31,7 @@ func TestRandomFaultsKeepInvariants(t *testing.T) {
 			t.Parallel()
 			// A host admits two new VMs and a third displaced one, and a zone has room for every disk.
 			options := Options{Seed: seed, AllowWaitingVMs: true, HostCount: 6, MemoryBytes: 3 * DefaultMemoryBytes, DiskBytes: (nameCount/2 + 1) * DefaultDiskBytes}
+			options.GroupSize = chooseGroupSize(t, seed)
 			RunCluster(t, options, func(_ *testing.T, c *Cluster) {
 				createVMs(c, 4)
 				backups := map[*Host]*vfs.MemFS{}

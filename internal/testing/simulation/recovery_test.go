@@ -162,8 +162,9 @@ func TestRecoveryFromCurrentSurvivorKeepsWritesAndIsReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 				createVMs(c, 1)
-				replicas := getVMHosts(c, subjectVM).replicas
-				for _, host := range replicas[1:] {
+				hosts := getVMHosts(c, subjectVM)
+				replicas := hosts.replicas
+				for _, host := range slices.DeleteFunc(hosts.voters, func(host *Host) bool { return host == replicas[0] }) {
 					host.EraseData()
 					host.Start()
 				}
@@ -284,11 +285,11 @@ func TestVMWithLostDiskStaysDownAndCanBeDeleted(t *testing.T) {
 func TestVMWhoseHostsAreAllGoneCanBeDeleted(t *testing.T) {
 	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
 		createVMs(c, 1)
-		replicas := getVMHosts(c, subjectVM).replicas
+		voters := getVMHosts(c, subjectVM).voters
 		// The owner survives, and is not the host that receives the call.
-		moveVM(c, subjectVM, listOtherHosts(c, replicas...)[1])
+		moveVM(c, subjectVM, listOtherHosts(c, voters...)[1])
 		c.WaitUntilConverged()
-		for _, host := range replicas {
+		for _, host := range voters {
 			host.EraseData()
 			host.Start()
 		}

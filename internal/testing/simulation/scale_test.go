@@ -97,7 +97,7 @@ func (r waveResult) formatFields() string {
 func buildScaleOptions(t *testing.T, hostCount int) Options {
 	return Options{
 		Seed: getFirstSeed(t), HostCount: hostCount, MemoryBytes: 24 * DefaultMemoryBytes, DiskBytes: 64 << 20, LinkBytesPerSecond: 2e6,
-		Workload: Workload{Interval: 20 * time.Second, DirtyPageCount: 2}, LogLevel: slog.LevelWarn,
+		GroupSize: chooseGroupSize(t, 0), Workload: Workload{Interval: 20 * time.Second, DirtyPageCount: 2}, LogLevel: slog.LevelWarn,
 		ConfigureNode: func(_ *Host, config *agent.NodeConfig) {
 			config.StandbyOptions.Disabled = os.Getenv("EVAC_SIMULATION_STANDBY") == ""
 			config.Drivers[driverName] = smallGuestDriver{config.Drivers[driverName]}
@@ -228,7 +228,7 @@ func waitUntilGroupsAreHealthy(c *Cluster) {
 		snapshot := c.takeSnapshot()
 		for group := range snapshot.replicas {
 			if group.Kind != ids.KindCatalog {
-				if err := snapshot.checkGroup(group, 3); err != nil {
+				if err := snapshot.checkGroup(group, c.options.GroupSize); err != nil {
 					return err
 				}
 			}

@@ -66,7 +66,7 @@ func sweepSteps(t *testing.T, operation stepOperation) {
 			}
 			t.Run(party+"/"+fault.name, func(t *testing.T) {
 				t.Parallel()
-				RunCluster(t, Options{Seed: seed}, func(t *testing.T, c *Cluster) {
+				RunCluster(t, Options{Seed: seed, GroupSize: chooseGroupSize(t, seed+uint64(partyIndex))}, func(t *testing.T, c *Cluster) {
 					createVMs(c, 2)
 					stepIndex := offset % stride
 					for repeatCount := 0; ; {

@@ -21,7 +21,7 @@ func separateHost(c *Cluster, host ids.HostID, others ...ids.HostID) {
 // createVMApartFromVoters returns the hosts of a busy VM whose owner is not one of its voters.
 func createVMApartFromVoters(c *Cluster) vmHosts {
 	createVMs(c, 1)
-	moveVM(c, subjectVM, getAPIHost(c, getVMHosts(c, subjectVM).replicas...))
+	moveVM(c, subjectVM, getAPIHost(c, getVMHosts(c, subjectVM).voters...))
 	setWorkload(c, subjectVM, BusyWorkload)
 	return getVMHosts(c, subjectVM)
 }
@@ -82,11 +82,11 @@ func TestSuspendedRouteOfOwnerThatReturnsHasNoGap(t *testing.T) {
 }
 
 func TestRouteIsSuspendedOnlyByMajorityAndOncePerSilence(t *testing.T) {
-	for blockedCount, expectedChangeCount := range map[int]uint64{1: 0, 2: 2} {
-		t.Run(fmt.Sprint(blockedCount, "-voters"), func(t *testing.T) {
+	for extraCount, expectedChangeCount := range []uint64{0, 2} {
+		t.Run([]string{"minority", "majority"}[extraCount], func(t *testing.T) {
 			runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 				hosts := createVMApartFromVoters(c)
-				leaderIndex := slices.IndexFunc(hosts.replicas, func(host *Host) bool {
+				leaderIndex := slices.IndexFunc(hosts.voters, func(host *Host) bool {
 					for _, info := range host.GetNode().Groups.ListLocalGroups() {
 						if info.Group.Kind == ids.KindAddress && info.IsLeader {
 							return true
@@ -94,10 +94,10 @@ func TestRouteIsSuspendedOnlyByMajorityAndOncePerSilence(t *testing.T) {
 					}
 					return false
 				})
-				leader := hosts.replicas[leaderIndex]
+				leader := hosts.voters[leaderIndex]
 				initialRevision := getAddressRecord(leader).Revision
-				for offset := range blockedCount {
-					c.BlockLink(hosts.owner, hosts.replicas[(leaderIndex+offset)%len(hosts.replicas)])
+				for offset := range len(hosts.voters)/2 + extraCount {
+					c.BlockLink(hosts.owner, hosts.voters[(leaderIndex+offset)%len(hosts.voters)])
 				}
 				time.Sleep(2500 * time.Millisecond)
 				if address := getAddressRecord(leader); address.Suspended || address.Revision != initialRevision+expectedChangeCount {

@@ -89,6 +89,11 @@ const (
 	EvacServicePlanEvacuationProcedure = "/evac.v1.EvacService/PlanEvacuation"
 	// EvacServiceGetStatusProcedure is the fully-qualified name of the EvacService's GetStatus RPC.
 	EvacServiceGetStatusProcedure = "/evac.v1.EvacService/GetStatus"
+	// EvacServiceGetSettingsProcedure is the fully-qualified name of the EvacService's GetSettings RPC.
+	EvacServiceGetSettingsProcedure = "/evac.v1.EvacService/GetSettings"
+	// EvacServiceUpdateSettingsProcedure is the fully-qualified name of the EvacService's
+	// UpdateSettings RPC.
+	EvacServiceUpdateSettingsProcedure = "/evac.v1.EvacService/UpdateSettings"
 	// EvacServiceListEventsProcedure is the fully-qualified name of the EvacService's ListEvents RPC.
 	EvacServiceListEventsProcedure = "/evac.v1.EvacService/ListEvents"
 	// EvacServiceSetFailpointProcedure is the fully-qualified name of the EvacService's SetFailpoint
@@ -139,6 +144,9 @@ type EvacServiceClient interface {
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Changes the cluster-wide settings that the request has.
+	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
@@ -294,6 +302,19 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getSettings: connect.NewClient[v1.GetSettingsRequest, v1.GetSettingsResponse](
+			httpClient,
+			baseURL+EvacServiceGetSettingsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("GetSettings")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		updateSettings: connect.NewClient[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse](
+			httpClient,
+			baseURL+EvacServiceUpdateSettingsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("UpdateSettings")),
+			connect.WithClientOptions(opts...),
+		),
 		listEvents: connect.NewClient[v1.ListEventsRequest, v1.ListEventsResponse](
 			httpClient,
 			baseURL+EvacServiceListEventsProcedure,
@@ -334,6 +355,8 @@ type evacServiceClient struct {
 	cordonHost      *connect.Client[v1.CordonHostRequest, v1.CordonHostResponse]
 	planEvacuation  *connect.Client[v1.PlanEvacuationRequest, v1.PlanEvacuationResponse]
 	getStatus       *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getSettings     *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
+	updateSettings  *connect.Client[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse]
 	listEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	setFailpoint    *connect.Client[v1.SetFailpointRequest, v1.SetFailpointResponse]
 }
@@ -528,6 +551,24 @@ func (c *evacServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequ
 	return nil, err
 }
 
+// GetSettings calls evac.v1.EvacService.GetSettings.
+func (c *evacServiceClient) GetSettings(ctx context.Context, req *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
+	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateSettings calls evac.v1.EvacService.UpdateSettings.
+func (c *evacServiceClient) UpdateSettings(ctx context.Context, req *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error) {
+	response, err := c.updateSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEvents calls evac.v1.EvacService.ListEvents.
 func (c *evacServiceClient) ListEvents(ctx context.Context, req *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
 	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
@@ -589,6 +630,9 @@ type EvacServiceHandler interface {
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
+	// Changes the cluster-wide settings that the request has.
+	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
@@ -740,6 +784,19 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServiceGetSettingsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceGetSettingsProcedure,
+		svc.GetSettings,
+		connect.WithSchema(evacServiceMethods.ByName("GetSettings")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceUpdateSettingsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceUpdateSettingsProcedure,
+		svc.UpdateSettings,
+		connect.WithSchema(evacServiceMethods.ByName("UpdateSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceListEventsHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceListEventsProcedure,
 		svc.ListEvents,
@@ -799,6 +856,10 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServicePlanEvacuationHandler.ServeHTTP(w, r)
 		case EvacServiceGetStatusProcedure:
 			evacServiceGetStatusHandler.ServeHTTP(w, r)
+		case EvacServiceGetSettingsProcedure:
+			evacServiceGetSettingsHandler.ServeHTTP(w, r)
+		case EvacServiceUpdateSettingsProcedure:
+			evacServiceUpdateSettingsHandler.ServeHTTP(w, r)
 		case EvacServiceListEventsProcedure:
 			evacServiceListEventsHandler.ServeHTTP(w, r)
 		case EvacServiceSetFailpointProcedure:
@@ -898,6 +959,14 @@ func (UnimplementedEvacServiceHandler) PlanEvacuation(context.Context, *v1.PlanE
 
 func (UnimplementedEvacServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.GetStatus is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.GetSettings is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.UpdateSettings is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {

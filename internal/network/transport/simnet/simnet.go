@@ -43,8 +43,11 @@ type Network struct {
 }
 
 // New returns a network whose one-way latency is between 100 and 500 microseconds.
-func New(seed uint64) *Network {
-	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: 3})
+func New(seed uint64) *Network { return NewWithGroupSize(seed, 3) }
+
+// NewWithGroupSize is New with the given pki.Settings.GroupSize.
+func NewWithGroupSize(seed uint64, groupSize int) *Network {
+	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: groupSize})
 	if err != nil {
 		panic(err) // The certificate template is constant.
 	}

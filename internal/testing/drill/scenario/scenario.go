@@ -176,7 +176,7 @@ type Expectations struct {
 
 func newDefaultScenario(file string) *Scenario {
 	return &Scenario{
-		File: file, Seed: 1, Scale: 256, Standby: true, GroupSize: 3, Gateways: 2,
+		File: file, Seed: 1, Scale: 256, Standby: true, GroupSize: 5, Gateways: 2,
 		Warmup: 60 * time.Second, Duration: 150 * time.Second,
 	}
 }

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	evacv1 "evac/api/evac/v1"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster"}
+	command.AddCommand(newClusterShowCommand(), newClusterSetCommand())
+	return command
+}
+
+func newClusterShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show", Short: "Show the settings", Args: cobra.NoArgs}
+	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
+		response, err := s.GetSettings(ctx, &evacv1.GetSettingsRequest{})
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, func(table io.Writer) { printSettings(table, response.Settings) })
+	})
+}
+
+func newClusterSetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set", Short: "Change settings while the cluster runs", Args: cobra.NoArgs}
+	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
+	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
+		request := &evacv1.UpdateSettingsRequest{}
+		if command.Flags().Changed("group-size") {
+			request.GroupSize = groupSize
+		}
+		if proto.Size(request) == 0 {
+			return newExitError(exitUsage, "no setting was given; see evac cluster set --help")
+		}
+		response, err := s.UpdateSettings(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, func(table io.Writer) { printSettings(table, response.Settings) })
+	})
+}
+
+func printSettings(table io.Writer, settings *evacv1.Settings) {
+	printLine(table, "Group size:\t%d", settings.GetGroupSize())
+}

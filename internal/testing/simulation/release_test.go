@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/control/hostcontrol"
+)
+
+func isReleased(host *Host) bool {
+	return host.GetNode().Controller.GetStatus(hostcontrol.StatusRequest{}).Released
+}
+
+func drainHost(host *Host) { host.GetNode().Controller.ApplyChange(hostcontrol.Change{Drain: true}) }
+
+func TestRevokedHostsKeepGroupsAliveUntilSuccessorsArrive(t *testing.T) {
+	for _, counts := range []struct{ hostCount, revokedCount int }{{3, 1}, {3, 2}, {6, 5}} {
+		t.Run(fmt.Sprintf("%d-of-%d", counts.revokedCount, counts.hostCount), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: counts.hostCount}, func(t *testing.T, c *Cluster) {
+				createVMs(c, 2)
+				hosts := c.ListHosts()
+				revoked := hosts[:counts.revokedCount]
+				for _, host := range revoked {
+					c.RequireNoError(host.Revoke(2 * time.Minute))
+				}
+				time.Sleep(20 * time.Second)
+				if index := slices.IndexFunc(revoked, isReleased); index >= 0 {
+					t.Errorf("%s is released without a successor", revoked[index].Name)
+				}
+				hosts[len(hosts)-1].EraseData()
+				time.Sleep(10 * time.Second)
+				for range 3 {
+					c.AddHost()
+				}
+				waitUntilReleased(c, time.Minute, revoked...)
+				for _, host := range revoked {
+					host.EraseData()
+				}
+				c.WaitUntilConverged()
+			})
+		})
+	}
+}
+
+func TestRevokedHostsWithoutSuccessorsGiveUpVotesBeforeDeadline(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 2)
+		revoked := c.ListHosts()[1:]
+		for _, host := range revoked {
+			c.RequireNoError(host.Revoke(30 * time.Second))
+		}
+		time.Sleep(30 * time.Second)
+		for _, host := range revoked {
+			host.EraseData()
+		}
+		restoreCluster(c)
+	})
+}
+
+func TestDrainedHostKeepsQuorumWhenOneOfThreeHostsCrashes(t *testing.T) {
+	// A negative delay puts the drain before the crash.
+	for _, delay := range []time.Duration{-20 * time.Second, time.Second, 10 * time.Second} {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 3, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				owner := getVMHosts(c, subjectVM).owner
+				crashed, drained := listOtherHosts(c, owner)[0], listOtherHosts(c, owner)[1]
+				if delay < 0 {
+					drainHost(drained)
+					waitUntilReleased(c, -delay, drained)
+				}
+				crashed.Crash()
+				time.Sleep(delay)
+				drainHost(drained)
+				time.Sleep(time.Minute)
+				if _, err := owner.GetVM(subjectVM); err != nil || isReleased(drained) {
+					t.Errorf("GetVM returned %v with 2 of 3 hosts running, and released is %t", err, isReleased(drained))
+				}
+			})
+		})
+	}
+}
+
+// The holders have lost their replica files, but the record still names them as the only complete replicas.
+func TestRecordedLastHolderIsNotReleased(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		loseDisk(c)
+		holders := getVMHosts(c, subjectVM).replicas
+		for _, host := range holders {
+			drainHost(host)
+		}
+		time.Sleep(time.Minute)
+		vm, err := getAPIHost(c, holders...).GetVM(subjectVM)
+		c.RequireNoError(err)
+		if !slices.ContainsFunc(vm.DiskReplicas, func(replica *evacv1.DiskReplica) bool {
+			return replica.Complete && !isReleased(c.FindHost(replica.Host))
+		}) {
+			t.Errorf("every host that the record names as complete is released; the VM is %s", vm.State)
+		}
+		c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+		waitUntilReleased(c, restartLimit, holders...)
+	})
+}
+
+// Every agent receives one SIGTERM, as at an orderly power-off of the site, and all return with intact data.
+func TestClusterRecoversFromSimultaneousShutdown(t *testing.T) {
+	for _, hostCount := range []int{3, 6} {
+		t.Run(fmt.Sprint("hosts=", hostCount), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: hostCount}, func(t *testing.T, c *Cluster) {
+				for _, name := range createVMs(c, 3) {
+					c.AllowRestart(name)
+				}
+				var shutdowns sync.WaitGroup
+				random := c.NewRandom(1)
+				for _, host := range c.ListHosts() {
+					delay := time.Duration(random.IntN(2000)) * time.Millisecond
+					host.AllowRestarts()
+					shutdowns.Go(func() {
+						time.Sleep(delay)
+						_ = host.GetNode().Controller.DrainForShutdown(t.Context(), time.Minute)
+						host.Crash()
+					})
+				}
+				shutdowns.Wait()
+				restoreCluster(c)
+			})
+		})
+	}
+}
