@@ -20,6 +20,7 @@ import (
 	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -69,6 +70,8 @@ type NodeConfig struct {
 	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
 	ReserveFraction float64
 	ExpectedNotice  time.Duration
+	// DowngradeWindow overrides the default of clusterversion.Coordinator if it is not zero.
+	DowngradeWindow time.Duration
 	// JournalSegmentBytes overrides the default of blockstore.Config if it is not zero.
 	JournalSegmentBytes int64
 	MigrationOptions    migration.Options
@@ -92,6 +95,8 @@ type Node struct {
 	Controller *hostcontrol.Controller
 	API        *apiserver.Server
 	Metrics    metrics.Agent
+	// VersionRefusal receives an error if the node does not support the cluster version and must stop.
+	VersionRefusal chan error
 
 	cleanup cleanupStack
 }
@@ -139,6 +144,13 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	member, _ := config.Members.GetMember(t.GetHost())
 	local := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
 
+	versions := clusterversion.Follower{Tracker: t.GetVersions(), Members: config.Members, FS: config.FS, DataDirectory: config.DataDirectory, Logger: logger}
+	if err := versions.RestoreVersion(); err != nil {
+		return err
+	}
+	n.VersionRefusal = make(chan error, 1)
+	n.cleanup.pushCloser(startTask(context.Background(), func(ctx context.Context) { n.VersionRefusal <- versions.FollowVersion(ctx) }))
+
 	monitor := liveness.NewStopped(t, local.Incarnation)
 	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
@@ -162,6 +174,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	catalogClient.ServeLocations(t)
 	catalogClient.ServeBatches(t)
 	n.cleanup.pushCloser(catalogClient.FollowSettings())
+	coordinator := clusterversion.Coordinator{Catalog: catalogClient, DowngradeWindow: config.DowngradeWindow, Logger: logger}
+	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
 
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{

@@ -10,14 +10,18 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
 	"evac/internal/control/supervisor"
+	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -73,6 +77,9 @@ type Config struct {
 
 // Run runs an agent until ctx ends, which kills its guests, or until it has been drained.
 func Run(ctx context.Context, config Config) error {
+	if _, err := clusterversion.LoadVersion(vfs.Default, config.DataDirectory, version.Supported); errors.Is(err, version.ErrUnsupported) {
+		return err
+	}
 	authority, err := joinUnlessDrained(ctx, config)
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -218,6 +225,8 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			err = errors.Join(err, drainHost(min(config.DrainTimeout, config.ExpectedNotice)))
 		}
 		gossip.Leave()
+		return err
+	case err := <-node.VersionRefusal:
 		return err
 	case <-node.Groups.Failed():
 		return node.Groups.Err()

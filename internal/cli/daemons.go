@@ -216,6 +216,7 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 		return fmt.Errorf("find evac-guest, or name it with --guest-path: %w", err)
 	}
 	config.DataDirectory, config.Seeds, config.TokenFile = node.dataDirectory, node.seeds, node.tokenFile
+	config.Member.Release = getVersion().Version
 	config.Member.Name, config.Member.Address, config.Member.OnDemand = node.name, node.address, lifecycle == "on-demand"
 	return nil
 }
@@ -303,7 +304,7 @@ func newGatewayCommand() *cobra.Command {
 				time.AfterFunc(shutdownDelay, cancel)
 			})()
 			return gateway.Run(runCtx, gateway.Config{
-				Name: node.name, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
+				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
 				Authority: authority, TUNName: tunName, Logger: logger,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))

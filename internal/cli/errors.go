@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"evac/api/client"
+	"evac/internal/format/version"
 )
 
 // The exit statuses. exitStatusHelp describes them.
@@ -81,6 +82,9 @@ func classifyError(err error) (status int, advice string) {
 	var coded interface{ ExitCode() int }
 	if errors.As(err, &coded) {
 		return coded.ExitCode(), ""
+	}
+	if errors.Is(err, version.ErrUnsupported) {
+		return exitUsage, ""
 	}
 	code := connect.CodeOf(err)
 	if errors.Is(err, context.DeadlineExceeded) {

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"evac/internal/format/version"
 )
 
 // releaseVersion is set by the linker in release builds.
@@ -17,22 +19,24 @@ type versionInfo struct {
 	Commit    string `json:"commit"`
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
+	// ClusterVersions is the range of cluster versions that the binary supports.
+	ClusterVersions string `json:"cluster_versions"`
 }
 
 func getVersion() versionInfo {
-	version := versionInfo{cmp.Or(releaseVersion, "development"), "unknown", runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	info := versionInfo{cmp.Or(releaseVersion, "development"), "unknown", runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH, version.Supported.String()}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range build.Settings {
 			if setting.Key == "vcs.revision" {
-				version.Commit = setting.Value
+				info.Commit = setting.Value
 			}
 		}
 	}
-	return version
+	return info
 }
 
 func (v versionInfo) String() string {
-	return v.Version + " (commit " + v.Commit[:min(len(v.Commit), 12)] + ", " + v.GoVersion + ", " + v.Platform + ")"
+	return v.Version + " (commit " + v.Commit[:min(len(v.Commit), 12)] + ", " + v.GoVersion + ", " + v.Platform + ", cluster versions " + v.ClusterVersions + ")"
 }
 
 func newVersionCommand() *cobra.Command {

@@ -217,6 +217,14 @@ func (c *cluster) checkContents(expected *contents, newValue string) {
 func (c *cluster) checkUpgrade(expected *contents) {
 	c.startNodes(recordedAgentCount)
 	c.checkContents(expected, "after-upgrade")
+	for _, host := range expected.hosts.Hosts {
+		c.waitUntilSuccess(func() error {
+			if data, _ := os.ReadFile(filepath.Join(c.directory, host.Name, "cluster-version")); string(data) != "2\n" {
+				return fmt.Errorf("%s has stored cluster version %q, expected 2", host.Name, data)
+			}
+			return nil
+		})
+	}
 
 	// A host joins with an old token, and replicas are rebuilt from the upgraded ones.
 	c.startAgent(recordedAgentCount+1, "--join", "10.99.0.1:7400", "--token-file", "expected/join-token")

@@ -11,7 +11,9 @@ import (
 
 	"evac/internal/base/durable"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 )
 
@@ -62,6 +64,9 @@ func CreateCluster(files vfs.FS, path string, authority *pki.Authority) (cluster
 		return "", err
 	}
 	if err := writeSecrets(pinned, root.path, authority); err != nil {
+		return "", err
+	}
+	if err := clusterversion.SaveVersion(pinned, root.path, version.Supported.Max); err != nil {
 		return "", err
 	}
 	return authority.GetClusterID(), bootstrapCatalog(pinned, found, authority.GetClusterID())

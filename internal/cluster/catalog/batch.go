@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -141,14 +142,26 @@ func proposeBatch(ctx context.Context, summaries []Summary, propose func(context
 
 // publishBatch returns one rejection, or nil, for each summary. A rejected summary writes nothing.
 func (s shardState) publishBatch(compressed []byte) ([]*wire.Error, error) {
+	summaries, err := decodeBatch(compressed)
+	if err != nil {
+		return nil, err
+	}
+	rejections := make([]*wire.Error, len(summaries))
+	for index, summary := range summaries {
+		err := s.publishSummary(summary)
+		if errors.Is(err, wire.ErrUnknownFormat) {
+			return nil, err
+		}
+		rejections[index] = wire.ConvertError(err)
+	}
+	return rejections, nil
+}
+
+func decodeBatch(compressed []byte) ([]Summary, error) {
 	data, readErr := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxBatchDataBytes))
 	summaries, err := wire.Decode[[]Summary](data)
 	if err = cmp.Or(readErr, err); err != nil {
 		return nil, fmt.Errorf("read a batch of summaries: %w", err)
 	}
-	rejections := make([]*wire.Error, len(summaries))
-	for index, summary := range summaries {
-		rejections[index] = wire.ConvertError(s.publishSummary(summary))
-	}
-	return rejections, nil
+	return summaries, nil
 }

@@ -68,8 +68,12 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 		if value, err = change(value); err != nil {
 			return value, err
 		}
+		data, err := wire.EncodeVersioned(value, c.Transport.GetVersions())
+		if err != nil {
+			return value, err
+		}
 		current := values[s.Name]
-		updated := settingValue{Revision: max(current.Revision+1, uint64(time.Now().UnixMicro())), Data: wire.Encode(value)}
+		updated := settingValue{Revision: max(current.Revision+1, uint64(time.Now().UnixMicro())), Data: data}
 		if bytes.Equal(updated.Data, current.Data) {
 			return value, nil
 		}
@@ -88,6 +92,12 @@ func (s Setting[T]) decodeValue(values settingValues) (value T, err error) {
 		return wire.Decode[T](stored.Data)
 	}
 	return value, nil
+}
+
+// IsSettingsLeader reports whether this host leads the group of the settings, as far as it knows.
+func (c *Client) IsSettingsLeader() bool {
+	info, _ := c.Groups.GetLocalInfo(settingsShard.GetGroup())
+	return info.IsLeader
 }
 
 func (c *Client) readSettings(ctx context.Context) (settingValues, error) {

@@ -34,7 +34,7 @@ func (t *table) loadCache(files vfs.FS, path string) error {
 	} else if err != nil {
 		return err
 	}
-	file, err := wire.Decode[cacheFile](data)
+	file, err := wire.DecodeKnownFields[cacheFile](data)
 	if err != nil {
 		return fmt.Errorf("member cache %s: %w", path, err)
 	}

@@ -20,13 +20,15 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 )
 
 const (
 	// maxLabelBytes limits Name and Zone, which keeps metadata under memberlist's 512 bytes.
-	maxLabelBytes = 128
+	maxLabelBytes   = 128
+	maxReleaseBytes = 32
 	// maintenanceInterval is the period of state exchanges, rejoin attempts and cache writes.
 	maintenanceInterval = 500 * time.Millisecond
 	// exchangeRoundCount is the number of full state exchanges after the last change of the
@@ -94,6 +96,7 @@ func Start(config Config) (*Gossip, error) {
 // caller must call Close or Leave.
 func New(config Config) (*Gossip, error) {
 	local := config.Local
+	local.Versions, local.Release = cmp.Or(local.Versions, version.Supported), local.Release[:min(len(local.Release), maxReleaseBytes)]
 	if local.ID == 0 || !local.Address.IsValid() || local.Address.Addr().IsUnspecified() {
 		return nil, fmt.Errorf("local member needs a non-zero ID and a specific address, got %s and %s", local.ID, local.Address)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 // Role is the type of a node.
@@ -49,6 +50,11 @@ type Member struct {
 	Cordoned      bool   `cbor:"12,keyasint,omitempty"`
 	// FenceDigest identifies the forced recoveries that the node knows of.
 	FenceDigest uint64 `cbor:"27,keyasint,omitempty"`
+	// Release names the node's binary. Versions holds the cluster versions that it supports.
+	Release  string        `cbor:"30,keyasint,omitempty"`
+	Versions version.Range `cbor:"31,keyasint,omitzero"`
+	// ClusterVersion is the latest committed version that the node has heard of, or zero.
+	ClusterVersion version.Number `cbor:"32,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.
@@ -64,6 +70,9 @@ type Directory interface {
 	// ListMembers returns the alive members, including the local one, in order of ID. The caller
 	// must not modify the slice.
 	ListMembers() []Member
+	// ListRefusedMembers returns the running nodes that are not alive because they do not support the
+	// cluster version.
+	ListRefusedMembers() []Member
 	// UpdateLocal changes the local member and spreads the change in the background. The
 	// function must not change ID, Name, Zone or Address, or call the Directory.
 	UpdateLocal(func(*Member))

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -16,7 +17,8 @@ const (
 	deadMemberRetention = 24 * time.Hour
 )
 
-// metadata is what one process gossips about itself: formatVersion, then CBOR.
+// metadata is what one process gossips about itself: formatVersion, then CBOR. Nodes of every
+// version read it, to learn whether they can work together, so it can only gain optional fields.
 type metadata struct {
 	Member Member `cbor:"1,keyasint"`
 	// Generation is the process's start time in Unix nanoseconds, raised if the clock was
@@ -34,6 +36,7 @@ func decodeMetadata(data []byte) (metadata, error) {
 	if err == nil && (decoded.Member.ID == 0 || !decoded.Member.Address.IsValid()) {
 		err = fmt.Errorf("metadata has invalid ID %s or address %s", decoded.Member.ID, decoded.Member.Address)
 	}
+	decoded.Member.Versions = cmp.Or(decoded.Member.Versions, version1Range)
 	return decoded, err
 }
 
@@ -104,6 +107,11 @@ func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.Hos
 		current = &entry{deathTime: time.Now()}
 		t.entries[id] = current
 	}
+	isVersionRaised := reported.Member.ClusterVersion > local.Member.ClusterVersion
+	if isVersionRaised {
+		local.Member.ClusterVersion = reported.Member.ClusterVersion
+		changed = append(changed, local.Member.ID)
+	}
 	previous := current.Member
 	current.metadata, current.reachable = reported, reachable
 	current.Member.Alive = previous.Alive
@@ -111,7 +119,7 @@ func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.Hos
 		changed = append(changed, id)
 	}
 	for _, other := range t.entries {
-		if other.conflictsWith(current) && t.updateAliveLocked(other) {
+		if (isVersionRaised || other.conflictsWith(current)) && t.updateAliveLocked(other) {
 			changed = append(changed, other.Member.ID)
 		}
 	}
@@ -124,7 +132,7 @@ func (t *table) updateAliveLocked(e *entry) bool {
 	if e == t.local {
 		return false
 	}
-	alive := e.reachable
+	alive := e.reachable && isCompatible(t.local.Member, e.Member)
 	for _, other := range t.entries {
 		if other.reachable && other.Generation > e.Generation && other.conflictsWith(e) {
 			alive = false
@@ -145,6 +153,11 @@ func (t *table) updateLocal(update func(*Member)) (id ids.HostID, changed bool) 
 	defer t.mu.Unlock()
 	previous := t.local.Member
 	update(&t.local.Member)
+	if t.local.Member.ClusterVersion != previous.ClusterVersion {
+		for _, other := range t.entries {
+			t.updateAliveLocked(other)
+		}
+	}
 	t.alive = nil
 	return previous.ID, t.local.Member != previous
 }

@@ -25,8 +25,12 @@ const (
 )
 
 // Propose commits command and returns the result of Machine.Apply. It retries until ctx ends, so
-// the command may be applied twice. See IsRejected.
+// the command may be applied twice. See IsRejected. It refuses a command that is newer than the
+// cluster version with version.ErrNotEnabled.
 func (n *Node) Propose(ctx context.Context, group ids.GroupID, command []byte) ([]byte, error) {
+	if err := n.validateCommands(group, command); err != nil {
+		return nil, err
+	}
 	result, err := n.routeRequest(ctx, groupRequest{Operation: operationPropose, Group: group, Payload: command})
 	return result.Result, err
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,7 +17,9 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/liveness"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
+	"evac/internal/network/transport"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -47,6 +50,9 @@ type testHost struct {
 	fs      *vfs.MemFS
 	node    *Node // nil while the host is down.
 	monitor *liveness.Monitor
+	// machine and versions, unless nil, replace the defaults at the next start.
+	machine  Machine
+	versions *version.Tracker
 	// injectFault runs before each file operation.
 	injectFault func(errorfs.Op) error
 }
@@ -88,7 +94,7 @@ func (c *testCluster) startHost(index int) {
 	h := c.hosts[index]
 	id, err := LoadHostID(h.fs, testDirectory)
 	c.requireSuccess(err)
-	peerTransport, err := c.network.NewTransport(id)
+	peerTransport, err := c.network.NewTransport(id, func(config *transport.Config) { config.Versions = h.versions })
 	c.requireSuccess(err)
 	h.monitor = liveness.New(peerTransport, ids.New[ids.Incarnation]())
 	fs := errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -101,7 +107,7 @@ func (c *testCluster) startHost(index int) {
 		}
 		return injectFault(operation)
 	}))
-	machine := register.GetMachine()
+	machine := cmp.Or(h.machine, register.GetMachine())
 	node, err := Open(Config{
 		FS: fs, Directory: testDirectory, Transport: peerTransport, Liveness: h.monitor,
 		Machines: map[ids.GroupKind]Machine{ids.KindVM: machine, ids.KindDisk: machine, ids.KindCatalog: tableMachine{}},

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 // tableMachine executes commands of the form "put KEY", "delete KEY", "reject KEY" and "panic KEY".
@@ -31,6 +32,8 @@ func (tableMachine) Apply(state *State, command []byte) ([]byte, error) {
 	}
 	return nil, nil
 }
+
+func (tableMachine) GetRequiredVersion([]byte) (version.Number, error) { return version.V2, nil }
 
 func (tableMachine) Query(state *State, prefix []byte) (keys []byte, err error) {
 	state.Scan(string(prefix), func(key string, _ []byte) bool {

@@ -14,7 +14,7 @@ import (
 )
 
 // A normal log entry is empty, or a type (1 byte), a request ID (8 bytes) and a command. A new
-// format gets a new type, and a replica that meets an unknown type disables itself.
+// format gets a new type, and a replica that meets an unknown type halts.
 const (
 	entryCommand = 1
 	entryDestroy = 2
@@ -175,7 +175,7 @@ func (r *replica) applyNormalEntry(data []byte) {
 		}
 		r.removeDestroyed()
 	default:
-		panic(fmt.Sprintf("log entry of %d bytes has unknown type %d", len(data), data[0]))
+		panic(haltError{fmt.Errorf("log entry of %d bytes has unknown type %d", len(data), data[0])})
 	}
 }
 
@@ -183,6 +183,9 @@ func (r *replica) applyNormalEntry(data []byte) {
 func (r *replica) executeCommand(tree *itemTree, command []byte) (*State, []byte, error) {
 	state := &State{tree: tree.Clone(), writable: true}
 	result, err := callMachine(r.node.config.Machines[r.group.Kind].Apply, state, command)
+	if errors.Is(err, wire.ErrUnknownFormat) {
+		panic(haltError{err})
+	}
 	return state, result, err
 }
 
@@ -206,7 +209,7 @@ func (r *replica) applyConfigurationEntry(entry *pb.Entry) {
 	previous := r.storage.Config
 	next, err := decodeConfigurationEntry(entry)
 	if err != nil {
-		panic(err)
+		panic(haltError{err})
 	}
 	changes, err := previous.computeChanges(next)
 	if err != nil {

@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -21,20 +23,29 @@ type recordMachine[R, C any] struct{ apply func(*R, C) error }
 
 func (m recordMachine[R, C]) Apply(state *State, encodedCommand []byte) ([]byte, error) {
 	current := state.Get(recordKey)
-	record, err := wire.Decode[R](current)
+	record, recordVersion, err := wire.DecodeVersioned[R](current)
 	if err != nil {
 		return nil, err
 	}
-	command, err := wire.Decode[C](encodedCommand)
+	command, commandVersion, err := wire.DecodeVersioned[C](encodedCommand)
 	if err != nil {
 		return current, err
 	}
 	if err := m.apply(&record, command); err != nil {
 		return current, err
 	}
+	// A replica of an earlier release would apply the same command without the newer part.
+	if updatedVersion, err := wire.GetRequiredVersion(record); err != nil || updatedVersion > max(recordVersion, commandVersion) {
+		return current, cmp.Or(err, fmt.Errorf("%w: a command of version %d wrote a record of version %d", wire.ErrUnknownFormat, commandVersion, updatedVersion))
+	}
 	updated := wire.Encode(record)
 	state.Put(recordKey, updated)
 	return updated, nil
+}
+
+func (recordMachine[R, C]) GetRequiredVersion(command []byte) (version.Number, error) {
+	_, required, err := wire.DecodeVersioned[C](command)
+	return required, err
 }
 
 func (recordMachine[R, C]) Query(state *State, _ []byte) ([]byte, error) {
@@ -46,7 +57,11 @@ func (t RecordType[R, C]) GetMachine() Machine { return recordMachine[R, C]{appl
 
 // Create creates the group with an initial record. See Node.CreateGroup.
 func (t RecordType[R, C]) Create(ctx context.Context, n *Node, id ids.VMID, hosts []ids.HostID, record R) error {
-	return n.CreateGroup(ctx, id.GetGroup(t.Kind), hosts, map[string][]byte{recordKey: wire.Encode(record)})
+	encoded, err := wire.EncodeVersioned(record, n.config.Transport.GetVersions())
+	if err != nil {
+		return err
+	}
+	return n.CreateGroup(ctx, id.GetGroup(t.Kind), hosts, map[string][]byte{recordKey: encoded})
 }
 
 // Propose applies command and returns the resulting record. If IsRejected(err), it returns the

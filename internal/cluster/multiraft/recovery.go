@@ -45,6 +45,9 @@ type exportRequest struct {
 //
 // Concurrent calls that reach a common host run in turn, and the later one returns ErrHasQuorum.
 func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, agents []ids.HostID, commands ...[]byte) error {
+	if err := n.validateCommands(group, commands...); err != nil {
+		return err
+	}
 	return n.startGeneration(ctx, group, agents, func(found inspection) ([]ids.HostID, []item, error) {
 		survivors := found.rankSurvivors()
 		if len(survivors) == 0 {
@@ -77,7 +80,11 @@ func (n *Node) RecreateGroup(ctx context.Context, group ids.GroupID, agents, vot
 
 // Recreate starts a new generation of a group that has lost every replica. See Node.RecreateGroup.
 func (t RecordType[R, C]) Recreate(ctx context.Context, n *Node, id ids.VMID, agents, voters []ids.HostID, record R) error {
-	return n.RecreateGroup(ctx, id.GetGroup(t.Kind), agents, voters, map[string][]byte{recordKey: wire.Encode(record)})
+	encoded, err := wire.EncodeVersioned(record, n.config.Transport.GetVersions())
+	if err != nil {
+		return err
+	}
+	return n.RecreateGroup(ctx, id.GetGroup(t.Kind), agents, voters, map[string][]byte{recordKey: encoded})
 }
 
 // startGeneration creates the generation that plan describes, unless the group is available.

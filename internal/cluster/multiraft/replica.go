@@ -23,6 +23,8 @@ type replica struct {
 	// longer in Node.replicas.
 	verified, disabled, removed bool
 	verification                *verification
+	// halted is true if r is disabled because it cannot interpret an entry.
+	halted bool
 	// abstentionTerm is the highest term in which an earlier boot may have voted.
 	abstentionTerm uint64
 
@@ -105,7 +107,11 @@ func (r *replica) runGuarded(action func()) {
 		return
 	}
 	defer func() {
-		if cause := recover(); cause != nil {
+		switch cause := recover().(type) {
+		case nil:
+		case haltError:
+			r.haltReplica(cause)
+		default:
 			r.node.logger.Error("replica disabled", "group", r.group, "cause", cause, "stack", string(debug.Stack()))
 			r.node.stats.disabledCount.Add(1)
 			r.deactivateReplica()

@@ -6,14 +6,19 @@ import (
 	"strings"
 
 	"github.com/google/btree"
+
+	"evac/internal/format/version"
 )
 
 // Machine is the deterministic state machine of one kind of group. It must be safe for concurrent
 // use, and Apply must not block.
 type Machine interface {
 	// Apply executes a committed command. Its writes are discarded if it returns an error. The
-	// proposer receives both the result and the error.
+	// proposer receives both the result and the error, unless that is a wire.ErrUnknownFormat, which
+	// halts the replica.
 	Apply(state *State, command []byte) ([]byte, error)
+	// GetRequiredVersion returns the lowest cluster version at which command may be proposed.
+	GetRequiredVersion(command []byte) (version.Number, error)
 	// Query reads state, which is read-only.
 	Query(state *State, query []byte) ([]byte, error)
 }

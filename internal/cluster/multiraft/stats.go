@@ -13,6 +13,8 @@ const (
 // Stats holds the counters of a node since Open.
 type Stats struct {
 	ReplicaCount, LeaderCount int
+	// HaltedCount is the current number of replicas that wait at an entry that they cannot interpret.
+	HaltedCount int
 	// MessagesSent counts messages between replicas, not batches or client requests.
 	MessagesSent int64
 	// ElectionCount counts the elections that local replicas won.
@@ -86,6 +88,9 @@ func (n *Node) GetStats() Stats {
 	defer n.views.mu.RUnlock()
 	stats.ReplicaCount = len(n.views.views)
 	for _, v := range n.views.views {
+		if v.isHalted {
+			stats.HaltedCount++
+		}
 		if v.info.IsLeader {
 			stats.LeaderCount++
 		}

@@ -40,8 +40,9 @@ func (i GroupInfo) cloneInfo() GroupInfo {
 
 // view is an immutable copy of a replica's applied state.
 type view struct {
-	info GroupInfo
-	tree *itemTree
+	info     GroupInfo
+	tree     *itemTree
+	isHalted bool
 }
 
 type subscription struct {
@@ -101,8 +102,8 @@ func (r *replica) publishView() {
 	if r.removed {
 		return
 	}
-	if info := r.createInfo(); r.published == nil || r.published.tree != r.storage.tree || !r.published.info.isEqual(info) {
-		r.published = &view{info: info, tree: r.storage.tree}
+	if info := r.createInfo(); r.published == nil || r.published.tree != r.storage.tree || r.published.isHalted != r.halted || !r.published.info.isEqual(info) {
+		r.published = &view{info: info, tree: r.storage.tree, isHalted: r.halted}
 		r.node.views.replaceView(r.group, r.published)
 	}
 }

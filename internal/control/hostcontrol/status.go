@@ -33,6 +33,7 @@ type Status struct {
 	RequestingExit bool `cbor:",omitempty"`
 
 	VMCount, DiskReplicaCount, RaftReplicaCount, RaftLeaderCount int
+	HaltedReplicaCount                                           int `cbor:"40,keyasint,omitempty"`
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
@@ -89,7 +90,7 @@ func (c *Controller) GetStatus(request StatusRequest) Status {
 	status := Status{
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
 		VMCount: len(instances), DiskReplicaCount: len(replicas),
-		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount,
+		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
 		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
 	}
 	status.Released = status.VMsEvacuated && !c.isNeeded(state, replicas)

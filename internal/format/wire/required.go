@@ -23,6 +23,19 @@ func GetRequiredVersion(value any) (version.Number, error) {
 	return result.version, result.err
 }
 
+// EncodeVersioned is Encode for a value that other nodes will read. It returns version.ErrNotEnabled if
+// some of them may be unable to.
+func EncodeVersioned(value any, versions *version.Tracker) ([]byte, error) {
+	required, err := GetRequiredVersion(value)
+	if err == nil {
+		err = versions.RequireEnabled(required)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Encode(value), nil
+}
+
 // DecodeVersioned is Decode followed by GetRequiredVersion.
 func DecodeVersioned[T any](data []byte) (T, version.Number, error) {
 	value, err := Decode[T](data)

@@ -77,7 +77,12 @@ func Decode[T any](data []byte) (T, error) {
 
 // DecodeKnownFields ignores unknown fields. It is for hints that nodes of every version must be able
 // to read, and that decide nothing in a state machine.
-func DecodeKnownFields[T any](data []byte) (T, error) { return decodeWith[T](lenientDecoder, data) }
+func DecodeKnownFields[T any](data []byte) (T, error) {
+	if value, err := Decode[T](data); err == nil {
+		return value, nil
+	}
+	return decodeWith[T](lenientDecoder, data)
+}
 
 func decodeWith[T any](decoder cbor.DecMode, data []byte) (T, error) {
 	var value T

@@ -47,7 +47,7 @@ func NewOpener(key [32]byte, host ids.HostID) *Opener {
 
 // Open appends the plaintext of packet to dst. packet must not overlap the capacity of dst.
 func (o *Opener) Open(dst, packet []byte) (plaintext []byte, from ids.HostID, err error) {
-	if len(packet) < Overhead || packet[0] != version {
+	if len(packet) < Overhead || packet[0] != layoutVersion {
 		return nil, 0, ErrInvalid
 	}
 	prefix := [timestampOffset]byte(packet)

@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 const (
@@ -39,8 +40,10 @@ const (
 	// MaxClockSkew is the largest accepted difference between a timestamp and the local clock.
 	MaxClockSkew = time.Hour
 
-	version = 1
-	tagSize = 16
+	// layoutVersion is the cluster version that introduced the layout. A later layout may be sent only
+	// once its version is enabled.
+	layoutVersion = byte(version.V2)
+	tagSize       = 16
 
 	senderOffset    = 1
 	sessionOffset   = 9
@@ -107,7 +110,7 @@ func (s *Sealer) replaceSession(to ids.HostID, previous *sealSession, now int64)
 		})
 	}
 	session := &sealSession{creationTime: now}
-	session.prefix[0] = version
+	session.prefix[0] = layoutVersion
 	binary.BigEndian.PutUint64(session.prefix[senderOffset:], uint64(s.host))
 	binary.BigEndian.PutUint64(session.prefix[sessionOffset:], ids.New[uint64]())
 	session.aead = deriveCipher(s.key, session.prefix, to)

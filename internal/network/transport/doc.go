@@ -4,8 +4,8 @@
 //
 // Every TCP connection uses TLS 1.3 with certificates of the cluster's CA on both sides. The
 // certificate names the HostID, and the dialer checks it, so a new host at an old address never
-// receives traffic for its predecessor. ALPN carries the protocol version. The same listener serves
-// pki.JoinProtocol.
+// receives traffic for its predecessor. The dialer offers its cluster versions by ALPN, and the
+// listener refuses it unless the current one is among them. The same listener serves pki.JoinProtocol.
 //
 // A host dials one multiplexed connection per peer and class on first use, so a large disk write
 // never delays Raft. At most one dial per such connection is in flight. A connection closes after

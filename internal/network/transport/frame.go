@@ -12,7 +12,6 @@ const (
 	// MaxPayloadBytes limits an encoded request, an encoded response and a message.
 	MaxPayloadBytes = 16 << 20
 
-	peerProtocol    = "evac-peer/1"
 	maxNameBytes    = 255
 	frameHeaderSize = 14
 )

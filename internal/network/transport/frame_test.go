@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 )
 
@@ -33,7 +34,7 @@ func TestListenerRequiresClientCertificate(t *testing.T) {
 	defer server.Close()
 	for _, hasCertificate := range []bool{true, false} {
 		config := authority.GetNodeTLSConfig(2)
-		config.ServerName, config.NextProtos = pki.GetNodeName(1), []string{peerProtocol}
+		config.ServerName, config.NextProtos = pki.GetNodeName(1), listProtocols(version.Supported)
 		if !hasCertificate {
 			config.GetClientCertificate = nil
 		}

@@ -33,7 +33,7 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 		return nil, describeError(ErrUnreachable, to, err)
 	}
 	config := t.tlsConfig.Clone()
-	config.ServerName, config.NextProtos = pki.GetNodeName(to), []string{peerProtocol}
+	config.ServerName, config.NextProtos = pki.GetNodeName(to), listProtocols(t.config.Versions.GetSupportedRange())
 	conn := newSecureConn(socket, config, tls.Client)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -42,7 +42,7 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 	}
 	if err != nil {
 		conn.Close()
-		return nil, describeError(ErrUnreachable, to, err)
+		return nil, describeError(ErrUnreachable, to, t.explainHandshakeError(err))
 	}
 	return conn, nil
 }
@@ -92,7 +92,9 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveSocket(socket net.Conn, onHandshakeEnd func()) {
-	conn := newSecureConn(socket, t.tlsConfig, tls.Server)
+	config := t.tlsConfig.Clone()
+	config.NextProtos = t.listAcceptedProtocols()
+	conn := newSecureConn(socket, config, tls.Server)
 	from, hello, err := t.authenticatePeer(conn)
 	onHandshakeEnd()
 	if err == nil && from != 0 {
@@ -129,8 +131,8 @@ func (t *Transport) authenticatePeer(conn *secureConn) (ids.HostID, frame, error
 		conn.tls.Close()
 		return 0, frame{}, nil
 	}
-	if state.NegotiatedProtocol != peerProtocol {
-		return 0, frame{}, fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, peerProtocol)
+	if state.NegotiatedProtocol == "" {
+		return 0, frame{}, errors.New("the peer offered no ALPN protocol")
 	}
 	from, err := pki.GetPeerHost(state)
 	if err != nil {

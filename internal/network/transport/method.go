@@ -22,9 +22,13 @@ type callHandler func(ctx context.Context, from ids.HostID, request []byte) ([]b
 // Call runs the method on host to, at most once. It returns when the handler does, the connection
 // fails or ctx ends. In the last two cases the handler's context ends too.
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to ids.HostID, request Request) (Response, error) {
-	response, err := t.callPeer(ctx, to, m.Name, m.Class, wire.Encode(request))
+	var zero Response
+	payload, err := wire.EncodeVersioned(request, t.config.Versions)
 	if err != nil {
-		var zero Response
+		return zero, fmt.Errorf("request of %s: %w", m.Name, err)
+	}
+	response, err := t.callPeer(ctx, to, m.Name, m.Class, payload)
+	if err != nil {
 		return zero, err
 	}
 	return wire.Decode[Response](response)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/datagram"
 	"evac/internal/network/linksched"
@@ -48,6 +49,8 @@ type Config struct {
 	Authority *pki.Authority
 	// Scheduler defaults to an unpaced scheduler. The Transport does not close it.
 	Scheduler *linksched.Scheduler
+	// Versions defaults to a new tracker of version.Supported.
+	Versions *version.Tracker
 	// Resolve returns the address of a peer. It must not block. If it does not know the peer, the
 	// address that the peer announced last is used.
 	Resolve func(ids.HostID) (netip.AddrPort, bool)
@@ -108,6 +111,9 @@ func New(config Config) (*Transport, error) {
 	if config.Scheduler == nil {
 		config.Scheduler = linksched.New(0)
 	}
+	if config.Versions == nil {
+		config.Versions = version.NewTracker(version.Supported)
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -122,7 +128,6 @@ func New(config Config) (*Transport, error) {
 		connections:      map[connectionKey]*clientConnection{},
 		learnedAddresses: map[ids.HostID]netip.AddrPort{},
 	}
-	t.tlsConfig.NextProtos = []string{peerProtocol, pki.JoinProtocol}
 	if err := t.openSockets(); err != nil {
 		return nil, err
 	}

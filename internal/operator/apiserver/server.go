@@ -25,6 +25,7 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/vm/driver"
@@ -101,6 +102,7 @@ var errorCodes = []struct {
 	class error
 	code  connect.Code
 }{
+	{version.ErrNotEnabled, connect.CodeFailedPrecondition},
 	{vmrecord.ErrInvalidSpec, connect.CodeInvalidArgument},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},

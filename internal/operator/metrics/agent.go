@@ -134,6 +134,7 @@ func (a Agent) collectRaft(samples chan<- prometheus.Metric) {
 	stats := a.Host.Groups.GetStats()
 	sendGauge(samples, "evac_raft_replicas", "Raft replicas on this host.", stats.ReplicaCount)
 	sendGauge(samples, "evac_raft_leaders", "Raft groups that this host leads.", stats.LeaderCount)
+	sendGauge(samples, "evac_raft_halted_replicas", "Replicas that wait at an entry that this release cannot apply.", stats.HaltedCount)
 	sendCounter(samples, "evac_raft_messages_sent_total", "Messages between replicas.", stats.MessagesSent)
 	sendCounter(samples, "evac_raft_elections_total", "Elections that local replicas won.", stats.ElectionCount)
 	sendCounter(samples, "evac_raft_disabled_replicas_total", "Replicas that were disabled by a broken invariant.", stats.DisabledCount)

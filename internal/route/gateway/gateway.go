@@ -25,9 +25,11 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
@@ -41,8 +43,8 @@ const DefaultTUNName = "evac0"
 
 // Config configures Run.
 type Config struct {
-	Name string
-	// DataDirectory holds the member cache.
+	Name, Release string
+	// DataDirectory holds the member cache and the cluster version.
 	DataDirectory string
 	Address       netip.AddrPort
 	Seeds         []string
@@ -93,7 +95,7 @@ func Run(ctx context.Context, config Config) error {
 	scheduler := linksched.New(0)
 	defer scheduler.Close()
 	members, err := membership.Start(membership.Config{
-		Local: membership.Member{ID: host, Name: config.Name, Role: membership.RoleGateway, OnDemand: true, Address: config.Address},
+		Local: membership.Member{ID: host, Name: config.Name, Release: config.Release, Role: membership.RoleGateway, OnDemand: true, Address: config.Address},
 		Seeds: config.Seeds, Authority: config.Authority, DataDirectory: config.DataDirectory, Logger: logger,
 	})
 	if err != nil {
@@ -120,6 +122,10 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("start transport on %s: %w", config.Address, err)
 	}
 	defer peers.Close()
+	versions := clusterversion.Follower{Tracker: peers.GetVersions(), Members: members, FS: vfs.Default, DataDirectory: config.DataDirectory, Logger: logger}
+	if err := versions.RestoreVersion(); err != nil {
+		return err
+	}
 	members.ServeClaims(peers)
 	leases := routelease.StartClient(peers, members)
 	defer leases.Close()
@@ -144,6 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.Go(func() error { return versions.FollowVersion(workerCtx) })
 	workers.Go(func() error {
 		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
 	})

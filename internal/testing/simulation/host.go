@@ -18,8 +18,10 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/placement"
+	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
 	"evac/internal/vm/driver"
 )
 
@@ -199,21 +201,21 @@ func (h *Host) startProcessLocked() error {
 	c.Logf("start %s with ID %s", h.Name, id)
 	c.members.SetAlive(h.id, false)
 	h.id = id
+	member := membership.Member{
+		ID: id, Name: h.Name, Zone: h.Zone, Versions: version.Supported,
+		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
+	}
+	if c.options.ConfigureMember != nil {
+		c.options.ConfigureMember(&member)
+	}
 	link := linksched.New(c.options.LinkBytesPerSecond)
-	peers, err := c.network.NewPacedTransport(id, link)
+	peers, err := c.network.NewPacedTransport(id, link, func(config *transport.Config) { config.Versions = version.NewTracker(member.Versions) })
 	if err != nil {
 		return err
 	}
 	p := &process{host: h, cluster: c, id: id, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
 	p.ctx, p.crash = context.WithCancel(context.Background())
 	c.oracle.recordStart(h)
-	member := membership.Member{
-		ID: id, Name: h.Name, Zone: h.Zone,
-		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
-	}
-	if c.options.ConfigureMember != nil {
-		c.options.ConfigureMember(&member)
-	}
 	directory := c.members.Join(member)
 	config := agent.NodeConfig{
 		FS: errorfs.Wrap(h.fs, errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,

@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/supervisor"
+	"evac/internal/format/version"
 	"evac/internal/network/transport"
 	"evac/internal/route/routelease"
 )
@@ -29,7 +30,7 @@ func (c *Cluster) startGateway() *gateway {
 	id := ids.New[ids.HostID]()
 	peers, err := c.network.NewTransport(id)
 	c.RequireNoError(err)
-	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway})
+	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
 	return &gateway{id: id, client: routelease.StartClient(peers, directory)}
 }
 

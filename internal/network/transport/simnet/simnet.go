@@ -68,12 +68,12 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 func (n *Network) GetAuthority() *pki.Authority { return n.authority }
 
 // NewTransport starts an unpaced transport for host. A previous transport of host is crashed.
-func (n *Network) NewTransport(host ids.HostID) (*transport.Transport, error) {
-	return n.NewPacedTransport(host, linksched.New(0))
+func (n *Network) NewTransport(host ids.HostID, configure ...func(*transport.Config)) (*transport.Transport, error) {
+	return n.NewPacedTransport(host, linksched.New(0), configure...)
 }
 
 // NewPacedTransport is NewTransport with a scheduler, which the caller closes.
-func (n *Network) NewPacedTransport(host ids.HostID, scheduler *linksched.Scheduler) (*transport.Transport, error) {
+func (n *Network) NewPacedTransport(host ids.HostID, scheduler *linksched.Scheduler, configure ...func(*transport.Config)) (*transport.Transport, error) {
 	n.Crash(host)
 	n.mu.Lock()
 	address, ok := n.addresses[host]
@@ -85,9 +85,13 @@ func (n *Network) NewPacedTransport(host ids.HostID, scheduler *linksched.Schedu
 	e := &endpoint{network: n, host: host, address: address, connections: map[*connection]struct{}{}}
 	n.endpoints[address] = e
 	n.mu.Unlock()
-	t, err := transport.New(transport.Config{
+	config := transport.Config{
 		Host: host, Address: address, Network: e, Authority: n.authority, Scheduler: scheduler, Resolve: n.Resolve,
-	})
+	}
+	for _, changeConfig := range configure {
+		changeConfig(&config)
+	}
+	t, err := transport.New(config)
 	if err != nil {
 		return nil, err
 	}
