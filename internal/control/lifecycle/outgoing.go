@@ -1,0 +1,202 @@
+package lifecycle
+
+import (
+	"fmt"
+	"time"
+)
+
+// A pre-copy that ended more than maxPrecopyAge ago is continued before the pause, because the guest
+// has written more pages since. A group that is always that slow gets maxPrecopyCount attempts.
+const (
+	maxPrecopyAge   = 20 * time.Millisecond
+	maxPrecopyCount = 3
+)
+
+// outgoingOperations omits the steps that only wait.
+var outgoingOperations = map[OutgoingStep]operation{
+	OutgoingPreparing:     {PrepareTarget, TargetPrepared},
+	OutgoingPrecopy:       {RunPrecopy, PrecopyEnded},
+	OutgoingFindingLeader: {FindLeader, LeaderFound},
+	OutgoingWithdrawing:   {Withdraw, Withdrawn},
+	OutgoingPausing:       {PauseGuest, GuestPaused},
+	OutgoingHandingOver:   {SendHandoff, HandoffSent},
+	OutgoingAborting:      {ProposeAbort, AbortDecided},
+	OutgoingResuming:      {ResumeSource, SourceResumed},
+	OutgoingPostcopy:      {ServePages, PagesServed},
+	OutgoingForwarding:    {FinishForwarding, PacketsForwarded},
+}
+
+func (t *transition) enterOutgoingStep(step OutgoingStep) {
+	t.Guest, t.Outgoing.Step = step.getGuestState(), step
+	t.Outgoing.timers.restartForStep(step)
+	if next, ok := outgoingOperations[step]; ok {
+		t.addEffect(next.effect, nil)
+	}
+}
+
+func (t *transition) applyOutgoingEvent() {
+	outgoing, event := &t.Outgoing, t.event
+	if event.Kind == MigrationRequested && t.IsMovable() {
+		*outgoing = Outgoing{Epoch: event.Epoch, IsQueued: event.IsQueued, timers: newTimers(event.FailureCount)}
+		t.enterOutgoingStep(OutgoingPreparing)
+		return
+	}
+	if outgoing.Step == "" || event.Epoch != outgoing.Epoch {
+		return
+	}
+	switch event.Kind {
+	case Dequeued:
+		if outgoing.IsQueued = false; outgoing.Step == OutgoingQueued {
+			t.enterOutgoingStep(OutgoingPrecopy)
+		}
+	case Canceled:
+		t.cancelOutgoing(event.Err)
+	case CommitReported:
+		t.acceptCommitReport()
+	case Tick:
+		t.applyTick()
+	case PathAnswered:
+		outgoing.timers.recordAnswer()
+	case outgoingOperations[outgoing.Step].result:
+		t.finishOutgoingStep()
+	}
+}
+
+// isAbortable reports whether a failure in the current step leads to an abort.
+func (o *Outgoing) isAbortable() bool {
+	return !o.IsCommitted && o.Step != OutgoingWithdrawing && o.Step != OutgoingAborting && o.Step != OutgoingResuming
+}
+
+// recordFailure keeps the first failure.
+func (t *transition) recordFailure(reason error) {
+	if t.Outgoing.Failure == nil && reason != nil {
+		t.Outgoing.Failure = reason
+		t.addEffect(CancelOutgoing, reason)
+	}
+}
+
+// cancelOutgoing starts the abort now, or when the current operation has returned.
+func (t *transition) cancelOutgoing(reason error) {
+	if !t.Outgoing.isAbortable() {
+		return
+	}
+	t.recordFailure(reason)
+	if _, hasOperation := outgoingOperations[t.Outgoing.Step]; !hasOperation {
+		t.startAbort()
+	}
+}
+
+func (t *transition) startAbort() {
+	if t.Guest == GuestParked {
+		t.enterOutgoingStep(OutgoingAborting)
+	} else {
+		t.enterOutgoingStep(OutgoingWithdrawing)
+	}
+}
+
+// acceptCommitReport ignores a report during OutgoingAborting, whose proposal finds the commit too.
+func (t *transition) acceptCommitReport() {
+	switch outgoing := &t.Outgoing; {
+	case outgoing.Step == OutgoingAwaitingCommit:
+		t.startDeparture()
+	case outgoing.Step == OutgoingHandingOver && !outgoing.IsCommitted:
+		outgoing.IsCommitted = true
+		t.addEffect(CancelOutgoing, ErrMigrated)
+	}
+}
+
+func (t *transition) finishOutgoingStep() {
+	outgoing, event := &t.Outgoing, t.event
+	if event.Kind == HandoffSent {
+		outgoing.IsPostcopy = event.IsPostcopy
+	}
+	if outgoing.isAbortable() {
+		if t.recordFailure(event.Err); outgoing.Failure != nil {
+			t.startAbort()
+		} else {
+			t.advanceTowardCommit()
+		}
+		return
+	}
+	switch step := outgoing.Step; {
+	case step == OutgoingWithdrawing:
+		t.finishAbort()
+	case step == OutgoingHandingOver, step == OutgoingAborting && event.IsCommitted:
+		t.startDeparture()
+	case event.Err != nil:
+		t.endInstance(event.Err)
+	case t.Guest == GuestParked && t.IsSuperseded:
+		t.endInstance(ErrSuperseded)
+	case step == OutgoingAborting:
+		t.enterOutgoingStep(OutgoingResuming)
+	case step == OutgoingResuming:
+		t.finishAbort()
+	case step == OutgoingPostcopy:
+		t.enterOutgoingStep(OutgoingForwarding)
+	case step == OutgoingForwarding:
+		t.Outgoing = Outgoing{}
+		t.addEffect(ReportOutcome, nil)
+		t.endInstance(ErrMigrated)
+	}
+}
+
+func (t *transition) advanceTowardCommit() {
+	switch outgoing := &t.Outgoing; outgoing.Step {
+	case OutgoingPreparing:
+		if outgoing.IsQueued {
+			t.enterOutgoingStep(OutgoingQueued)
+		} else {
+			t.enterOutgoingStep(OutgoingPrecopy)
+		}
+	case OutgoingPrecopy:
+		outgoing.precopyCount, outgoing.precopyEndTime = outgoing.precopyCount+1, t.event.Time
+		if t.Incoming.Step != "" {
+			t.enterOutgoingStep(OutgoingAwaitingArrival)
+		} else {
+			t.startFindingLeader()
+		}
+	case OutgoingFindingLeader:
+		t.pauseOrContinuePrecopy()
+	case OutgoingPausing:
+		outgoing.timers.deviceStateTime = t.event.TransferTime
+		t.enterOutgoingStep(OutgoingHandingOver)
+	case OutgoingHandingOver:
+		t.enterOutgoingStep(OutgoingAwaitingCommit)
+	}
+}
+
+func (t *transition) startFindingLeader() {
+	t.Outgoing.leaderStartTime = t.event.Time
+	t.enterOutgoingStep(OutgoingFindingLeader)
+}
+
+func (t *transition) pauseOrContinuePrecopy() {
+	outgoing, now := &t.Outgoing, t.event.Time
+	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount == maxPrecopyCount {
+		t.enterOutgoingStep(OutgoingPausing)
+		return
+	}
+	// The pause would take that slow round trip to the VM's group several times.
+	if now.Sub(outgoing.leaderStartTime) >= maxPrecopyAge && !outgoing.isPreempting {
+		outgoing.isPreempting = true
+		t.addEffect(PreemptLinks, nil)
+	}
+	t.enterOutgoingStep(OutgoingPrecopy)
+}
+
+func (t *transition) startDeparture() {
+	t.Outgoing.IsCommitted = true
+	t.addEffect(StartForwarding, nil)
+	if t.Outgoing.IsPostcopy {
+		t.enterOutgoingStep(OutgoingPostcopy)
+	} else {
+		t.enterOutgoingStep(OutgoingForwarding)
+	}
+}
+
+func (t *transition) finishAbort() {
+	reason := t.Outgoing.Failure
+	t.Guest, t.Outgoing = GuestRunning, Outgoing{}
+	t.addEffect(AbandonTarget, reason)
+	t.addEffect(ReportOutcome, fmt.Errorf("%w: %w", ErrAborted, reason))
+}
