@@ -99,9 +99,10 @@ func (s *Sender) ResolveDelegated(pages []uint32, isInstalled bool) {
 			s.pages.bulk.pages.Add(page)
 		}
 	}
-	s.progress.LastProgress = time.Now()
 	s.updateReclaimingLocked()
-	if !isInstalled {
+	if isInstalled {
+		s.progress.LastProgress = time.Now()
+	} else {
 		s.wakeSessionLocked()
 	}
 	if s.pages.delegated.GetCount() == 0 {

@@ -16,7 +16,7 @@
 // the required pages, so those never wait behind bulk data. Acknowledgements, page faults and
 // their replies use the control stream. Any error, or a silent control stream, ends the session,
 // and the source opens the next one. The bytes of all streams are counted under ClassMigration.
-// protocol.go has the message formats.
+// A session can run through a third host (path.go). protocol.go has the message formats.
 //
 // # Invariants
 //
@@ -125,6 +125,8 @@ func NewEngine(config Config) *Engine {
 		e.logger = slog.New(slog.DiscardHandler)
 	}
 	e.transport.HandleStream(streamName, e.handleStream)
+	e.transport.HandleStream(relayStreamName, e.handleRelay)
+	e.transport.HandleStream(probeStreamName, handleProbe)
 	return e
 }
 

@@ -47,6 +47,8 @@ const (
 	messageFault     // uint32 page, uint32 thread.
 	messageHeartbeat // Empty.
 	messageComplete  // Empty: no page is missing.
+	// From the source to a relay.
+	messageRelay // CBOR relayRequest.
 )
 
 type hello struct {

@@ -61,7 +61,6 @@ type Progress struct {
 type Sender struct {
 	engine  *Engine
 	key     Key
-	target  ids.HostID
 	region  *memory.Region
 	tracker *memory.Tracker
 	logger  *slog.Logger
@@ -81,6 +80,9 @@ type Sender struct {
 	mu         sync.Mutex
 	options    SenderOptions
 	receiverID uint64
+	path       Path
+	// cancelSession ends the latest session, also while it is being opened.
+	cancelSession context.CancelFunc
 	// session is nil while the sender is not connected.
 	session           *sendSession
 	pages             pageSets
@@ -108,19 +110,20 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 	}
 	pageCount := region.GetPageCount()
 	s := &Sender{
-		engine:   e,
-		key:      key,
-		target:   target,
-		region:   region,
-		tracker:  region.NewTracker(),
-		logger:   e.logger.With("vm", key.VM, "epoch", key.Epoch, "target", target),
-		id:       ids.New[uint64](),
-		stopped:  make(chan struct{}),
-		changed:  make(chan struct{}, 1),
-		precopy:  precopyState{dirty: memory.NewBitmap(pageCount), recent: memory.NewBitmap(pageCount)},
-		options:  options,
-		pages:    newPageSets(pageCount),
-		progress: Progress{LastProgress: time.Now()},
+		engine:        e,
+		key:           key,
+		path:          Path{Target: target},
+		cancelSession: func() {},
+		region:        region,
+		tracker:       region.NewTracker(),
+		logger:        e.logger.With("vm", key.VM, "epoch", key.Epoch, "target", target),
+		id:            ids.New[uint64](),
+		stopped:       make(chan struct{}),
+		changed:       make(chan struct{}, 1),
+		precopy:       precopyState{dirty: memory.NewBitmap(pageCount), recent: memory.NewBitmap(pageCount)},
+		options:       options,
+		pages:         newPageSets(pageCount),
+		progress:      Progress{LastProgress: time.Now()},
 	}
 	if options.DelegatedPages != nil {
 		// Earlier writes must not count as invalidations. Precopy reports a failed scan.
@@ -264,6 +267,9 @@ func (s *Sender) SetStrategy(strategy Strategy) {
 func (s *Sender) SetRank(rank int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.options.Rank == rank {
+		return
+	}
 	s.options.Rank = rank
 	if s.session != nil {
 		s.session.setRank(s.getRankLocked())

@@ -87,7 +87,12 @@ func (s *Sender) runSessions() {
 }
 
 func (s *Sender) runSession(generation uint64) error {
-	session, targetMissing, err := s.openSession(generation)
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.mu.Lock()
+	s.cancelSession = cancel
+	s.mu.Unlock()
+	session, targetMissing, err := s.openSession(ctx, generation)
 	if err != nil {
 		return err
 	}
@@ -108,7 +113,7 @@ func (s *Sender) runSession(generation uint64) error {
 	s.mu.Unlock()
 	workqueue.Notify(s.changed)
 
-	group, ctx := errgroup.WithContext(s.ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.readControl(session) })
 	group.Go(func() error { return s.writeControl(ctx, session) })
 	for index, flow := range session.flows[controlIndex+1:] {
@@ -143,13 +148,13 @@ func (session *sendSession) closeStreams() {
 
 // openSession opens all streams concurrently. targetMissing is nil unless the target has the
 // handoff.
-func (s *Sender) openSession(generation uint64) (session *sendSession, targetMissing *memory.Bitmap, err error) {
+func (s *Sender) openSession(ctx context.Context, generation uint64) (session *sendSession, targetMissing *memory.Bitmap, err error) {
 	options, linkRate := s.engine.options, s.engine.getLinkRate()
 	session = &sendSession{tuning: computeTuning(linkRate, 0, options.FlowCount)}
 	if !options.DisableFaultFairness {
 		session.faults.shared = &s.engine.faultBudget
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	streamCount := 1 + session.tuning.bulkFlowCount + session.tuning.urgentFlowCount
@@ -182,11 +187,10 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	if flow.isBulk || index != controlIndex && s.engine.options.DisableUrgentClass {
 		class = linksched.ClassMigration
 	}
-	stream, err := s.engine.transport.OpenStream(ctx, s.target, streamName, class)
+	stream, err := s.engine.openStream(ctx, s.GetPath(), class, false)
 	if err != nil {
 		return welcome{}, 0, err
 	}
-	stream.SetAccountingClass(linksched.ClassMigration)
 	flow.stream, flow.reader = stream, messageReader{reader: stream}
 	stopClose := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	defer stopClose()

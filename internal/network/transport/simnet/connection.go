@@ -118,7 +118,7 @@ func (c *connection) updateLocked() {
 	if _, isOpen := n.connections[c]; !isOpen {
 		return
 	}
-	if !n.canExchangeLocked(c.endpoint, c.peer.endpoint) {
+	if !n.canExchangeLocked(c.endpoint, c.peer.endpoint) || c.isBlockedBySizeLocked() {
 		timeout := keepAliveTimeout
 		if len(c.outbound) > 0 {
 			timeout = unacknowledgedTimeout
@@ -132,7 +132,7 @@ func (c *connection) updateLocked() {
 	} else if c.stopFailureTimerLocked(); c.peer.err != nil {
 		c.failLocked(syscall.ECONNRESET)
 	}
-	for len(c.outbound) > 0 && !now.Before(c.outbound[0].arrivalTime) && n.canDeliverLocked(c.endpoint, c.peer.endpoint) {
+	for len(c.outbound) > 0 && !now.Before(c.outbound[0].arrivalTime) && n.canDeliverLocked(c.endpoint, c.peer.endpoint) && !c.isBlockedBySizeLocked() {
 		data := c.outbound[0].data
 		c.outbound[0], c.outbound = segment{}, c.outbound[1:]
 		if data == nil {
@@ -143,6 +143,10 @@ func (c *connection) updateLocked() {
 		}
 		c.peer.changed.Broadcast()
 	}
+}
+
+func (c *connection) isBlockedBySizeLocked() bool {
+	return len(c.outbound) > 0 && c.endpoint.network.exceedsSizeLimitLocked(c.endpoint, c.peer.endpoint, c.outbound[0].data)
 }
 
 func (c *connection) stopFailureTimerLocked() {

@@ -141,7 +141,7 @@ func (p *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	n := p.endpoint.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) {
+	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) && !n.exceedsSizeLimitLocked(p.endpoint, target, data) {
 		sent := packet{p.endpoint.address, bytes.Clone(data)}
 		n.scheduleAction(n.drawLatencyLocked(), func() {
 			if !target.crashed && target.packetConn != nil && len(target.packetConn.packets) < socketQueueLength {

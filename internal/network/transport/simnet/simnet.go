@@ -37,9 +37,11 @@ type Network struct {
 	addresses              map[ids.HostID]netip.AddrPort
 	endpoints              map[netip.AddrPort]*endpoint
 	blocked                map[[2]ids.HostID]bool
-	isolated               map[ids.HostID]bool
-	connections            map[*connection]struct{}
-	transports             []*transport.Transport
+	// sizeLimits holds the limits of SetSizeLimit.
+	sizeLimits  map[[2]ids.HostID]int
+	isolated    map[ids.HostID]bool
+	connections map[*connection]struct{}
+	transports  []*transport.Transport
 }
 
 // New returns a network whose one-way latency is between 100 and 500 microseconds.
@@ -59,6 +61,7 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		addresses:   map[ids.HostID]netip.AddrPort{},
 		endpoints:   map[netip.AddrPort]*endpoint{},
 		blocked:     map[[2]ids.HostID]bool{},
+		sizeLimits:  map[[2]ids.HostID]int{},
 		isolated:    map[ids.HostID]bool{},
 		connections: map[*connection]struct{}{},
 	}
@@ -125,13 +128,25 @@ func (n *Network) SetBlocked(from, to ids.HostID, blocked bool) {
 	n.changeTopology(func() { n.blocked[[2]ids.HostID{from, to}] = blocked })
 }
 
+// SetSizeLimit makes one direction drop each datagram and each write of more than limitBytes, as a path
+// with a wrong MTU does. Such a write blocks its connection.
+func (n *Network) SetSizeLimit(from, to ids.HostID, limitBytes int) {
+	n.changeTopology(func() { n.sizeLimits[[2]ids.HostID{from, to}] = limitBytes })
+}
+
+func (n *Network) exceedsSizeLimitLocked(from, to *endpoint, data []byte) bool {
+	limitBytes, ok := n.sizeLimits[[2]ids.HostID{from.host, to.host}]
+	return ok && len(data) > limitBytes
+}
+
 // Isolate blocks all packets from and to host until Heal.
 func (n *Network) Isolate(host ids.HostID) { n.changeTopology(func() { n.isolated[host] = true }) }
 
-// Heal undoes SetBlocked and Isolate. Crashed transports stay crashed.
+// Heal undoes SetBlocked, SetSizeLimit and Isolate. Crashed transports stay crashed.
 func (n *Network) Heal() {
 	n.changeTopology(func() {
 		clear(n.blocked)
+		clear(n.sizeLimits)
 		clear(n.isolated)
 	})
 }
