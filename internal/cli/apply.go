@@ -183,7 +183,7 @@ func (s *session) applyChange(ctx context.Context, change manifest.Change) (err 
 	switch {
 	case err != nil:
 	case change.Action == manifest.ActionStop:
-		_, err = s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
+		_, err = s.stopAndWarn(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 	case change.Action == manifest.ActionStart:
 		_, err = s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID})
 	}

@@ -66,6 +66,9 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
 	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")
 	addProblem(int32(len(status.DegradedGroups))+status.DegradedCatalogShardCount, "groups short of voters: %d; they are repaired while they have a majority")
+	if groups := status.ColocatedAntiAffinityGroups; len(groups) > 0 {
+		problems = append(problems, fmt.Sprintf("anti-affinity groups with two VMs on one host: %s; they are separated as soon as another host has room", formatCountedNames(groups)))
+	}
 	// The counts above are relative to what these hosts allow.
 	if readyCount := status.HostCounts["ready"]; readyCount < placement.DiskReplicaCount {
 		problems = append(problems, fmt.Sprintf("ready hosts: %d, but the copies of a disk need %d; add or uncordon hosts", readyCount, placement.DiskReplicaCount))

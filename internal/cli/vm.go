@@ -222,17 +222,6 @@ func newVMUpdateCommand() *cobra.Command {
 	})
 }
 
-func newVMStopCommand() *cobra.Command {
-	return newSingleVMCommand(&cobra.Command{Use: "stop NAME", Short: "Power a VM off; it loses its memory and keeps its disk and address"},
-		func(ctx context.Context, s *session, name string) error {
-			response, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name})
-			if err != nil {
-				return err
-			}
-			return s.printVMs(response, response.Vm)
-		})
-}
-
 func newVMStartCommand() *cobra.Command {
 	return newSingleVMCommand(&cobra.Command{Use: "start NAME", Short: "Boot a stopped VM"},
 		func(ctx context.Context, s *session, name string) error {

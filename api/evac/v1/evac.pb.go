@@ -2088,12 +2088,16 @@ func (x *StartVMResponse) GetVm() *VM {
 }
 
 type StopVMRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	VmId          string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Kills the guest at once, also during an earlier stop. It loses what it has not written to its disk.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// How long the guest gets to shut down before it is killed: 25 s by default, and at most 1 h.
+	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
+	VmId            string               `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision        uint64               `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StopVMRequest) Reset() {
@@ -2133,6 +2137,20 @@ func (x *StopVMRequest) GetName() string {
 	return ""
 }
 
+func (x *StopVMRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *StopVMRequest) GetShutdownTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ShutdownTimeout
+	}
+	return nil
+}
+
 func (x *StopVMRequest) GetVmId() string {
 	if x != nil {
 		return x.VmId
@@ -2148,10 +2166,12 @@ func (x *StopVMRequest) GetRevision() uint64 {
 }
 
 type StopVMResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// The guest was killed because it had not shut down within the timeout.
+	ShutdownTimedOut bool `protobuf:"varint,2,opt,name=shutdown_timed_out,json=shutdownTimedOut,proto3" json:"shutdown_timed_out,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StopVMResponse) Reset() {
@@ -2189,6 +2209,13 @@ func (x *StopVMResponse) GetVm() *VM {
 		return x.Vm
 	}
 	return nil
+}
+
+func (x *StopVMResponse) GetShutdownTimedOut() bool {
+	if x != nil {
+		return x.ShutdownTimedOut
+	}
+	return false
 }
 
 type MigrateVMRequest struct {
@@ -3947,8 +3974,10 @@ type GetStatusResponse struct {
 	CatalogShardCount          int32 `protobuf:"varint,13,opt,name=catalog_shard_count,json=catalogShardCount,proto3" json:"catalog_shard_count,omitempty"`
 	// Catalog shards with fewer voters on usable hosts than the fleet allows.
 	DegradedCatalogShardCount int32 `protobuf:"varint,14,opt,name=degraded_catalog_shard_count,json=degradedCatalogShardCount,proto3" json:"degraded_catalog_shard_count,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Anti-affinity groups that have two VMs on one host.
+	ColocatedAntiAffinityGroups []string `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -4077,6 +4106,13 @@ func (x *GetStatusResponse) GetDegradedCatalogShardCount() int32 {
 		return x.DegradedCatalogShardCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetColocatedAntiAffinityGroups() []string {
+	if x != nil {
+		return x.ColocatedAntiAffinityGroups
+	}
+	return nil
 }
 
 type ListEventsRequest struct {
@@ -4466,13 +4502,16 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\".\n" +
 	"\x0fStartVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"T\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xb0\x01\n" +
 	"\rStopVMRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12D\n" +
+	"\x10shutdown_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"-\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"[\n" +
 	"\x0eStopVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"r\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12,\n" +
+	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\"r\n" +
 	"\x10MigrateVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtarget_host\x18\x02 \x01(\tR\n" +
@@ -4580,7 +4619,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\v_group_size\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xb2\x06\n" +
+	"\x10GetStatusRequest\"\xf7\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -4599,7 +4638,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14spot_only_disk_count\x18\v \x01(\x05R\x11spotOnlyDiskCount\x12A\n" +
 	"\x1davailable_catalog_shard_count\x18\f \x01(\x05R\x1aavailableCatalogShardCount\x12.\n" +
 	"\x13catalog_shard_count\x18\r \x01(\x05R\x11catalogShardCount\x12?\n" +
-	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x1a=\n" +
+	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12C\n" +
+	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x1a=\n" +
 	"\x0fHostCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a;\n" +
@@ -4801,84 +4841,85 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	4,  // 25: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 26: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 27: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	5,  // 28: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	5,  // 29: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	73, // 30: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	73, // 31: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	8,  // 32: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	8,  // 33: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	10, // 34: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	73, // 35: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	8,  // 36: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	8,  // 37: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	8,  // 38: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	73, // 39: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	55, // 40: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	73, // 41: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	73, // 42: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	56, // 43: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	56, // 44: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	70, // 45: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	71, // 46: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	12, // 47: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	73, // 48: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	13, // 49: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	15, // 50: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	17, // 51: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	19, // 52: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	21, // 53: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	23, // 54: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	25, // 55: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	27, // 56: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	29, // 57: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	31, // 58: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	33, // 59: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	35, // 60: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	37, // 61: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	39, // 62: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	41, // 63: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	43, // 64: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	45, // 65: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	47, // 66: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	49, // 67: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	51, // 68: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	53, // 69: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	61, // 70: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	57, // 71: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	59, // 72: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	63, // 73: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	65, // 74: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	14, // 75: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	16, // 76: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	18, // 77: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	20, // 78: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	22, // 79: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	24, // 80: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	26, // 81: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	28, // 82: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	30, // 83: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	32, // 84: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	34, // 85: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	36, // 86: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	38, // 87: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	40, // 88: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	42, // 89: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	44, // 90: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	46, // 91: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	48, // 92: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	50, // 93: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	52, // 94: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	54, // 95: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	62, // 96: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	58, // 97: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	60, // 98: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	64, // 99: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	66, // 100: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	75, // [75:101] is the sub-list for method output_type
-	49, // [49:75] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	73, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	5,  // 29: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	5,  // 30: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	73, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	73, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	8,  // 33: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	8,  // 34: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	10, // 35: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	73, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	8,  // 37: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	8,  // 38: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	8,  // 39: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	73, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	55, // 41: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	73, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	73, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	56, // 44: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	56, // 45: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	70, // 46: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	71, // 47: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	12, // 48: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	73, // 49: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	13, // 50: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	15, // 51: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	17, // 52: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	19, // 53: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	21, // 54: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	23, // 55: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	25, // 56: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	27, // 57: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	29, // 58: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	31, // 59: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	33, // 60: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	35, // 61: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	37, // 62: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	39, // 63: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	41, // 64: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	43, // 65: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	45, // 66: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	47, // 67: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	49, // 68: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	51, // 69: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	53, // 70: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	61, // 71: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	57, // 72: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	59, // 73: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	63, // 74: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	65, // 75: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	14, // 76: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	16, // 77: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	18, // 78: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	20, // 79: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	22, // 80: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	24, // 81: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	26, // 82: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	28, // 83: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	30, // 84: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	32, // 85: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	34, // 86: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	36, // 87: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	38, // 88: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	40, // 89: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	42, // 90: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	44, // 91: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	46, // 92: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	48, // 93: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	50, // 94: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	52, // 95: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	54, // 96: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	62, // 97: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	58, // 98: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	60, // 99: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	64, // 100: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	66, // 101: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	76, // [76:102] is the sub-list for method output_type
+	50, // [50:76] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

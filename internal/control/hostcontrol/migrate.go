@@ -42,6 +42,7 @@ func (c *Controller) handleMigrate(ctx context.Context, _ ids.HostID, request Mi
 	demand := supervisor.GetDemand(record, c.GetState().IsLeaving())
 	var target vmrecord.Owner
 	if request.Target != 0 {
+		demand.AllowsColocation = demand.Displaced
 		target, err = c.Placer.ReserveMemoryOn(ctx, request.Target, demand)
 	} else {
 		target, err = c.Placer.ReserveMemory(ctx, demand, record.Owner.Host)

@@ -100,19 +100,21 @@ func (p *Provisioner) purgeGroups(ctx context.Context, groups []ids.GroupID, hos
 // SetIntent returns the record with the new intent. A VM that has lost every voter, and so cannot be
 // recovered, can still be deleted: its groups are purged, and the result is ErrGroupNotFound.
 func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecord.Intent) (vmrecord.Record, error) {
-	return p.SetIntentIf(ctx, vm, intent, func(vmrecord.Record) error { return nil })
+	return p.SetIntentIf(ctx, vm, intent, 0, func(vmrecord.Record) error { return nil })
 }
 
 // Precondition returns an error unless a change may be applied to the record.
 type Precondition func(vmrecord.Record) error
 
 // SetIntentIf is SetIntent for a record that precondition accepts or that has the intent already.
-func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrecord.Intent, precondition Precondition) (vmrecord.Record, error) {
+func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
 	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
 		if record.Intent != intent {
 			err = precondition(record)
 		}
-		return vmrecord.SetIntent(record.Revision, intent), err
+		command = vmrecord.SetIntent(record.Revision, intent)
+		command.ShutdownTimeout = shutdownTimeout
+		return command, err
 	}
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
@@ -161,7 +163,7 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 
 // DeleteVM deletes a VM whose record precondition accepts, and returns when its name is free.
 func (p *Provisioner) DeleteVM(ctx context.Context, name string, vm ids.VMID, precondition Precondition) error {
-	_, err := p.SetIntentIf(ctx, vm, vmrecord.IntentDeleted, precondition)
+	_, err := p.SetIntentIf(ctx, vm, vmrecord.IntentDeleted, 0, precondition)
 	if errors.Is(err, multiraft.ErrGroupNotFound) {
 		err = p.DestroyVM(ctx, name, vm)
 	}

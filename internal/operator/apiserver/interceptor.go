@@ -21,7 +21,8 @@ type interceptor struct {
 
 func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
+		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceStopVMProcedure &&
+			procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 			defer cancel()

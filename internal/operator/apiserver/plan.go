@@ -79,7 +79,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		status := report.status
 		if report.member.Role == membership.RoleAgent && report.isReachable && !isSelected[report.member.ID] && !status.Revoked && !status.Draining {
 			isSurvivor[report.member.ID] = true
-			if !status.Cordoned {
+			if status.Load.Memory.ClosedReason == "" {
 				freeBytes = append(freeBytes, status.Load.Memory.GetAvailableBytes(true))
 			}
 		}

@@ -33,7 +33,7 @@ import (
 
 const (
 	maxRequestBytes = 1 << 20
-	// requestTimeout bounds every call but those that wait for a migration or a recovery.
+	// requestTimeout bounds every call but those that wait for a migration, a shutdown or a recovery.
 	requestTimeout = 30 * time.Second
 	// readTimeout bounds a read of one group.
 	readTimeout = 5 * time.Second

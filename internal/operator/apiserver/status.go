@@ -82,6 +82,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 	}
 	slices.Sort(status.DegradedDisks)
 	slices.Sort(status.DegradedGroups)
+	status.ColocatedAntiAffinityGroups = listColocatedGroups(shards[:])
 	return status, nil
 }
 

@@ -224,14 +224,14 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 }
 
 // changeIntent returns when isSettled accepts the VM's record or the intent has changed again.
-func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
+func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, shutdownTimeout time.Duration, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
 	name := request.GetName()
 	entry, err := s.findTargetVM(ctx, name, request.GetVmId())
 	if err != nil {
 		return nil, err
 	}
 	vm := entry.Record.ID
-	entry.Record, err = s.Provisioner.SetIntentIf(ctx, vm, intent, requireRevision(ctx, request.GetRevision()))
+	entry.Record, err = s.Provisioner.SetIntentIf(ctx, vm, intent, shutdownTimeout, requireRevision(ctx, request.GetRevision()))
 	for err == nil && entry.Record.Intent == intent && !isSettled(entry.Record) {
 		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
 			entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
@@ -247,16 +247,10 @@ func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, i
 
 // StartVM implements the API call of the same name.
 func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, func(record vmrecord.Record) bool {
+	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, 0, func(record vmrecord.Record) bool {
 		return record.Booted || record.WaitReason != "" || record.FailureCount > 0
 	})
 	return &evacv1.StartVMResponse{Vm: vm}, err
-}
-
-// StopVM implements the API call of the same name.
-func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request, vmrecord.IntentStopped, func(record vmrecord.Record) bool { return !record.HasOwner() })
-	return &evacv1.StopVMResponse{Vm: vm}, err
 }
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.

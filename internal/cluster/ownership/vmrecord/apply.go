@@ -1,6 +1,7 @@
 package vmrecord
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -133,7 +134,8 @@ func (r *Record) removeOwner(command Command) error {
 	default:
 		r.FailureCount = 0
 	}
-	previousHost, wasBooted := r.Owner.Name, r.Booted
+	r.recordShutdown(command)
+	previousHost, wasBooted := cmp.Or(command.FailedHost, r.Owner.Name), r.Booted
 	r.Unfenced = r.Unfenced || command.Operation == operationEvict
 	r.Booted, r.StandbyHolder = false, 0
 	r.startEpoch(r.LastEpoch+1, Owner{})
@@ -144,6 +146,8 @@ func (r *Record) removeOwner(command Command) error {
 	switch {
 	case command.Cause != "":
 		r.appendEvent(command.Time, Event{Type: EventEvicted, Cause: command.Cause, PreviousHost: previousHost, Message: command.Message})
+	case command.Shutdown != 0:
+		r.appendEvent(command.Time, Event{Type: EventStopped, PreviousHost: previousHost, Message: command.Message})
 	case wasBooted:
 		r.appendEvent(command.Time, Event{Type: EventStopped, PreviousHost: previousHost})
 	}
@@ -218,7 +222,7 @@ func (r *Record) reportWait(command Command) error {
 
 func (r *Record) setIntent(command Command) error {
 	if r.Intent == command.Intent {
-		return errNoChange
+		return r.shortenShutdown(command)
 	}
 	if r.Intent == IntentDeleted {
 		return r.newConflict("it is being deleted")
@@ -229,7 +233,7 @@ func (r *Record) setIntent(command Command) error {
 	if r.Revision != command.Revision {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
-	r.Intent, r.WaitReason, r.FailureCount = command.Intent, "", 0
+	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
 	if r.Intent == IntentDeleted {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})
 	}

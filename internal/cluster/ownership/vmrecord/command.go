@@ -72,6 +72,11 @@ type Command struct {
 	Intent         Intent        `cbor:"12,keyasint,omitempty" v1:"Intent"`
 	Spec           *Spec         `cbor:"13,keyasint,omitempty" v1:"Spec"`
 	FenceAge       time.Duration `cbor:"14,keyasint,omitempty" v1:"FenceAge"`
+	// ShutdownTimeout belongs to a SetIntent with IntentStopped, and Shutdown to a Release.
+	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`
+	Shutdown        Shutdown      `cbor:"61,keyasint,omitempty"`
+	// FailedHost is the host that the Cause of a Release happened to, if that is not the owner.
+	FailedHost string `cbor:"62,keyasint,omitempty"`
 	// IsCounted makes a command that has an effect increment Record.ChangeCount.
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`

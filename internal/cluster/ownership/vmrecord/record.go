@@ -88,6 +88,11 @@ type Record struct {
 	// WaitReason says why a VM that should run has no owner.
 	WaitReason string `cbor:"21,keyasint,omitempty" v1:"WaitReason"`
 
+	// ShutdownTimeout is how long the guest gets to shut down under IntentStopped. Zero kills it at once.
+	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`
+	// LastShutdown is how the guest of the previous owner ended.
+	LastShutdown Shutdown `cbor:"61,keyasint,omitempty"`
+
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`
 	// Creator is the host whose clock gave CreateTime.
