@@ -6,7 +6,6 @@ import (
 	"evac/internal/vm/driver"
 )
 
-// The relay is tested with real guests in test/qemu.
 func TestPostcopyIsChosenWhenPassesStopHalving(t *testing.T) {
 	var passes passHistory
 	for _, step := range []struct {
