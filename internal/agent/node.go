@@ -206,7 +206,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	instancesChanged := make(chan struct{}, 1)
 	n.Metrics.Migrations = metrics.NewMigrations()
 	n.Supervisor = supervisor.Start(supervisor.Config{
-		Local: local, Transport: t, Groups: n.Groups, Liveness: monitor, Ledger: ledger, Disks: n.Disks, Standby: n.Standby,
+		Local: local, Transport: t, Groups: n.Groups, Members: config.Members, Liveness: monitor, Ledger: ledger, Standby: n.Standby,
+		AttachDisk: func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) supervisor.Disk {
+			return n.Disks.Attach(vm, sizeBytes, epoch)
+		},
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
 		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -31,8 +32,9 @@ type machine struct {
 	guest  driver.Instance
 	region *memory.Region
 
-	isStalled    atomic.Bool
-	stalledCount atomic.Int64
+	isStalled      atomic.Bool
+	stalledCount   atomic.Int64
+	discardedBytes atomic.Int64
 
 	mu   sync.Mutex
 	disk []byte
@@ -57,6 +59,14 @@ func (m *machine) WriteAt(ctx context.Context, data []byte, offset int64) error 
 	defer m.mu.Unlock()
 	copy(m.disk[offset:], data)
 	return nil
+}
+
+func (m *machine) DiscardRange(ctx context.Context, offset, length int64) error {
+	err := m.WriteAt(ctx, make([]byte, length), offset)
+	if err == nil {
+		m.discardedBytes.Add(length)
+	}
+	return err
 }
 
 func (m *machine) receivePackets(packets [][]byte) {
@@ -141,6 +151,7 @@ func (m *machine) pauseAndResume(isMigration bool, whilePaused func()) {
 			}
 		}
 		_, _ = sourceGuest.Close(), source.Close()
+		requireNoError(m.t, m.guest.Load(ctx, deviceState))
 	}
 	whilePaused()
 	requireNoError(m.t, m.guest.Resume(ctx, deviceState))
@@ -159,6 +170,18 @@ func TestPauseSavesStalledDiskRequests(t *testing.T) {
 	block := make([]byte, driver.BlockSize)
 	if _ = m.ReadAt(t.Context(), block, 0); !bytes.HasPrefix(block, []byte("saved\n")) {
 		t.Fatalf("the block starts with %q, expected \"saved\"", block[:8])
+	}
+}
+
+func TestStalledDiscardCompletesOnTarget(t *testing.T) {
+	m := bootMachine(t, "agent")
+	m.isStalled.Store(true)
+	m.typeLine("blkdiscard -o 8192 -l 65536 /dev/vda; echo status-$?")
+	waitUntil(t, "the discard stalls", func() error { return expect(m.stalledCount.Load() > 0, "it was not issued") })
+	m.pauseAndResume(true, func() { m.isStalled.Store(false) })
+	m.waitForConsole("status-0")
+	if byteCount := m.discardedBytes.Load(); byteCount != 65536 {
+		t.Fatalf("%d bytes were discarded, expected 65536", byteCount)
 	}
 }
 
@@ -216,12 +239,17 @@ func TestInstanceEndsWhenGuestRebootsOrStateIsInvalid(t *testing.T) {
 	requireNoError(t, m.guest.Resume(t.Context(), nil))
 	m.typeLine("reboot -f")
 	waitUntilEnded()
+	if errors.Is(m.guest.Err(), driver.ErrPoweredOff) {
+		t.Fatal("a reboot was reported as a power-off")
+	}
 	if m.guest.Resume(t.Context(), nil) == nil {
 		t.Fatal("an instance that has ended was resumed")
 	}
 
 	m.startInstance(true)
-	requireNoError(t, m.guest.Resume(t.Context(), bytes.Replace(deviceState, []byte("QEVM"), []byte("XXXX"), 1)))
+	if m.guest.Load(t.Context(), bytes.Replace(deviceState, []byte("QEVM"), []byte("XXXX"), 1)) == nil {
+		t.Fatal("an invalid device state was loaded")
+	}
 	waitUntilEnded()
 }
 

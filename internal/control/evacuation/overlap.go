@@ -47,7 +47,7 @@ func (e *Evacuator) hasSpareLink(instances []supervisor.InstanceStatus) bool {
 		transferCount++
 	}
 	isUnderused := false
-	sentBytes := e.sumSentBytes(linksched.ClassMigration)
+	sentBytes := e.Link.SumSentBytes(linksched.ClassMigration)
 	if elapsed := time.Since(e.windowStart); transferCount == 0 || isStarting && time.Since(e.lastStartTime) < startupTimeout {
 		e.windowStart, e.windowSentBytes = time.Now(), sentBytes
 	} else if elapsed >= utilizationWindow {
@@ -76,12 +76,4 @@ func getRemainingWireBytes(instance supervisor.InstanceStatus) int64 {
 // convertToWireBytes returns the compressed size of pageBytes of the instance's memory.
 func convertToWireBytes(instance supervisor.InstanceStatus, pageBytes int64) int64 {
 	return int64(float64(pageBytes) * cmp.Or(instance.Profile.CompressionRatio, 1))
-}
-
-// sumSentBytes counts the traffic of lowestClass and of the classes that outrank it.
-func (e *Evacuator) sumSentBytes(lowestClass linksched.Class) (byteCount int64) {
-	for class := linksched.ClassControl; class <= lowestClass; class++ {
-		byteCount += e.Link.GetSentBytes(class)
-	}
-	return byteCount
 }

@@ -112,7 +112,7 @@ func (e *Evacuator) reviewLeadTransfer(instances []supervisor.InstanceStatus, pl
 		*meter = rateMeter{}
 		return
 	}
-	current := rateMeter{migration.Key{VM: lead.Key.VM, Epoch: outgoing.Epoch}, time.Now(), outgoing.SentBytes, e.sumSentBytes(linksched.ClassMigration - 1), e.Link.GetRate()}
+	current := rateMeter{migration.Key{VM: lead.Key.VM, Epoch: outgoing.Epoch}, time.Now(), outgoing.SentBytes, e.Link.SumSentBytes(linksched.ClassMigration - 1), e.Link.GetRate()}
 	if meter.key != current.key {
 		*meter = current
 	}

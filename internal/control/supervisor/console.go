@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -41,8 +42,8 @@ func (s *Supervisor) handleConsole(ctx context.Context, _ ids.HostID, request Co
 	if err != nil {
 		return response, err
 	}
-	// The guest is set before the state leaves stateStarting.
-	if state := i.getState(); state == stateStarting || state != stateRunning && len(request.Input) > 0 {
+	// The guest is set before the state leaves GuestStarting.
+	if state := i.getState().Guest; state == lifecycle.GuestStarting || state == lifecycle.GuestEnded || state != lifecycle.GuestRunning && len(request.Input) > 0 {
 		return response, fmt.Errorf("VM %s: %w", i.name, ErrBusy)
 	}
 	console, ok := i.guest.(driver.Console)

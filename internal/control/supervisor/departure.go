@@ -4,88 +4,73 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"time"
 
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
 )
 
-// finishDeparture serves the remaining pages and forwards packets after the commit.
-func (i *instance) finishDeparture(outgoing *outgoingMigration, key migration.Key) error {
-	outgoing.cancel(errDeparted)
-	postcopy := outgoing.sender.GetProgress().Postcopy
-	i.mu.Lock()
-	i.state, outgoing.phase = stateDeparted, PhaseForwarding
-	if postcopy {
-		outgoing.phase = PhasePostcopy
-	}
-	i.mu.Unlock()
+// pollInterval is how often either end of a migration checks that the other is still there.
+const pollInterval = 500 * time.Millisecond
 
-	ctx, cancel := context.WithCancelCause(i.ctx)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer cancel(nil)
-	forwarded := make(chan error, 1)
-	tasks.Go(func() { forwarded <- i.port.Forward(ctx, outgoing.Target.Host, key.Epoch) })
-	tasks.Go(func() { cancel(i.waitUntilVMLost(ctx)) })
-	i.disk.close()
-	if postcopy {
-		i.holdAt(ctx, failpoint.Postcopy, outgoing)
-		if err := i.servePages(ctx, outgoing, key); err != nil {
-			i.abandonTarget(outgoing, key, err)
-			return fmt.Errorf("post-copy of VM %s: %w", i.name, err)
+// startForwardingLocked follows the commit.
+func (o *outgoingMigration) startForwardingLocked() {
+	o.result.Pause, o.hasMigrated = time.Since(o.pauseTime), true
+	o.cancelHandoff(lifecycle.ErrMigrated)
+	o.operations.Go(func() {
+		o.disk.close()
+		if err := o.waitUntilVMLost(); o.migrationCtx.Err() == nil {
+			o.stop(err)
 		}
-		i.mu.Lock()
-		outgoing.phase = PhaseForwarding
-		i.mu.Unlock()
-	}
-	outgoing.endPreemption()
-	if err := <-forwarded; err != nil {
-		return fmt.Errorf("forward the packets of VM %s: %w", i.name, err)
-	}
-	return nil
+	})
+	o.operations.Go(func() { o.forwarded <- o.port.Forward(o.migrationCtx, o.request.Target.Host, o.targetKey.Epoch) })
+}
+
+func (o *outgoingMigration) finishForwarding(*lifecycle.Event) error {
+	o.endPreemption()
+	return <-o.forwarded
 }
 
 // servePages returns nil when the target has every page. The record is a second source of that
 // fact, in case the target's last acknowledgement is lost.
-func (i *instance) servePages(ctx context.Context, outgoing *outgoingMigration, key migration.Key) error {
+func (o *outgoingMigration) servePages(*lifecycle.Event) error {
+	ctx := o.migrationCtx
+	o.holdAt(ctx, failpoint.Postcopy)
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, pollInterval)
-		err := outgoing.sender.WaitUntilComplete(attemptCtx)
+		err := o.sender.WaitUntilComplete(attemptCtx)
 		timedOut := attemptCtx.Err() != nil
 		cancel()
-		record := i.getRecord()
+		record := o.getRecord()
 		switch {
-		case err == nil, record.Epoch >= key.Epoch && record.Booted && record.PageSource != i.Local && ctx.Err() == nil:
+		case err == nil, record.Epoch >= o.targetKey.Epoch && record.Booted && record.BootID == o.bootID && record.PageSource != o.Local:
 			return nil
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case !timedOut:
-			return err
+		case ctx.Err() != nil || !timedOut:
+			return fmt.Errorf("post-copy: %w", err)
 		}
 	}
 }
 
-// waitUntilVMLost returns when the boot that this instance handed over has ended, or ctx has.
-func (i *instance) waitUntilVMLost(ctx context.Context) error {
-	bootID := i.getRecord().BootID
+// waitUntilVMLost returns when the boot that was handed over has ended, or the migration has.
+func (o *outgoingMigration) waitUntilVMLost() error {
 	for {
-		if err := workqueue.Sleep(ctx, pollInterval); err != nil {
+		if err := workqueue.Sleep(o.migrationCtx, pollInterval); err != nil {
 			return err
 		}
-		record, err := retryUntilDecided(ctx, func(ctx context.Context) (vmrecord.Record, error) {
-			return vmrecord.Type.Read(ctx, i.Groups, i.key.VM)
+		record, err := retryUntilDecided(o.migrationCtx, func(ctx context.Context) (vmrecord.Record, error) {
+			return vmrecord.Type.Read(ctx, o.Groups, o.key.VM)
 		})
 		if err != nil {
 			return err
 		}
-		if !record.Booted || record.BootID != bootID {
+		if !record.Booted || record.BootID != o.bootID {
 			return errors.New("the target has lost the VM")
 		}
-		i.updateRecord(record)
+		o.updateRecord(record)
 	}
 }
 

@@ -3,21 +3,30 @@ package supervisor
 import (
 	"context"
 
-	"evac/internal/disk/blockstore"
+	"evac/internal/vm/driver"
 )
+
+// Disk is a guest's attachment to its disk; see blockstore.Device.
+type Disk interface {
+	driver.BlockDevice
+	WaitUntilReady(ctx context.Context) error
+	Failed() <-chan struct{}
+	Err() error
+	Close()
+}
 
 // lazyDisk is the disk of a guest that starts before its instance may attach the disk, as a
 // migration target does. I/O waits until then.
 type lazyDisk struct {
 	attached chan struct{}
-	device   *blockstore.Device
+	device   Disk
 	closed   bool
 }
 
 func newLazyDisk() *lazyDisk { return &lazyDisk{attached: make(chan struct{})} }
 
-// setDevice is called at most once. It precedes close, which only the run goroutine calls.
-func (d *lazyDisk) setDevice(device *blockstore.Device) {
+// setDevice is called at most once. It precedes close, whose calls do not overlap.
+func (d *lazyDisk) setDevice(device Disk) {
 	d.device = device
 	close(d.attached)
 }

@@ -2,12 +2,12 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
 )
 
@@ -36,111 +36,108 @@ type MigrationResult struct {
 	Postcopy  bool
 }
 
-type outgoingMigration struct {
-	MigrationRequest
-	// ctx ends the migration until the guest has been handed over.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// result and err are valid once done is closed.
-	done   chan struct{}
-	result MigrationResult
-	err    error
-
-	// dequeued receives the rank of a queued migration.
-	dequeued chan int
-	// cancelPreemption is nil until preemptForMigration. Only the instance's goroutine uses it.
-	cancelPreemption context.CancelFunc
-
-	// The instance's mutex guards the rest.
-	isQueued bool
-	epoch    ids.Epoch
-	phase    Phase
-	held     bool
-	sender   memorySender
-}
-
 // Migrate moves an instance and returns when this host is no longer needed for it. An error of
 // class ErrAborted means that the guest still runs here. If ctx ends before the cutover, the
 // migration is aborted.
-func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (result MigrationResult, err error) {
+func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (MigrationResult, error) {
 	i, err := s.getInstance(request.Key)
 	if err != nil {
 		return MigrationResult{}, err
 	}
-	outgoing := &outgoingMigration{MigrationRequest: request, phase: PhasePreparing, done: make(chan struct{})}
-	outgoing.isQueued, outgoing.dequeued = request.Queued, make(chan int, 1)
-	outgoing.ctx, outgoing.cancel = context.WithCancelCause(i.ctx)
-	defer outgoing.cancel(nil)
-	defer context.AfterFunc(ctx, func() { outgoing.cancel(context.Cause(ctx)) })()
-
-	i.mu.Lock()
-	movable := i.isMovableLocked()
-	if movable {
-		i.outgoing, outgoing.epoch = outgoing, i.record.LastEpoch+1
+	outgoing, err := i.requestMigration(request)
+	if err != nil {
+		return MigrationResult{}, err
 	}
-	i.mu.Unlock()
-	if !movable {
-		return MigrationResult{}, fmt.Errorf("VM %s: %w", i.name, ErrBusy)
-	}
+	defer context.AfterFunc(ctx, func() { outgoing.cancelMigration(context.Cause(ctx)) })()
+	<-outgoing.done
 	if s.OnMigrationEnd != nil {
-		defer func() { s.OnMigrationEnd(result, err) }()
+		s.OnMigrationEnd(outgoing.result, outgoing.err)
 	}
-	i.requests <- outgoing
-	select {
-	case <-outgoing.done:
-		return outgoing.result, outgoing.err
-	case <-i.ctx.Done():
-		if cause := context.Cause(i.ctx); !errors.Is(cause, errDeparted) {
-			return MigrationResult{}, fmt.Errorf("VM %s: %w", i.name, cause)
-		}
-		return outgoing.result, nil
-	}
+	return outgoing.result, outgoing.err
 }
 
-// CancelMigration aborts the instance's migration unless it has reached the cutover.
-func (s *Supervisor) CancelMigration(key migration.Key, reason error) error {
+func (i *instance) requestMigration(request MigrationRequest) (*outgoingMigration, error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.isMovableLocked() {
+		i.outgoing = i.newOutgoingMigrationLocked(request)
+		i.dispatchEventLocked(lifecycle.Event{
+			Kind: lifecycle.MigrationRequested, Epoch: i.outgoing.targetKey.Epoch, IsQueued: request.Queued, FailureCount: request.FailureCount,
+		})
+		// The instance's context may have ended since isMovableLocked.
+		if outgoing := i.getOutgoingLocked(); outgoing != nil {
+			return outgoing, nil
+		}
+	}
+	return nil, fmt.Errorf("VM %s: %w", i.name, ErrBusy)
+}
+
+// getOutgoingLocked returns nil unless a migration is in progress.
+func (i *instance) getOutgoingLocked() *outgoingMigration {
+	if i.state.Outgoing.Step == "" {
+		return nil
+	}
+	return i.outgoing
+}
+
+// updateOutgoing calls update with the instance's mutex held. It returns an error that names the
+// expected kind of migration if there is none in progress, or if update returns false.
+func (s *Supervisor) updateOutgoing(key migration.Key, expected string, update func(*outgoingMigration) bool) error {
 	i, err := s.getInstance(key)
 	if err != nil {
 		return err
 	}
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if i.outgoing == nil || i.outgoing.phase >= PhaseCutover {
-		return fmt.Errorf("VM %s has no migration that is before its cutover: %w", i.name, vmrecord.ErrConflict)
+	if outgoing := i.getOutgoingLocked(); outgoing == nil || !update(outgoing) {
+		return fmt.Errorf("VM %s has no %s: %w", i.name, expected, vmrecord.ErrConflict)
 	}
-	i.outgoing.cancel(reason)
 	return nil
+}
+
+// CancelMigration aborts the instance's migration unless it has reached the cutover.
+func (s *Supervisor) CancelMigration(key migration.Key, reason error) error {
+	return s.updateOutgoing(key, "migration that is before its cutover", func(o *outgoingMigration) bool {
+		if o.state.Guest != lifecycle.GuestRunning {
+			return false
+		}
+		o.dispatchEventLocked(lifecycle.Event{Kind: lifecycle.Canceled, Epoch: o.targetKey.Epoch, Err: reason})
+		return true
+	})
+}
+
+// DequeueMigration lets a migration that was requested with Queued use the link.
+func (s *Supervisor) DequeueMigration(key migration.Key, rank int) error {
+	return s.updateOutgoing(key, "queued migration", func(o *outgoingMigration) bool {
+		if !o.state.Outgoing.IsQueued {
+			return false
+		}
+		o.options.Rank = rank
+		o.applyOptionsLocked()
+		o.dispatchEventLocked(lifecycle.Event{Kind: lifecycle.Dequeued, Epoch: o.targetKey.Epoch})
+		return true
+	})
+}
+
+// updateOptions does nothing if the instance has no migration in progress.
+func (s *Supervisor) updateOptions(key migration.Key, update func(*migration.SenderOptions)) {
+	_ = s.updateOutgoing(key, "migration", func(o *outgoingMigration) bool {
+		update(&o.options)
+		o.applyOptionsLocked()
+		return true
+	})
 }
 
 // SetDeadline tells running migrations of a new deadline.
 func (s *Supervisor) SetDeadline(deadline time.Time) {
 	for _, i := range s.listInstances() {
-		i.mu.Lock()
-		if i.outgoing != nil && i.outgoing.sender != nil {
-			i.outgoing.sender.SetDeadline(deadline)
-		}
-		i.mu.Unlock()
+		s.updateOptions(i.key, func(options *migration.SenderOptions) { options.Deadline = deadline })
 	}
 }
 
 // SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.
 func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy) {
-	i, err := s.getInstance(key)
-	if err != nil {
-		return
-	}
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if i.outgoing == nil {
-		return
-	}
-	if sender, ok := i.outgoing.sender.(*migration.Sender); ok {
-		sender.SetStrategy(strategy)
-	}
+	s.updateOptions(key, func(options *migration.SenderOptions) { options.Strategy = strategy })
 }
 
-func (i *instance) isSendingTo(epoch ids.Epoch) bool {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	return i.outgoing != nil && i.outgoing.epoch == epoch
-}
+func (i *instance) isSendingTo(epoch ids.Epoch) bool { return i.getState().Outgoing.Epoch == epoch }

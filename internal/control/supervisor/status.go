@@ -1,8 +1,11 @@
 package supervisor
 
 import (
+	"time"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -19,6 +22,32 @@ const (
 	PhasePostcopy
 	PhaseForwarding
 )
+
+func getIncomingPhase(state lifecycle.State) Phase {
+	switch incoming := state.Incoming; {
+	case incoming.Step == lifecycle.IncomingStarting:
+		return PhasePreparing
+	case incoming.Step == lifecycle.IncomingReceiving:
+		return PhasePrecopy
+	case incoming.IsPostcopy && state.Guest == lifecycle.GuestRunning:
+		return PhasePostcopy
+	}
+	return PhaseCutover
+}
+
+func (o *outgoingMigration) getPhaseLocked() Phase {
+	switch state := o.state; {
+	case o.sender == nil:
+		return PhasePreparing
+	case state.Guest == lifecycle.GuestRunning:
+		return PhasePrecopy
+	case state.Guest == lifecycle.GuestParked:
+		return PhaseCutover
+	case state.Outgoing.Step == lifecycle.OutgoingPostcopy:
+		return PhasePostcopy
+	}
+	return PhaseForwarding
+}
 
 // MigrationStatus describes one end of a migration.
 type MigrationStatus struct {
@@ -44,6 +73,10 @@ type InstanceStatus struct {
 	Running bool
 	// Movable is true if the guest runs and is not leaving. Incoming may still be in post-copy.
 	Movable bool
+	// Interference says how a migration is slowing or stopping the guest, and is empty if none is.
+	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
+	Interference         lifecycle.Interference
+	LastInterferenceTime time.Time
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -53,23 +86,35 @@ type InstanceStatus struct {
 func (i *instance) getStatus() InstanceStatus {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	status := InstanceStatus{Key: i.key, Record: i.record, PID: i.pid, Running: i.state == stateRunning, Movable: i.isMovableLocked()}
-	if i.pid != 0 {
-		status.Profile = i.region.GetProfile()
+	status := InstanceStatus{
+		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
+		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime,
+	}
+	if status.Interference != "" {
+		status.LastInterferenceTime = time.Now()
+	}
+	if i.pid != 0 && i.state.Guest != lifecycle.GuestEnded {
+		status.PID, status.Profile = i.pid, i.region.GetProfile()
+		if i.isStreamed() {
+			status.Profile.CompressionRatio = 1
+		}
 	}
 	if i.standbyCopy != nil {
 		status.Standby = i.standbyCopy.GetStatus()
 	}
-	if incoming := i.incoming; incoming != nil {
-		status.Incoming = &MigrationStatus{Epoch: i.key.Epoch, Source: incoming.source, Target: i.Local, Phase: incoming.phase}
+	if incoming := i.incoming; i.state.Incoming.Step != "" {
+		status.Incoming = &MigrationStatus{Epoch: i.key.Epoch, Source: incoming.source, Target: i.Local, Phase: getIncomingPhase(i.state)}
 		if incoming.receiver != nil {
 			status.Incoming.Progress = incoming.receiver.GetProgress()
 		}
 	}
-	if outgoing := i.outgoing; outgoing != nil {
-		status.Outgoing = &MigrationStatus{Epoch: outgoing.epoch, Source: i.Local, Target: outgoing.Target, Phase: outgoing.phase, Rank: outgoing.Rank, Held: outgoing.held, Queued: outgoing.isQueued}
-		if outgoing.sender != nil {
-			status.Outgoing.Progress = outgoing.sender.GetProgress()
+	if o := i.getOutgoingLocked(); o != nil {
+		status.Outgoing = &MigrationStatus{
+			Epoch: o.targetKey.Epoch, Source: i.Local, Target: o.request.Target, Phase: o.getPhaseLocked(),
+			Rank: o.request.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued,
+		}
+		if o.sender != nil {
+			status.Outgoing.Progress = o.sender.GetProgress()
 		}
 	}
 	return status

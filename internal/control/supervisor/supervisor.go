@@ -1,10 +1,8 @@
 // Package supervisor runs the guests of one host and hands them over to other hosts.
 //
 // An instance is one guest process under one epoch. It gets to run in exactly one of two ways:
-// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. Safety rests on these
-// rules:
-//   - A source that has parked its guest resumes it only after a committed AbortMigration.
-//   - A target that has proposed the commit frees its copy only after a definite rejection.
+// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. Package lifecycle decides
+// each step of a migration, and effects.go executes it. Safety rests on that package's rules, and on these:
 //   - Release is proposed only after the guest process has ended.
 //   - An instance stays registered until its guest has ended, so an owner without a registered
 //     instance for the current epoch may release that epoch.
@@ -27,10 +25,11 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/disk/blockstore"
+	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
@@ -45,7 +44,7 @@ var (
 	ErrNoInstance       = wire.NewError("no_instance", "the host does not run the VM")
 	ErrOtherIncarnation = wire.NewError("other_incarnation", "the agent has restarted")
 	ErrBusy             = wire.NewError("instance_busy", "the VM is starting or already migrating")
-	ErrAborted          = wire.NewError("migration_aborted", "the migration was aborted")
+	ErrAborted          = lifecycle.ErrAborted
 )
 
 // Port is a guest's attachment to the overlay; see overlay.Port.
@@ -63,18 +62,19 @@ type Config struct {
 	Local      vmrecord.Owner
 	Transport  *transport.Transport
 	Groups     *multiraft.Node
+	Members    membership.Directory
 	Liveness   *liveness.Monitor
 	Ledger     *placement.Ledger
-	Disks      *blockstore.Store
 	Migrations *migration.Engine
 	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
 	NewRegion  func(name string, sizeBytes int64) (*memory.Region, error)
+	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) Disk
 	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
 	// TakeoverDelay is how long route leases can outlast a commit in the address group.
 	TakeoverDelay time.Duration
 	Failpoints    *failpoint.Set
-	// OnChange is called when an instance appears, becomes movable or ends. It must not block.
+	// OnChange is called when an instance appears, becomes movable, gets another spec or ends. It must not block.
 	OnChange func()
 	// OnMigrationEnd, unless it is nil, receives the outcome of each outgoing migration.
 	OnMigrationEnd func(MigrationResult, error)
@@ -123,7 +123,7 @@ func (s *Supervisor) Close() {
 
 // addInstance registers an instance for epoch and runs it in the background. If the host has no
 // room, it returns an error and registers nothing.
-func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, incoming *incomingMigration) (*instance, error) {
+func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, isMigrationTarget bool) (*instance, error) {
 	key := migration.Key{VM: record.ID, Epoch: epoch}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -133,11 +133,11 @@ func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, incomi
 	if existing, ok := s.instances[key]; ok {
 		return existing, nil
 	}
-	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, record.BootID != 0 && (incoming != nil || record.RestartCause != "")))
+	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, record.BootID != 0 && (isMigrationTarget || record.RestartCause != "")))
 	if err != nil {
 		return nil, err
 	}
-	added := newInstance(s, key, record, incoming)
+	added := newInstance(s, key, record, isMigrationTarget)
 	s.instances[key] = added
 	s.group.Go(func() { added.run(releaseMemory) })
 	s.OnChange()

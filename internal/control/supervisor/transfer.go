@@ -2,8 +2,10 @@ package supervisor
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -36,21 +38,21 @@ func (i *instance) isStreamed() bool {
 	return ok
 }
 
-// openSender returns the sender, and a function that closes it with what it depends on.
-func (i *instance) openSender(key migration.Key, outgoing *outgoingMigration) (memorySender, func()) {
-	options := migration.SenderOptions{Strategy: outgoing.Strategy, Throttle: i.guest.SetThrottle, Deadline: outgoing.Deadline, Rank: outgoing.Rank}
+// openSender returns the sender, and an idempotent function that closes it with what it depends on.
+func (i *instance) openSender(key migration.Key, target ids.HostID) (memorySender, func()) {
+	options := migration.SenderOptions{Throttle: i.setThrottle}
 	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
-		sender := i.streams.NewSender(key, outgoing.Target.Host, migrator, i.region.GetProfile().NonZeroBytes, options)
+		sender := i.streams.NewSender(key, target, migrator, i.region.GetProfile().NonZeroBytes, options)
 		return sender, sender.Close
 	}
 	delegation := i.standbyCopy.DelegatePages()
 	options.DelegatedPages = delegation.GetPages()
-	sender := i.Migrations.NewSender(key, outgoing.Target.Host, i.region, options)
-	delegation.StartLoad(key, outgoing.Target.Host, sender)
-	return sender, func() {
+	sender := i.Migrations.NewSender(key, target, i.region, options)
+	delegation.StartLoad(key, target, sender)
+	return sender, sync.OnceFunc(func() {
 		sender.Close()
 		delegation.Close()
-	}
+	})
 }
 
 // openReceiver is the counterpart of openSender. The load is nil for a streamed guest.
@@ -64,6 +66,16 @@ func (i *instance) openReceiver() (memoryReceiver, *standby.Load, func()) {
 	return receiver, load, func() {
 		load.Close()
 		receiver.Close()
+	}
+}
+
+// closeTransfers follows the last operation of an instance that has ended.
+func (i *instance) closeTransfers() {
+	if i.outgoing != nil {
+		i.outgoing.closeSender()
+	}
+	if i.incoming != nil && i.incoming.receiver != nil {
+		i.incoming.closeReceiver()
 	}
 }
 

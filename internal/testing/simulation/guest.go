@@ -150,6 +150,14 @@ func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(g.boot.id)), g.boot.pauseCount), nil
 }
 
+func (g *guest) Load(context.Context, []byte) error {
+	g.process.recordStep("Instance.Load")
+	if g.ctx.Err() != nil {
+		return errGuestEnded
+	}
+	return nil
+}
+
 func (g *guest) Resume(_ context.Context, deviceState []byte) error {
 	g.process.recordStep("Instance.Resume")
 	g.oracle.mu.Lock()

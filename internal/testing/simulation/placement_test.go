@@ -139,14 +139,22 @@ func TestWaveKeepsAntiAffinityWithoutFurtherMoves(t *testing.T) {
 	})
 }
 
-func TestAntiAffinityViolationIsRepairedWhenAHostOpens(t *testing.T) {
+func TestAntiAffinityViolationIsReportedAndRepairedWhenAHostOpens(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		owner, other := c.ListHosts()[0], c.ListHosts()[1]
 		createVMsOn(c, owner, &evacv1.VMSpec{Name: "first", Priority: 1, AntiAffinityGroup: "chat"}, &evacv1.VMSpec{Name: "second"})
 		updateVMSpec(c, "second", func(spec *evacv1.VMSpec) { spec.AntiAffinityGroup = "chat" })
-		time.Sleep(2 * time.Second)
+		requireReportedGroups := func(expected ...string) {
+			time.Sleep(2 * time.Second)
+			status, err := CallAPI(owner, (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
+			if groups := status.GetColocatedAntiAffinityGroups(); err != nil || !slices.Equal(groups, expected) {
+				t.Errorf("the status reports the groups %v with error %v, expected %v", groups, err, expected)
+			}
+		}
+		requireReportedGroups("chat")
 		setCordoned(c, false, other)
 		waitUntilOnlyGuestIsOn(c, "second", testNotice, other)
 		waitUntilOnlyGuestIsOn(c, "first", time.Second, owner)
+		requireReportedGroups()
 	})
 }

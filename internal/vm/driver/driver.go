@@ -4,6 +4,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"os"
 
@@ -16,6 +17,9 @@ const BlockSize = 4096
 // MTU is the size limit in bytes of an IP packet to or from a guest. With the overlay's headers
 // it fits a 1,500-byte link.
 const MTU = 1380
+
+// ErrPoweredOff is the Instance.Err of a guest that has shut itself down.
+var ErrPoweredOff = errors.New("the guest powered off")
 
 // Driver starts guests of one type.
 type Driver interface {
@@ -52,6 +56,8 @@ type BlockDevice interface {
 	ReadAt(ctx context.Context, data []byte, offset int64) error
 	// WriteAt returns nil only when data is durable.
 	WriteAt(ctx context.Context, data []byte, offset int64) error
+	// DiscardRange is a WriteAt of length zero bytes that also frees their storage.
+	DiscardRange(ctx context.Context, offset, length int64) error
 }
 
 // Mapping locates the guest's mapping of its memory, for dirty tracking and post-copy.
@@ -75,8 +81,12 @@ type Instance interface {
 	// Pause does not wait for the disk. After an error the guest has ended or still runs; Resume
 	// without deviceState succeeds only in the second case.
 	Pause(ctx context.Context) (deviceState []byte, err error)
-	// Resume continues from the memory and the deviceState of a Pause of this or another
-	// instance. It does not wait for the guest to access memory.
+	// Load gives a migration target the deviceState of another instance's Pause, and returns nil only
+	// if Resume can continue from it. It may wait for pages of memory. The guest neither runs, sends
+	// nor accesses the disk before Resume.
+	Load(ctx context.Context, deviceState []byte) error
+	// Resume continues from the memory and the deviceState of this instance's Pause or Load. It does
+	// not wait for the guest to access memory.
 	Resume(ctx context.Context, deviceState []byte) error
 	// DeliverPackets queues IPv4 packets for a guest that is not paused. It neither blocks nor
 	// retains packets; it drops them only when megabytes are already queued.
@@ -88,6 +98,13 @@ type Instance interface {
 	Err() error
 	// Close kills the guest and returns when it can no longer send packets or disk requests.
 	Close() error
+}
+
+// PowerButton is implemented by an Instance whose guest has state to save before it ends.
+type PowerButton interface {
+	// PressPowerButton asks a running guest to shut down, and does not wait for that. The guest may
+	// ignore the request, for example while it boots.
+	PressPowerButton(ctx context.Context) error
 }
 
 // Console is implemented by an Instance whose guest has a serial console.

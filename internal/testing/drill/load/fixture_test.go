@@ -258,6 +258,10 @@ func (d *memoryDisk) ReadAt(_ context.Context, data []byte, offset int64) error 
 	return nil
 }
 
+func (d *memoryDisk) DiscardRange(ctx context.Context, offset, length int64) error {
+	return d.WriteAt(ctx, make([]byte, length), offset)
+}
+
 func (d *memoryDisk) WriteAt(_ context.Context, data []byte, offset int64) error {
 	d.editData(func(disk []byte) { copy(disk[offset:], data) })
 	d.writeCount.Add(1)

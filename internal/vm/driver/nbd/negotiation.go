@@ -16,8 +16,8 @@ const (
 
 	flagFixedNewstyle = 1
 	flagNoZeroes      = 2
-	// transmissionFlags are HAS_FLAGS, SEND_FLUSH, SEND_FUA and CAN_MULTI_CONN.
-	transmissionFlags = 1 | 1<<2 | 1<<3 | 1<<8
+	// transmissionFlags are HAS_FLAGS, SEND_FLUSH, SEND_FUA, SEND_TRIM, SEND_WRITE_ZEROES and CAN_MULTI_CONN.
+	transmissionFlags = 1 | 1<<2 | 1<<3 | 1<<5 | 1<<6 | 1<<8
 
 	optionExportName = 1
 	optionAbort      = 2

@@ -4,6 +4,8 @@
 // every name. It has no authentication, so its connections must be private.
 //
 //   - A write is durable when it is acknowledged. FLUSH and FUA therefore have nothing to do.
+//   - TRIM and WRITE_ZEROES both discard a range of any length. NO_HOLE has nothing to do, because
+//     a disk's space is reserved at its full size.
 //   - The minimum block size is advertised as driver.BlockSize. Other requests fail with EINVAL.
 //   - An error of the device is reported as EIO. ENOSPC is reserved for requests that Suspend
 //     interrupted, which the client should issue again.
@@ -32,11 +34,15 @@ const (
 	requestMagic = 0x25609513
 	replyMagic   = 0x67446698
 
-	commandRead       = 0
-	commandWrite      = 1
-	commandDisconnect = 2
-	commandFlush      = 3
+	commandRead        = 0
+	commandWrite       = 1
+	commandDisconnect  = 2
+	commandFlush       = 3
+	commandTrim        = 4
+	commandWriteZeroes = 6
+
 	commandFlagFUA    = 1
+	commandFlagNoHole = 2
 
 	errorIO      = 5
 	errorInvalid = 22
@@ -68,7 +74,7 @@ func NewServer(device driver.BlockDevice, sizeBytes int64) *Server {
 	return s
 }
 
-// Suspend fails pending and later reads and writes with ENOSPC, until Resume. A client can thus
+// Suspend fails pending and later reads, writes and discards with ENOSPC, until Resume. A client can thus
 // drain its queue while the device is stalled. An interrupted write may still take effect.
 func (s *Server) Suspend() {
 	s.mu.Lock()
@@ -160,14 +166,27 @@ func readRequest(reader io.Reader) (next request, data []byte, err error) {
 	return next, data, err
 }
 
+// isValidRequest checks a request that accesses the device.
+func (s *Server) isValidRequest(r request) bool {
+	length, maxLength, validFlags := uint64(r.Length), s.sizeBytes, uint16(commandFlagFUA)
+	switch r.Command {
+	case commandRead, commandWrite:
+		maxLength = min(maxRequestBytes, s.sizeBytes)
+	case commandWriteZeroes:
+		validFlags |= commandFlagNoHole
+	case commandTrim:
+	default:
+		return false
+	}
+	isAligned := r.Offset%driver.BlockSize == 0 && length%driver.BlockSize == 0
+	return r.Flags&^validFlags == 0 && isAligned && length > 0 && length <= maxLength && r.Offset <= s.sizeBytes-length
+}
+
 func (s *Server) executeRequest(ctx context.Context, r request, data []byte) (payload []byte, errorCode uint32) {
 	if r.Command == commandFlush {
 		return nil, 0
 	}
-	length := uint64(r.Length)
-	isAligned := r.Offset%driver.BlockSize == 0 && length%driver.BlockSize == 0
-	isInRange := length > 0 && length <= min(maxRequestBytes, s.sizeBytes) && r.Offset <= s.sizeBytes-length
-	if r.Command > commandWrite || r.Flags&^commandFlagFUA != 0 || !isAligned || !isInRange {
+	if !s.isValidRequest(r) {
 		return nil, errorInvalid
 	}
 	s.mu.Lock()
@@ -180,10 +199,13 @@ func (s *Server) executeRequest(ctx context.Context, r request, data []byte) (pa
 	defer cancel()
 	defer context.AfterFunc(active, cancel)()
 	var err error
-	if r.Command == commandWrite {
+	switch r.Command {
+	case commandWrite:
 		err = s.device.WriteAt(ctx, data, int64(r.Offset))
-	} else {
-		payload = make([]byte, length)
+	case commandTrim, commandWriteZeroes:
+		err = s.device.DiscardRange(ctx, int64(r.Offset), int64(r.Length))
+	default:
+		payload = make([]byte, r.Length)
 		err = s.device.ReadAt(ctx, payload, int64(r.Offset))
 	}
 	switch {

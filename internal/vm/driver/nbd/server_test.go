@@ -48,6 +48,10 @@ func (d *memoryDevice) WriteAt(ctx context.Context, data []byte, offset int64) e
 	return d.access(ctx, len(data), offset, func(stored []byte) { copy(stored, data) })
 }
 
+func (d *memoryDevice) DiscardRange(ctx context.Context, offset, length int64) error {
+	return d.access(ctx, int(length), offset, func(stored []byte) { clear(stored) })
+}
+
 func encodeHandshake() []byte {
 	return appendFields(nil, uint32(flagFixedNewstyle|flagNoZeroes), optionHeader{optionMagic, optionExportName, 0})
 }
@@ -102,7 +106,8 @@ func TestInvalidRequestsFailWithoutEndingTheConnection(t *testing.T) {
 	client := connectClient(t, NewServer(&memoryDevice{data: make([]byte, 8192)}, 8192))
 	for _, encoded := range [][]byte{
 		encodeRequest(commandWrite, 512, 4096), encodeRequest(commandRead, 0, 512), encodeRequest(commandRead, 0, 0),
-		encodeRequest(commandWrite, 8192, 4096), encodeRequest(commandRead, 1<<64-4096, 8192), encodeRequest(commandRead, 0, 1<<31), encodeRequest(4, 0, 4096),
+		encodeRequest(commandWrite, 8192, 4096), encodeRequest(commandRead, 1<<64-4096, 8192), encodeRequest(commandRead, 0, 1<<31), encodeRequest(5, 0, 4096),
+		encodeRequest(commandTrim, 4096, 8192), encodeRequest(commandWriteZeroes, 512, 4096),
 		encodeRequest(commandWrite, 0, maxRequestBytes+4096),
 	} {
 		client.writeBytes(encoded)
@@ -110,6 +115,22 @@ func TestInvalidRequestsFailWithoutEndingTheConnection(t *testing.T) {
 	}
 	client.writeBytes(encodeRequest(commandWrite, 4096, 4096))
 	client.expectReply(0)
+}
+
+func TestTrimAndWriteZeroesDiscardExactlyTheirRange(t *testing.T) {
+	const length = 2 * maxRequestBytes
+	for _, discard := range []request{{Command: commandTrim}, {Command: commandWriteZeroes, Flags: commandFlagNoHole | commandFlagFUA}} {
+		device := &memoryDevice{data: bytes.Repeat([]byte{1}, length+8192)}
+		expected := bytes.Clone(device.data)
+		clear(expected[4096:][:length])
+		client := connectClient(t, NewServer(device, int64(len(expected))))
+		discard.Magic, discard.Offset, discard.Length = requestMagic, 4096, length
+		client.writeBytes(appendFields(nil, discard))
+		client.expectReply(0)
+		if !bytes.Equal(device.data, expected) {
+			t.Errorf("command %d left %d zero bytes, expected %d at offset 4096", discard.Command, bytes.Count(device.data, []byte{0}), length)
+		}
+	}
 }
 
 func TestSuspendInterruptsStalledRequests(t *testing.T) {
@@ -175,6 +196,8 @@ func TestStandardClientsVerifyTheirData(t *testing.T) {
 		{"fio", "--name=verify", "--ioengine=nbd", "--uri=" + uri, "--rw=randwrite", "--bsrange=4k-256k", "--iodepth=64", "--size=16M",
 			"--verify=crc32c", "--verify_fatal=1", "--verify_state_save=0"},
 		{"nbdinfo", "--list", uri},
+		{"nbdinfo", "--can", "trim", uri},
+		{"nbdinfo", "--can", "zero", uri},
 		{"nbdcopy", sourcePath, uri},
 		{"nbdcopy", uri, copyPath},
 	} {

@@ -163,6 +163,24 @@ func (i *instance) requestPause() (<-chan protocol.DeviceState, error) {
 	return reply, nil
 }
 
+// Load only validates deviceState. The guest receives it from Resume.
+func (i *instance) Load(_ context.Context, deviceState []byte) error {
+	if _, err := i.parseDeviceState(deviceState); err != nil {
+		return fmt.Errorf("load guest %s: %w", i.config.Name, err)
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.checkStateLocked("load", i.state == stateNew)
+}
+
+func (i *instance) parseDeviceState(deviceState []byte) (protocol.DeviceState, error) {
+	parsed, err := protocol.ParseDeviceState(deviceState)
+	if err == nil && parsed.MemoryBytes != uint64(i.config.MemoryBytes) {
+		err = fmt.Errorf("device state is for %d bytes of memory, not %d", parsed.MemoryBytes, i.config.MemoryBytes)
+	}
+	return parsed, err
+}
+
 // Resume of an instance that has run accepts only the state of its own last Pause. It does nothing
 // if deviceState is empty and the guest is running, as after a Pause that failed.
 func (i *instance) Resume(_ context.Context, deviceState []byte) error {
@@ -172,12 +190,10 @@ func (i *instance) Resume(_ context.Context, deviceState []byte) error {
 	if err := i.checkStateLocked("resume", i.state == stateNew || i.state == statePaused || isNoOperation); err != nil || isNoOperation {
 		return err
 	}
-	parsed, err := protocol.ParseDeviceState(deviceState)
+	parsed, err := i.parseDeviceState(deviceState)
 	switch {
 	case err != nil:
 		return fmt.Errorf("resume guest %s: %w", i.config.Name, err)
-	case parsed.MemoryBytes != uint64(i.config.MemoryBytes):
-		return fmt.Errorf("resume guest %s: device state is for %d bytes of memory, not %d", i.config.Name, parsed.MemoryBytes, i.config.MemoryBytes)
 	case i.state == statePaused && parsed != i.lastPause:
 		return fmt.Errorf("resume guest %s: device state %+v is not that of its last pause, %+v", i.config.Name, parsed, i.lastPause)
 	}

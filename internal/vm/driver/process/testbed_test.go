@@ -229,6 +229,10 @@ func (d *memoryDisk) WriteAt(ctx context.Context, data []byte, offset int64) err
 	return d.copyData(ctx, d.data[offset:], data)
 }
 
+func (d *memoryDisk) DiscardRange(ctx context.Context, offset, length int64) error {
+	return d.WriteAt(ctx, make([]byte, length), offset)
+}
+
 func (d *memoryDisk) copyData(ctx context.Context, target, source []byte) error {
 	d.requestCount.Add(1)
 	for d.isBlocked.Load() && ctx.Err() == nil {

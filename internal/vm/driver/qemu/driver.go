@@ -174,25 +174,25 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 	}
 	arguments := []string{
 		"-name", fmt.Sprintf("guest=%s.%d", config.Name, config.Epoch),
-		"-nodefaults", "-no-user-config", "-display", "none", "-no-reboot",
+		"-nodefaults", "-no-user-config", "-display", "none", "-no-reboot", "-S",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-accel", accelerator, "-cpu", "qemu64", "-smp", strconv.Itoa(parsed.cpuCount),
 		"-machine", machineType + ",memory-backend=ram,suppress-vmdesc=on,sata=off,smbus=off,vmport=off",
 		"-m", fmt.Sprintf("%dB", config.MemoryBytes),
 		// With memory-backend-memfd, QEMU 10.0 sends all memory in spite of x-ignore-shared.
 		"-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,dump=off,size=%d,mem-path=/proc/self/fd/%d", config.MemoryBytes, memoryDescriptor),
-		// The target must run after loading although the source was stopped.
+		// The target must not inherit the source's run state.
 		"-global", "migration.store-global-state=off",
 		// Nothing would wake a suspended guest.
 		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorDescriptor), "-mon", "chardev=monitor,mode=control",
 		"-chardev", fmt.Sprintf("socket,id=console,fd=%d", consoleDescriptor), "-serial", "chardev:console",
-		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,server.type=fd,server.str=%d", diskDescriptor),
+		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,discard=unmap,server.type=fd,server.str=%d", diskDescriptor),
 		// A request that fails with ENOSPC becomes part of the device state and is issued again.
 		// The geometry is given because QEMU would otherwise read the disk, which a migration
 		// target cannot do yet.
 		"-device", fmt.Sprintf("virtio-blk-pci,drive=disk,num-queues=1,werror=enospc,rerror=enospc,write-cache=off,config-wce=off,"+
-			"discard=off,physical_block_size=%d,cyls=16383,heads=16,secs=63", driver.BlockSize),
+			"discard=on,discard_granularity=%[1]d,physical_block_size=%[1]d,cyls=16383,heads=16,secs=63", driver.BlockSize),
 		"-netdev", fmt.Sprintf("dgram,id=network,local.type=fd,local.str=%d", networkDescriptor),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
 	}
@@ -204,10 +204,6 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 	}
 	if config.IsMigrationTarget {
 		arguments = append(arguments, "-incoming", "defer")
-	}
-	// QEMU gets a device state only after the commit, so it may run as soon as it has loaded one.
-	if !config.IsMigrationTarget || parsed.isStreamed {
-		arguments = append(arguments, "-S")
 	}
 	return arguments
 }

@@ -23,7 +23,7 @@ const exitTimeout = time.Second
 
 var errClosed = errors.New("guest instance was closed")
 
-// instance implements driver.Instance and driver.Console.
+// instance implements driver.Instance, driver.Console and driver.PowerButton.
 type instance struct {
 	*console
 	config     driver.Config
@@ -45,10 +45,11 @@ type instance struct {
 	// resources are closed after the process has been killed.
 	resources []io.Closer
 
-	// turn serializes Boot, Pause and Resume, and guards state and pausedState.
-	turn        chan struct{}
-	state       runState
-	pausedState []byte
+	// turn serializes Boot, Pause, Load, Resume and PressPowerButton, and guards the rest.
+	turn         chan struct{}
+	state        runState
+	pausedState  []byte
+	loadedFrames [][]byte
 }
 
 func startInstance(ctx context.Context, config driver.Config, isStreamed bool, qemu *exec.Cmd) (*instance, error) {
@@ -77,11 +78,7 @@ func startInstance(ctx context.Context, config driver.Config, isStreamed bool, q
 		close(i.done)
 	}()
 	if err := i.configureMachine(ctx); err != nil {
-		if ctx.Err() == nil {
-			i.failInstance(err)
-		}
-		i.cancel(err)
-		return nil, errors.Join(context.Cause(i.ctx), i.Close())
+		return nil, errors.Join(i.failOperation(ctx, err), i.Close())
 	}
 	return i, nil
 }
@@ -149,15 +146,34 @@ func (i *instance) configureMachine(ctx context.Context) (err error) {
 	return err
 }
 
+// failOperation ends the instance after an operation under ctx has failed, and returns the best cause.
+func (i *instance) failOperation(ctx context.Context, err error) error {
+	if ctx.Err() == nil {
+		i.failInstance(err)
+	}
+	i.cancel(err)
+	return context.Cause(i.ctx)
+}
+
 // failInstance ends the instance. If QEMU is exiting, its own report is the better cause.
 func (i *instance) failInstance(cause error) {
 	select {
 	case <-i.process.exited:
 		cause = i.process.waitForExit()
+		<-i.monitor.closed // Its last events have been read then.
 	case <-time.After(exitTimeout):
 	case <-i.ctx.Done():
 	}
+	if i.hasPoweredOff() {
+		cause = driver.ErrPoweredOff
+	}
 	i.cancel(cause)
+}
+
+func (i *instance) hasPoweredOff() bool {
+	i.monitor.mu.Lock()
+	defer i.monitor.mu.Unlock()
+	return i.monitor.state.isPoweredOff
 }
 
 func (i *instance) GetMapping() driver.Mapping      { return i.mapping }

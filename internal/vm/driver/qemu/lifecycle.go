@@ -24,6 +24,7 @@ const (
 	stateNew     runState = ""
 	stateRunning runState = "running"
 	statePaused  runState = "paused"
+	stateLoaded  runState = "loaded"
 )
 
 // deviceState is encoded with package wire.
@@ -48,7 +49,7 @@ func decodeDeviceState(data []byte) (deviceState, error) {
 	return state, err
 }
 
-// acquireTurn waits for the preceding operation, which can be a load in the background.
+// acquireTurn waits for the preceding operation, which can be a Resume in the background.
 func (i *instance) acquireTurn(ctx context.Context) error {
 	select {
 	case i.turn <- struct{}{}:
@@ -92,13 +93,12 @@ func (i *instance) Pause(ctx context.Context) ([]byte, error) {
 	}
 	defer i.releaseTurn()
 	switch i.state {
-	case stateNew:
+	case stateNew, stateLoaded:
 		return nil, i.wrapError("pause", errors.New("it has not started"))
 	case stateRunning:
 		state, err := i.saveState(ctx)
 		if err != nil {
-			i.cancel(err)
-			return nil, i.wrapError("pause", err)
+			return nil, i.wrapError("pause", i.failOperation(ctx, err))
 		}
 		i.state, i.pausedState = statePaused, wire.Encode(state)
 	case statePaused:
@@ -142,22 +142,56 @@ func (i *instance) saveMachine(ctx context.Context) ([]byte, error) {
 	return machine.Bytes(), i.monitor.waitForMigration(ctx)
 }
 
-// Resume of a migration target returns before QEMU has loaded the state, which reads guest
-// memory. A failure to load it ends the instance. An instance that has run accepts only the state
-// of its own last Pause, or no state while it runs.
+// Load ends the instance if QEMU rejects the state, for example because its firmware has another size.
+func (i *instance) Load(ctx context.Context, encoded []byte) error {
+	if err := i.acquireTurn(ctx); err != nil {
+		return i.wrapError("load", err)
+	}
+	defer i.releaseTurn()
+	if i.state != stateNew || !i.config.IsMigrationTarget {
+		return i.wrapError("load", errors.New("it is not a new migration target"))
+	}
+	state, err := decodeDeviceState(encoded)
+	if err != nil {
+		return i.wrapError("load", err)
+	}
+	// A streamed guest has loaded its machine by IncomingStream.WaitUntilLoaded.
+	if !i.isStreamed {
+		if err := i.loadMachine(ctx, state.Machine); err != nil {
+			return i.wrapError("load", i.failOperation(ctx, err))
+		}
+	}
+	i.restoreLog(state.Console)
+	i.state, i.pausedState, i.loadedFrames = stateLoaded, encoded, state.Frames
+	return nil
+}
+
+func (i *instance) loadMachine(ctx context.Context, machine []byte) error {
+	defer i.incoming.Close()
+	defer context.AfterFunc(ctx, func() { i.incoming.Close() })()
+	if _, err := i.incoming.Write(machine); err != nil {
+		return fmt.Errorf("write QEMU's migration stream: %w", err)
+	}
+	// The end of the stream turns a truncated state into an error instead of a wait.
+	if err := i.incoming.CloseWrite(); err != nil {
+		return err
+	}
+	return i.monitor.waitForMigration(ctx)
+}
+
+// Resume accepts only the state of the instance's own last Pause or Load, or no state while it runs.
+// After Load it returns before QEMU has restarted its devices, which reads guest memory.
 func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 	if err := i.acquireTurn(ctx); err != nil {
 		return i.wrapError("resume", err)
 	}
-	state, err := decodeDeviceState(encoded)
-	if err == nil && i.state == stateNew && i.config.IsMigrationTarget {
-		i.state = stateRunning
-		i.restoreLog(state.Console)
+	if i.state == stateLoaded && bytes.Equal(encoded, i.pausedState) {
 		i.workers.Go(func() {
 			defer i.releaseTurn()
-			if err := i.loadMachine(state); err != nil {
+			if err := i.continueMachine(i.ctx, i.loadedFrames); err != nil {
 				i.failInstance(err)
 			}
+			i.loadedFrames = nil
 		})
 		return nil
 	}
@@ -165,6 +199,7 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 	if i.state == stateRunning && len(encoded) == 0 {
 		return i.wrapError("resume", context.Cause(i.ctx))
 	}
+	state, err := decodeDeviceState(encoded)
 	if err != nil {
 		return i.wrapError("resume", err)
 	}
@@ -181,21 +216,16 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 	return i.wrapError("resume", i.continueMachine(ctx, state.Frames))
 }
 
-func (i *instance) loadMachine(state deviceState) error {
-	if i.isStreamed {
-		return i.continueMachine(i.ctx, state.Frames)
+// PressPowerButton sends the ACPI event.
+func (i *instance) PressPowerButton(ctx context.Context) error {
+	if err := i.acquireTurn(ctx); err != nil {
+		return i.wrapError("shut down", err)
 	}
-	defer i.incoming.Close()
-	if _, err := i.incoming.Write(state.Machine); err != nil {
-		return fmt.Errorf("write QEMU's migration stream: %w", err)
+	// The turn is not held while QEMU answers, because a Pause must end a throttle first.
+	state := i.state
+	i.releaseTurn()
+	if state != stateRunning {
+		return i.wrapError("shut down", errors.New("it is not running"))
 	}
-	// The end of the stream turns a truncated state into an error instead of a wait.
-	if err := i.incoming.CloseWrite(); err != nil {
-		return err
-	}
-	if _, err := i.monitor.waitForState(i.ctx, func(state machineState) bool { return state.isRunning }); err != nil {
-		return err
-	}
-	i.link.openInput(state.Frames)
-	return i.monitor.waitForMigration(i.ctx)
+	return i.wrapError("shut down", i.monitor.executeCommands(ctx, command{Name: "system_powerdown"}))
 }

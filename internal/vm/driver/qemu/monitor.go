@@ -39,6 +39,7 @@ type message struct {
 // machineState is what QEMU's events have reported.
 type machineState struct {
 	isRunning       bool
+	isPoweredOff    bool
 	migrationStatus string
 }
 
@@ -81,6 +82,10 @@ func (m *monitor) dispatchMessage(received message) {
 	switch received.Event {
 	case "STOP", "RESUME":
 		m.state.isRunning = received.Event == "RESUME"
+	case "SHUTDOWN":
+		// With -no-reboot, a reset has the reason guest-reset.
+		var data struct{ Reason string }
+		m.state.isPoweredOff = json.Unmarshal(received.Data, &data) == nil && data.Reason == "guest-shutdown"
 	case "MIGRATION":
 		var data struct{ Status string }
 		_ = json.Unmarshal(received.Data, &data) // An invalid event leaves an empty status.

@@ -1,0 +1,167 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
+	"evac/internal/disk/blockstore"
+	"evac/internal/vm/driver"
+)
+
+// driverTimeout bounds the start of a guest process, its boot and the load of its device state. Each
+// takes milliseconds on an idle host.
+const driverTimeout = 30 * time.Second
+
+// runStartStep calls the driver. After a failure, placement prefers other hosts for the VM.
+func (i *instance) runStartStep(ctx context.Context, callDriver func(context.Context) error) error {
+	stepCtx, cancel := context.WithTimeoutCause(ctx, driverTimeout, fmt.Errorf("the driver has not answered for %v", driverTimeout))
+	defer cancel()
+	err := callDriver(stepCtx)
+	if err != nil && ctx.Err() == nil {
+		i.Ledger.RecordStartFailure(i.key.VM)
+	}
+	return err
+}
+
+// createGuest starts the guest process, paused, with its input held.
+func (i *instance) createGuest(ctx context.Context) (err error) {
+	record := i.getRecord()
+	guestDriver, ok := i.Drivers[record.Spec.Driver]
+	if !ok {
+		return fmt.Errorf("host %s has no driver %q", i.Local.Name, record.Spec.Driver)
+	}
+	if i.region, err = i.NewRegion(i.name, record.Spec.MemoryBytes); err != nil {
+		return err
+	}
+	i.port = i.OpenPort(i.key.VM, record.Address, i.key.Epoch)
+	guest, err := guestDriver.Start(ctx, driver.Config{
+		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch,
+		Memory: i.region.GetFile(), MemoryBytes: record.Spec.MemoryBytes,
+		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
+		SendPackets: i.port.SendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
+	})
+	if err != nil {
+		return err
+	}
+	i.guest = guest
+	mapping := guest.GetMapping()
+	// See attachStreamedMemory for the exception.
+	if !i.isStreamed() || i.incoming == nil {
+		if err := i.region.Attach(mapping); err != nil {
+			return err
+		}
+	}
+	i.mu.Lock()
+	i.pid = mapping.PID
+	i.powerButton, _ = guest.(driver.PowerButton)
+	i.mu.Unlock()
+	i.watchSignal(guest.Done(), i.handleGuestExit)
+	i.watchSignal(i.port.Stale(), i.markSuperseded)
+	return nil
+}
+
+func (i *instance) handleGuestExit() {
+	if i.getState().Guest == lifecycle.GuestStarting {
+		i.Ledger.RecordStartFailure(i.key.VM)
+	}
+	i.requestStop(i.getExitReason(i.guest.Err()))
+}
+
+func (i *instance) closeGuest() {
+	if i.port != nil {
+		i.port.Hold()
+	}
+	if i.guest != nil {
+		if err := i.guest.Close(); err != nil {
+			i.logger.Warn("closing the guest failed", "error", err)
+		}
+	}
+	if i.port != nil {
+		i.port.Close()
+	}
+	i.disk.close()
+	i.watchers.Wait()
+}
+
+func (i *instance) watchSignal(signal <-chan struct{}, react func()) {
+	i.watchers.Go(func() {
+		select {
+		case <-signal:
+			react()
+		case <-i.ctx.Done():
+		}
+	})
+}
+
+// attachDisk takes the disk over. The instance's epoch must have been committed.
+func (i *instance) attachDisk() Disk {
+	device := i.AttachDisk(i.key.VM, i.getRecord().Spec.DiskBytes, i.key.Epoch)
+	i.disk.setDevice(device)
+	i.watchSignal(device.Failed(), func() {
+		if err := device.Err(); errors.Is(err, blockstore.ErrDiskLost) {
+			i.requestStop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
+		} else {
+			i.markSuperseded()
+		}
+	})
+	return device
+}
+
+func (i *instance) claimAddress(ctx context.Context) error {
+	_, err := retryUntilDecided(ctx, func(ctx context.Context) (addressrecord.Record, error) {
+		return addressrecord.Type.Propose(ctx, i.Groups, i.key.VM, addressrecord.SetOwner(i.Local.Host, i.key.Epoch))
+	})
+	return err
+}
+
+// bootGuest starts the guest on empty memory, once no earlier instance can write or send.
+func (i *instance) bootGuest() error {
+	// If this record is of a later epoch, the Boot command is rejected.
+	assigned := i.getRecord()
+	// fenceTime is no earlier than the start of the last route lease of an earlier epoch.
+	fenceTime := time.Now().Add(-assigned.FenceAge)
+	device := i.attachDisk()
+	if err := i.claimAddress(i.ctx); err != nil {
+		return fmt.Errorf("claim the address: %w", err)
+	}
+	if assigned.FenceAge == 0 {
+		fenceTime = time.Now()
+	}
+	var leaseExpiry time.Time
+	if assigned.Unfenced {
+		leaseExpiry = fenceTime.Add(i.TakeoverDelay)
+	}
+	if err := i.runStartStep(i.ctx, i.createGuest); err != nil {
+		return err
+	}
+	if err := device.WaitUntilReady(i.ctx); err != nil {
+		if errors.Is(err, blockstore.ErrDiskLost) {
+			i.stop(&stopReason{cause: vmrecord.CauseDiskFailure, message: err.Error()})
+		}
+		return fmt.Errorf("attach the disk: %w", err)
+	}
+	if err := workqueue.Sleep(i.ctx, time.Until(leaseExpiry)); err != nil {
+		return err
+	}
+	bootID := ids.New[ids.BootID]()
+	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.Boot(i.key.Epoch, bootID))
+	if err != nil {
+		return err
+	}
+	i.updateRecord(record)
+	if err := i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Boot(ctx, bootID) }); err != nil {
+		return err
+	}
+	i.port.Deliver(i.guest.DeliverPackets)
+	i.startStandby(nil)
+	i.dispatchEvent(lifecycle.Event{Kind: lifecycle.Booted})
+	i.logger.Info("guest booted", "boot_id", bootID)
+	return nil
+}

@@ -1,0 +1,84 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+type prepareRequest struct {
+	// Record has the migration.
+	Record vmrecord.Record
+	Voters []ids.HostID
+}
+
+type abandonRequest struct {
+	Key     migration.Key
+	Cause   vmrecord.Cause
+	Message string
+}
+
+// The source calls the first four on the target; the target calls the last on the source.
+var (
+	prepareMethod     = transport.Method[prepareRequest, struct{}]{Name: "supervisor.prepare", Class: linksched.ClassControl}
+	awaitCommitMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.await-commit", Class: linksched.ClassControl}
+	findLeaderMethod  = transport.Method[ids.VMID, struct{}]{Name: "supervisor.find-leader", Class: linksched.ClassControl}
+	abandonMethod     = transport.Method[abandonRequest, struct{}]{Name: "supervisor.abandon", Class: linksched.ClassControl}
+	probeSourceMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.probe-source", Class: linksched.ClassControl}
+)
+
+func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
+	record := request.Record
+	if record.Migration == nil || record.Migration.Target != s.Local {
+		return struct{}{}, fmt.Errorf("host %s is not the target: %w", s.Local.Name, ErrOtherIncarnation)
+	}
+	s.Groups.AddHints(record.ID.GetGroup(ids.KindVM), request.Voters)
+	i, err := s.addInstance(record, record.Migration.Epoch, true)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, i.waitForSignal(ctx, i.incoming.prepared)
+}
+
+func (s *Supervisor) handleAwaitCommit(ctx context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {
+	i, err := s.getInstance(key)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if i.incoming == nil {
+		return struct{}{}, fmt.Errorf("epoch %d does not belong to a migration: %w", key.Epoch, ErrNoInstance)
+	}
+	return struct{}{}, i.waitForSignal(ctx, i.incoming.committed)
+}
+
+// handleFindLeader returns when this host has reached a leader of the VM's group that has a quorum.
+func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
+	_, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
+	return struct{}{}, err
+}
+
+func (s *Supervisor) handleAbandon(_ context.Context, _ ids.HostID, request abandonRequest) (struct{}, error) {
+	s.Ledger.Cancel(request.Key.VM)
+	if i, err := s.getInstance(request.Key); err == nil && i.incoming != nil {
+		i.loseSource(request.Cause, request.Message)
+		// A target that has every page gives up only if the abort has committed.
+		i.refreshRecord()
+	}
+	return struct{}{}, nil
+}
+
+func (i *instance) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-i.ctx.Done():
+		return fmt.Errorf("%w on host %s: %v", ErrNoInstance, i.Local.Name, context.Cause(i.ctx).Error())
+	}
+}
