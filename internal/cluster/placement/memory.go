@@ -36,6 +36,8 @@ const (
 	// concedeLastResort uses a host with an advisory cordon.
 	concedeLastResort concessions = 1 << iota
 	concedeColocation
+	// concedeBusyLink uses a host whose downlink an urgent disk copy takes.
+	concedeBusyLink
 	concedePreemption
 	// concedeFailedHost uses a host that has failed to start the VM.
 	concedeFailedHost
@@ -45,7 +47,7 @@ const (
 // makes a concession only after every host has been asked. Only a displaced VM may share a host with
 // its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	allowed := concedeLastResort | concedeFailedHost
+	allowed := concedeLastResort | concedeBusyLink | concedeFailedHost
 	if demand.Displaced {
 		allowed |= concedeColocation | concedePreemption
 	} else if err := p.waitForEvacuees(ctx); err != nil {
@@ -103,6 +105,12 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 // ReserveMemoryOn creates or renews a reservation on host.
 func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
 	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand})
+	return response.Owner, err
+}
+
+// ReserveMemoryUnlessBusy is ReserveMemoryOn, but fails while host receives an urgent disk copy.
+func (p *Placer) ReserveMemoryUnlessBusy(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
+	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand, NeedsFreeLink: true})
 	return response.Owner, err
 }
 
@@ -166,6 +174,9 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	load := candidate.Load.Memory
 	if candidate.LastResort {
 		needed |= concedeLastResort
+	}
+	if candidate.Load.IsReceivingUrgentCopy {
+		needed |= concedeBusyLink
 	}
 	if load.hasGroupConflict(s.demand) {
 		needed |= concedeColocation

@@ -7,6 +7,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -36,12 +37,16 @@ type Load struct {
 	LinkBytesPerSecond int64
 	// UnplacedBytes is the memory of VMs that must leave the host and have no reservation.
 	UnplacedBytes int64 `cbor:",omitempty"`
+	// IsReceivingUrgentCopy is true while a disk copy that outranks migrations takes the downlink.
+	IsReceivingUrgentCopy bool `cbor:",omitempty"`
 }
 
 type reserveRequest struct {
 	Demand Demand
 	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
 	SeenUsedBytes *int64 `cbor:",omitempty"`
+	// NeedsFreeLink makes it conditional on Load.IsReceivingUrgentCopy being false.
+	NeedsFreeLink bool `cbor:",omitempty"`
 }
 
 type reserveResponse struct {
@@ -60,6 +65,9 @@ var (
 func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad func() Load) {
 	loadMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (Load, error) { return getLoad(), nil })
 	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
+		if request.NeedsFreeLink && getLoad().IsReceivingUrgentCopy {
+			return reserveResponse{}, fmt.Errorf("%w: link: host %s receives an urgent disk copy", ErrNoCapacity, local.Name)
+		}
 		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)
 		return reserveResponse{Owner: local, NewerLoad: newerLoad}, err
 	})

@@ -90,7 +90,8 @@ func (e *Evacuator) handleClaim(_ context.Context, source ids.HostID, request cl
 			arriving[instance.Key.VM] = true
 		}
 	}
-	return e.ingress.addClaim(source, request, e.Link.GetAverageRate(), arriving), nil
+	urgentCopyRate := e.Link.GetAvailableRate(linksched.Ingress, linksched.ClassUrgentRepair) - e.Link.GetAvailableRate(linksched.Ingress, linksched.ClassMigration)
+	return e.ingress.addClaim(source, request, e.Link.GetAverageRate()-urgentCopyRate, arriving), nil
 }
 
 func (e *Evacuator) sendClaim(target vmrecord.Owner, request claimRequest) (claimReply, error) {

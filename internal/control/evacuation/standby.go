@@ -178,7 +178,7 @@ func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.
 			continue
 		}
 		requests.Go(func() {
-			if target, err := r.evacuator.Placer.ReserveMemoryOn(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
+			if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
 				r.addReservation(record.ID, target)
 			}
 		})

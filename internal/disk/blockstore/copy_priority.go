@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// urgencyMargin is added to the time that a second copy needs before its deadline.
+	// urgencyMargin is added to the time that a copy needs before its deadline.
 	urgencyMargin = 5 * time.Second
-	// estimateErrorDivisor adds a quarter to that time, for the guest traffic that shares the link.
-	estimateErrorDivisor = 4
+	// estimateErrorDivisor adds an eighth to that time, because the guest traffic on the link varies.
+	estimateErrorDivisor = 8
 	// orderBits of a stream's rank order the copies of one rank. They hold a start time in
 	// milliseconds, which wraps after 37 hours, or a count of extents.
 	orderBits = 27
@@ -79,33 +79,66 @@ func selectCopyPriority(rank int, start time.Time, remainingBytes int64, neededT
 // does. Its second one does while that is what gets it done by the deadline: not while it has slack,
 // and not once it cannot finish anyway.
 func selectCopyClass(rank int, neededTime, timeToDeadline time.Duration) linksched.Class {
-	isTight := neededTime <= timeToDeadline && timeToDeadline <= neededTime+neededTime/estimateErrorDivisor+urgencyMargin
+	isTight := neededTime <= timeToDeadline && timeToDeadline <= addSafetyMargin(neededTime)
 	if rank == 0 || rank == 1 && isTight {
 		return linksched.ClassUrgentRepair
 	}
 	return linksched.ClassRepair
 }
 
+func addSafetyMargin(neededTime time.Duration) time.Duration {
+	return neededTime + neededTime/estimateErrorDivisor + urgencyMargin
+}
+
 // getCopyPriority returns the priority of the stream from source. On the uplink of a leaving host only
 // a last copy outranks memory: its guests have no other path, but a second copy can also be made from
 // the first.
 func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriority {
-	s, timeToDeadline := w.store, time.Duration(-1)
-	for _, host := range w.getRecord().ListCompleteHosts() {
-		if deadline := s.config.Liveness.GetStatus(host).Deadline; !deadline.IsZero() {
-			timeToDeadline = max(timeToDeadline, time.Until(deadline))
-		}
-	}
-	remainingBytes := w.remainingBytes.Load()
-	priority := selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, s.estimateLinkTime(remainingBytes), timeToDeadline)
-	if rank > 0 && s.isLeaving(source) {
+	priority := w.getReceiverPriority(rank)
+	if rank > 0 && w.store.isLeaving(source) {
 		priority.class = linksched.ClassRepair
 	}
 	return priority
 }
 
+func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
+	s, remainingBytes := w.store, w.remainingBytes.Load()
+	neededTime := computeTransferTime(remainingBytes, s.getUrgentCopyRate(linksched.Ingress))
+	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, neededTime, s.getTimeToDeadline(w.getRecord()))
+}
+
+// IsReceivingUrgentCopy reports whether a copy that outranks guest memory takes the host's downlink.
+func (s *Store) IsReceivingUrgentCopy() bool {
+	return slices.ContainsFunc(s.listWorkers(), func(worker *replicaWorker) bool {
+		record := worker.getRecord()
+		plan := s.planRebuild(record)
+		return plan.joinVersion != 0 && !record.Lost && (plan.rank == 0 || plan.hasStableSource) &&
+			worker.getReceiverPriority(plan.rank).class == linksched.ClassUrgentRepair
+	})
+}
+
+// getTimeToDeadline returns the time until the last deadline of a complete replica's host. It is
+// negative if there is none.
+func (s *Store) getTimeToDeadline(record diskrecord.Record) time.Duration {
+	timeToDeadline := time.Duration(-1)
+	for _, host := range record.ListCompleteHosts() {
+		if deadline := s.config.Liveness.GetStatus(host).Deadline; !deadline.IsZero() {
+			timeToDeadline = max(timeToDeadline, time.Until(deadline))
+		}
+	}
+	return timeToDeadline
+}
+
+func (s *Store) getUrgentCopyRate(direction linksched.Direction) int64 {
+	return s.config.Transport.GetScheduler().GetAvailableRate(direction, linksched.ClassUrgentRepair)
+}
+
 func (s *Store) estimateLinkTime(byteCount int64) time.Duration {
-	rate := s.config.Transport.GetScheduler().GetRate()
+	return computeTransferTime(byteCount, s.config.Transport.GetScheduler().GetRate())
+}
+
+// computeTransferTime takes a rate in wire bytes per second, or zero for an unlimited link.
+func computeTransferTime(byteCount, rate int64) time.Duration {
 	if rate == 0 {
 		return 0
 	}

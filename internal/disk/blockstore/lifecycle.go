@@ -77,3 +77,25 @@ func callHosts[Request any](ctx context.Context, s *Store, method transport.Meth
 	calls.Wait()
 	return errors.Join(errs...)
 }
+
+// fetchResponses sends request to all hosts concurrently and returns the successful responses.
+func fetchResponses[Request, Response any](ctx context.Context, s *Store, method transport.Method[Request, Response],
+	hosts []ids.HostID, request Request,
+) map[ids.HostID]Response {
+	var (
+		mu        sync.Mutex
+		calls     sync.WaitGroup
+		responses = make(map[ids.HostID]Response)
+	)
+	for _, host := range hosts {
+		calls.Go(func() {
+			if response, err := callHost(ctx, s, method, host, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				responses[host] = response
+			}
+		})
+	}
+	calls.Wait()
+	return responses
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -25,22 +24,7 @@ var mergeMethod = transport.Method[ids.VMID, bool]{Name: "disk.v2.merge", Class:
 
 // fetchStatuses returns the status of the replica of disk on each of hosts that has one and answers.
 func (s *Store) fetchStatuses(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]replicastore.Status {
-	var (
-		mu       sync.Mutex
-		calls    sync.WaitGroup
-		statuses = make(map[ids.HostID]replicastore.Status)
-	)
-	for _, host := range hosts {
-		calls.Go(func() {
-			if status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				statuses[host] = status
-			}
-		})
-	}
-	calls.Wait()
-	return statuses
+	return fetchResponses(ctx, s, sealMethod, hosts, sealRequest{Disk: disk})
 }
 
 // findMergeSource returns a removed replica that holds every acknowledged block which the local

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"evac/internal/base/ids"
@@ -157,8 +156,11 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 		return false
 	}
 	backlog, err := callHost(ctx, s, backlogMethod, host, request)
-	if err != nil || !backlog.IsWaiting {
+	if err != nil {
 		return false
+	}
+	if !backlog.IsWaiting {
+		return request.Rank == 0 && s.accelerateLastCopy(ctx, disk, record, host, groupHosts)
 	}
 	sample := s.sampleRelocationHosts(record, host, request.Rank)
 	candidates := s.listIdleHosts(ctx, sample, request)
@@ -185,7 +187,7 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 
 // sampleRelocationHosts returns hosts that could replace host, best placement first. A disk with
 // fewer than two lasting copies accepts a worse spread over zones, which is corrected later.
-// The hosts of later rebuilds come last. They only exchange positions with host.
+// The hosts of later rebuilds come last. They only take their turn before host.
 func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank int) []ids.HostID {
 	kept := slices.Clip(subtractHosts(filterHosts(record.ListHosts(), s.isStable), host))
 	scores := map[ids.HostID]int{}
@@ -210,15 +212,6 @@ func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID,
 func (s *Store) listIdleHosts(ctx context.Context, hosts []ids.HostID, request backlogRequest) []ids.HostID {
 	ctx, cancel := context.WithTimeout(ctx, prepareTimeout/2)
 	defer cancel()
-	idle := make([]ids.HostID, len(hosts))
-	var calls sync.WaitGroup
-	for index, host := range hosts {
-		calls.Go(func() {
-			if backlog, err := callHost(ctx, s, backlogMethod, host, request); err == nil && backlog.IsIdle {
-				idle[index] = host
-			}
-		})
-	}
-	calls.Wait()
-	return subtractHosts(idle, 0)
+	backlogs := fetchResponses(ctx, s, backlogMethod, hosts, request)
+	return filterHosts(hosts, func(host ids.HostID) bool { return backlogs[host].IsIdle })
 }

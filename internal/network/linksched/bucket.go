@@ -24,8 +24,11 @@ const (
 	reserveStep      = 2 * time.Millisecond
 	maxReserveDepth  = 3
 
-	// floorInterval is the period at which the oldest waiter of each class is served in any case.
-	floorInterval = 150 * time.Millisecond
+	// floorInterval is the period at which the oldest waiter of each class is served in any case. It
+	// is longer on a link so slow that one quantum per period would exceed maxFloorFraction of it.
+	floorInterval    = 150 * time.Millisecond
+	maxFloorFraction = float64(quantumDuration) / float64(floorInterval)
+	maxFloorInterval = time.Second
 
 	// Requests of at most maxBypassBytes skip the queue, up to bypassFraction of the link per class.
 	maxBypassBytes = 512
@@ -191,10 +194,11 @@ func (b *bucket) selectWaiter() (selected *Flow) {
 }
 
 func (b *bucket) serveFloor(now time.Time) {
+	interval := min(max(floorInterval, time.Duration(minQuantumBytes/(b.rate*maxFloorFraction)*float64(time.Second))), maxFloorInterval)
 	for index := 0; index < len(b.waiters); {
 		f := b.waiters[index]
 		floorTime := &b.floorTimes[f.priority.class]
-		if now.Sub(f.requestTime) < floorInterval || now.Sub(*floorTime) < floorInterval {
+		if now.Sub(f.requestTime) < floorInterval || now.Sub(*floorTime) < interval {
 			index++
 			continue
 		}

@@ -94,9 +94,9 @@ func (e *estimator) startInterval(now time.Time) {
 }
 
 // getNoiseDelay returns the highest delay that is no evidence of a queue at rate. On a very slow link,
-// that is the transmission time of one quantum.
+// that is the transmission time of the smallest window, which a single sender may send at once.
 func (e *estimator) getNoiseDelay(rate float64) time.Duration {
-	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minQuantumBytes/rate*float64(time.Second)))
+	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minWindowQuantumCount*minQuantumBytes/rate*float64(time.Second)))
 }
 
 func (e *estimator) getThroughput(now time.Time) float64 {

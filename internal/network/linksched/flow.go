@@ -15,7 +15,8 @@ const (
 
 	// windowDuration is the link time that a sender may have in flight beyond two round trips. It
 	// covers the scheduling delays of both processes.
-	windowDuration = 8 * time.Millisecond
+	windowDuration        = 8 * time.Millisecond
+	minWindowQuantumCount = 3
 	// defaultWindowBytes is the window of an unpaced flow and the limit for windowDuration.
 	defaultWindowBytes = 4 << 20
 	maxWindowBytes     = 32 << 20
@@ -69,7 +70,7 @@ func (f *Flow) GetLimits() Limits {
 	getBytes := func(duration time.Duration) int { return int(s.estimator.rate * duration.Seconds()) }
 	quantum := min(max(getBytes(quantumDuration)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
 	window := min(getBytes(windowDuration), defaultWindowBytes) + getBytes(2*s.paths.getBaseline(f.peer))
-	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, 3*quantum), maxWindowBytes), IsPaced: true}
+	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true}
 }
 
 // RequestBytes asks for wireBytes of the link. The returned channel receives one value when they

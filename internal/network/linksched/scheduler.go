@@ -32,6 +32,7 @@ type Scheduler struct {
 	probeRound      int
 	probeDueTime    time.Time
 	counters        [2][ClassCount]int64
+	rateMeters      [2][ClassCount]rateMeter
 	sentPerPeer     map[ids.HostID]int64
 	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
 	preemptionCounts map[ids.HostID]int
@@ -82,6 +83,8 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class Class, peer 
 	now, ackBytes := time.Now(), estimateAckBytes(wireBytes)
 	s.buckets[direction].deductTokens(now, ungrantedBytes)
 	s.buckets[1-direction].deductTokens(now, ackBytes)
+	s.rateMeters[direction][class].addBytes(now, wireBytes)
+	s.rateMeters[1-direction][ClassControl].addBytes(now, ackBytes)
 	s.estimator.byteCounts[direction] += wireBytes
 	s.estimator.byteCounts[1-direction] += ackBytes
 	if class.IsPaced() {

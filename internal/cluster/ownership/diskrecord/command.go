@@ -113,7 +113,7 @@ func Detach(expected Version, acknowledged Stamp) Command {
 }
 
 // MoveRebuild gives the position of the rebuilding replica on from to a new one on to. If to has a
-// rebuilding replica already, the two exchange their positions.
+// later rebuilding replica already, that one is put before the one on from, which stays.
 func MoveRebuild(expected Version, from, to ids.HostID) Command {
 	return Command{Operation: operationRelocateRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
 }

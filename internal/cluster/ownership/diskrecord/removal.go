@@ -97,8 +97,9 @@ func (r *Record) validateCopyCount(previousCount int) error {
 func (r *Record) relocateRebuild(hosts []ids.HostID) error {
 	if len(hosts) == 2 {
 		from, to := slices.Index(r.ListHosts(), hosts[0]), slices.Index(r.ListHosts(), hosts[1])
-		if from >= 0 && to >= 0 && !r.Replicas[from].Complete && !r.Replicas[to].Complete {
-			r.Replicas[from], r.Replicas[to] = r.Replicas[to], r.Replicas[from]
+		if from >= 0 && to > from && !r.Replicas[from].Complete && !r.Replicas[to].Complete {
+			advanced := r.Replicas[to]
+			r.Replicas = slices.Insert(slices.Delete(r.Replicas, to, to+1), from, advanced)
 			return nil
 		}
 	}

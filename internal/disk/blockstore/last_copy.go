@@ -1,0 +1,111 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// A last copy that would miss its deadline starts over on a host whose link can take more of the
+// holders' uplinks. The first receiver keeps its blocks and becomes the second copy. See
+// journal/last-copy-scheduling.md.
+
+// copyLoad describes a host as a source or a receiver of the last copy of one disk.
+type copyLoad struct {
+	// IngressRate is the downlink that guests leave, and EgressRate is the disk's share of such an uplink.
+	// Both are wire bytes per second.
+	IngressRate int64 `cbor:"1,keyasint,omitempty"`
+	EgressRate  int64 `cbor:"2,keyasint,omitempty"`
+	// StoredBytes is the data in the host's replica.
+	StoredBytes int64 `cbor:"3,keyasint,omitempty"`
+}
+
+var copyLoadMethod = transport.Method[ids.VMID, copyLoad]{Name: "disk.v2.copy_load", Class: linksched.ClassControl}
+
+func (s *Store) handleCopyLoad(_ context.Context, _ ids.HostID, disk ids.VMID) (load copyLoad, err error) {
+	lastCopyCount := int64(1)
+	for _, worker := range s.listWorkers() {
+		if hosts := worker.getRecord().ListCompleteHosts(); worker.disk != disk && slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, s.isStable) {
+			lastCopyCount++
+		}
+	}
+	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / lastCopyCount}
+	if replica, lookupErr := s.engine.GetReplica(disk); lookupErr == nil {
+		load.StoredBytes, err = replica.GetStoredBytes()
+	}
+	return load, err
+}
+
+func (s *Store) fetchCopyLoads(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]copyLoad {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout/2)
+	defer cancel()
+	return fetchResponses(ctx, s, copyLoadMethod, hosts, disk)
+}
+
+// accelerateLastCopy reports whether it proposed to put another host before receiver.
+func (s *Store) accelerateLastCopy(ctx context.Context, disk ids.VMID, record diskrecord.Record, receiver ids.HostID, groupHosts []ids.HostID) bool {
+	for _, host := range s.listFasterReceivers(ctx, disk, record, receiver) {
+		if _, err := callHost(ctx, s, claimMethod, host, backlogRequest{Disk: disk}); err != nil {
+			continue
+		}
+		var err error
+		if !record.HasReplica(host) {
+			request := prepareRequest{Disk: disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: groupHosts}
+			if s.prepareHost(ctx, record, host, request) != nil {
+				continue
+			}
+			if record, err = s.proposeCommand(ctx, disk, diskrecord.AddReplicas(record.GetVersion(), host)); err != nil {
+				return true
+			}
+		}
+		if _, err = s.proposeCommand(ctx, disk, diskrecord.MoveRebuild(record.GetVersion(), receiver, host)); err == nil {
+			s.config.Logger.Info("moved the last copy of a disk to a faster link", "disk", disk, "from", receiver, "to", host)
+		}
+		return true
+	}
+	return false
+}
+
+// listFasterReceivers returns the hosts that would finish clearly before receiver, earliest first. It
+// returns none if receiver is expected to meet the deadline.
+func (s *Store) listFasterReceivers(ctx context.Context, disk ids.VMID, record diskrecord.Record, receiver ids.HostID) []ids.HostID {
+	timeToDeadline := s.getTimeToDeadline(record)
+	if timeToDeadline < 0 {
+		return nil
+	}
+	loads := s.fetchCopyLoads(ctx, disk, append(record.ListCompleteHosts(), receiver))
+	var sourceRate, totalBytes int64
+	for _, host := range record.ListCompleteHosts() {
+		sourceRate, totalBytes = sourceRate+loads[host].EgressRate, max(totalBytes, loads[host].StoredBytes)
+	}
+	estimateCopyTime := func(host ids.HostID) time.Duration {
+		return computeTransferTime(max(totalBytes-loads[host].StoredBytes, 0), min(loads[host].IngressRate, sourceRate))
+	}
+	currentTime := estimateCopyTime(receiver)
+	if addSafetyMargin(currentTime) < timeToDeadline {
+		return nil
+	}
+	members := s.listUsableMembers(record)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	slices.SortStableFunc(members, func(a, b membership.Member) int { return cmp.Compare(b.LinkBytesPerSecond, a.LinkBytesPerSecond) })
+	hosts := filterHosts(subtractHosts(record.ListHosts(), receiver), s.isStable)
+	for _, member := range members[:min(len(members), relocationSampleSize)] {
+		if !record.HasReplica(member.ID) {
+			hosts = append(hosts, member.ID)
+		}
+	}
+	loads = s.fetchCopyLoads(ctx, disk, hosts)
+	hosts = filterHosts(hosts, func(host ids.HostID) bool {
+		return loads[host].IngressRate > 0 && addSafetyMargin(estimateCopyTime(host)) < currentTime
+	})
+	slices.SortStableFunc(hosts, func(a, b ids.HostID) int { return cmp.Compare(estimateCopyTime(a), estimateCopyTime(b)) })
+	return hosts
+}
