@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,10 +61,10 @@ func TestAcceptedEmptyVolumeIsRefilled(t *testing.T) {
 }
 
 func TestOwnerThatFailsEveryStartIsReplaced(t *testing.T) {
-	var failingHost *Host
+	var failingHosts sync.Map // The clusters of all group sizes share it.
 	errStart := errors.New("the last step of the start failed")
 	options := Options{ConfigureNode: func(host *Host, config *agent.NodeConfig) {
-		if host == failingHost {
+		if _, isFailing := failingHosts.Load(host); isFailing {
 			config.Announce = func() error {
 				time.Sleep(200 * time.Millisecond)
 				return errStart
@@ -74,7 +75,7 @@ func TestOwnerThatFailsEveryStartIsReplaced(t *testing.T) {
 		name := createVMs(c, 1)[0]
 		owner := getVMHosts(c, name).owner
 		owner.Crash()
-		failingHost = owner
+		failingHosts.Store(owner, nil)
 		for start := time.Now(); time.Since(start) < restartLimit; time.Sleep(800 * time.Millisecond) {
 			if err := owner.TryStart(); !errors.Is(err, errStart) {
 				t.Fatalf("the start returned %v, expected the injected error", err)
@@ -83,7 +84,7 @@ func TestOwnerThatFailsEveryStartIsReplaced(t *testing.T) {
 		if getVMHosts(c, name).owner == owner {
 			t.Errorf("%s still owns the VM after %v", owner.Name, restartLimit)
 		}
-		failingHost = nil
+		failingHosts.Delete(owner)
 		restoreCluster(c)
 		requireBootCount(c, name, 2)
 	})
