@@ -23,11 +23,13 @@ func drawSelection(t *rapid.T, pageCount uint32) selection {
 	return selection{block: pages.block, mask: pages.mask & (1<<min(blockPages, pageCount-pages.block*blockPages) - 1)}
 }
 
+const testFileName = "0000000000000001-0000000000000002.v1"
+
 func TestFileWithDirectIOMatchesReference(t *testing.T) {
 	const pageCount = 2*blockPages + 9
 	directory := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
-		path := filepath.Join(directory, "copy")
+		path := filepath.Join(directory, testFileName)
 		file, err := createPageFile(vfs.Default, path, pageCount)
 		if err != nil {
 			t.Fatal(err)
@@ -106,7 +108,7 @@ func FuzzReadContents(f *testing.F) {
 
 func TestLargeFileIsRemoved(t *testing.T) {
 	const blockCount = 3 * truncationStepBytes / blockBytes
-	path := filepath.Join(t.TempDir(), "copy")
+	path := filepath.Join(t.TempDir(), testFileName)
 	file, err := createPageFile(vfs.Default, path, blockCount*blockPages)
 	requireSuccess(t, err)
 	requireSuccess(t, file.writePages(selection{block: blockCount - 1, mask: 1}, make([]byte, memory.PageSize), newBlockBuffer()))
