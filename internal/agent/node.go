@@ -157,7 +157,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	quorumcheck.Serve(t, monitor)
 	n.Groups, err = multiraft.Open(multiraft.Config{
 		FS: config.FS, Directory: datadir.Raft.GetPath(config.FS, config.DataDirectory), Transport: t, Liveness: monitor, Logger: logger,
-		Removals: config.Removals,
+		Removals: config.Removals, ListAgents: func() []ids.HostID { return membership.ListAgents(config.Members) },
 		Machines: map[ids.GroupKind]multiraft.Machine{
 			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),
 			ids.KindAddress: addressrecord.Type.GetMachine(), ids.KindCatalog: catalog.Machine{},

@@ -111,21 +111,22 @@ func (c *testCluster) startHost(index int) {
 	node, err := Open(Config{
 		FS: fs, Directory: testDirectory, Transport: peerTransport, Liveness: h.monitor,
 		Machines: map[ids.GroupKind]Machine{ids.KindVM: machine, ids.KindDisk: machine, ids.KindCatalog: tableMachine{}},
-		Locate: func(context.Context, ids.GroupID) []ids.HostID {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			var hosts []ids.HostID
-			for _, other := range c.hosts {
-				hosts = append(hosts, other.id)
-			}
-			return hosts
-		},
+		Locate:   func(context.Context, ids.GroupID) []ids.HostID { return c.listHostIDs() }, ListAgents: c.listHostIDs,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("host", index),
 	})
 	c.requireSuccess(err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h.id, h.node = id, node
+}
+
+func (c *testCluster) listHostIDs() (hosts []ids.HostID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, h := range c.hosts {
+		hosts = append(hosts, h.id)
+	}
+	return hosts
 }
 
 // crashHost stops the host and discards its unsynced data.

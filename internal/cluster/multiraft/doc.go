@@ -47,6 +47,14 @@
 // A replica whose ID was allocated for the current boot needs no verification, so a member that
 // cannot be verified is repaired by giving its host a new replica ID.
 //
+// # Witnesses
+//
+// Witnesses enforce that assumption where they can. A host stores the final sequence number of each of
+// its boots, and its peers store the latest one that they have seen. A restarted host asks every agent for
+// that watermark, and each batch repeats it. One outside its history proves a rollback. The only effect
+// is that the host's replicas do not count the reports of other rolled-back replicas, so a group with
+// too few current voters waits for their stores instead of going back in time.
+//
 // # Generations
 //
 // A forced recovery starts a new generation of a group. Every host stores a fence for it, whether it is a

@@ -21,7 +21,8 @@ func LoadHostID(files vfs.FS, directory string) (ids.HostID, error) {
 }
 
 // bindCluster returns ErrForeignStore if the store belongs to another cluster. A store without a
-// cluster adopts this one, in the same atomic write that converts a store of version 1.
+// cluster adopts this one. That includes every store of version 1, so the caller must know that it was not
+// used in another cluster.
 func (s *store) bindCluster(cluster string) error {
 	if s.host.Cluster == cluster {
 		return nil
@@ -29,11 +30,9 @@ func (s *store) bindCluster(cluster string) error {
 	if s.host.Cluster != "" {
 		return fmt.Errorf("consensus store %s is that of cluster %s, expected cluster %s: %w", s.path, s.host.Cluster, cluster, ErrForeignStore)
 	}
-	s.host = hostRecord{Version: storeVersion, Host: s.host.Host, Cluster: cluster}
+	s.host.Version, s.host.Cluster = storeVersion, cluster
 	var w writeBatch
 	w.setHostRecord(s.host)
-	w.deleteKey([]byte{prefixVersion1Sequence})
-	w.deleteRange([]byte{prefixVersion1Watermarks}, []byte{prefixVersion1Watermarks + 1})
 	return s.commitBatch(&w)
 }
 

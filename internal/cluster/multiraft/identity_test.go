@@ -41,8 +41,7 @@ func TestForeignTombstoneInVersion1StoreRemovesNoReplica(t *testing.T) {
 		c.requireSuccess(err)
 		foreign := configuration{Position: logPosition{Term: 9, Index: 900}, Members: []member{{ID: 50, Host: 1, Role: roleVoter}}, NextReplicaID: 51}
 		var w writeBatch
-		w.setHostRecord(hostRecord{Version: 1, Host: s.host.Host, Boots: [][2]uint64{{1, 2}}, RolledBack: true})
-		w.setValue([]byte{prefixVersion1Sequence}, make([]byte, 8))
+		w.setHostRecord(hostRecord{Version: 1, Host: s.host.Host, Boots: []watermark{{Boot: 1}}, RolledBack: true})
 		w.setValue(encodeGroupKey(prefixTombstone, testShard), wire.Encode(tombstone{MinReplicaID: 6, Config: foreign}))
 		c.requireSuccess(errors.Join(s.commitBatch(&w), s.closeStore()))
 		c.startHost(3)

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 
 // loopState is accessed only by the event loop.
 type loopState struct {
+	witnessState
 	replicas   map[ids.GroupID]*replica
 	tombstones map[ids.GroupID]tombstone
 	peers      map[ids.HostID]*peer
@@ -129,6 +131,7 @@ func (n *Node) tickReplicas() {
 		r.runGuarded(r.handleTick)
 	}
 	n.sendDueNotices()
+	n.adoptLostBoots()
 }
 
 // finishIteration publishes views before it submits writes and sends messages, so that Settled is
@@ -178,6 +181,9 @@ func (n *Node) submitWrite() {
 	if !n.writeStart.IsZero() || w.batch.Empty() && len(w.callbacks) == 0 {
 		return
 	}
+	if w.mustSync {
+		w.setValue([]byte{prefixSequence}, binary.BigEndian.AppendUint64(nil, n.syncedSequence+1))
+	}
 	n.pending, n.writeStart = &writeBatch{}, time.Now()
 	n.writeQueue <- w
 }
@@ -201,7 +207,9 @@ func (n *Node) runWriter() {
 				return
 			}
 			n.postTask(func() {
-				n.writeStart = time.Time{}
+				if n.writeStart = (time.Time{}); w.mustSync {
+					n.syncedSequence++
+				}
 				for _, callback := range w.callbacks {
 					callback()
 				}

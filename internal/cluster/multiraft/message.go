@@ -21,9 +21,10 @@ const (
 type messageBatch struct {
 	Version int `cbor:"1,keyasint"`
 	// Cluster and Boot are those of the sender's store.
-	Cluster   string     `cbor:"2,keyasint"`
-	Boot      bootID     `cbor:"3,keyasint"`
-	Envelopes []envelope `cbor:"5,keyasint"`
+	Cluster   string        `cbor:"2,keyasint"`
+	Boot      bootID        `cbor:"3,keyasint"`
+	Witness   witnessHeader `cbor:"4,keyasint"`
+	Envelopes []envelope    `cbor:"5,keyasint"`
 }
 
 type envelopeKind uint8
@@ -190,7 +191,7 @@ func (n *Node) flushOutbox() {
 				totalBytes += envelopeOverheadBytes + len(envelopes[count].Payload)
 			}
 			n.config.Transport.Send(host, batchMessageName, wire.Encode(messageBatch{
-				Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Envelopes: envelopes[:count],
+				Version: protocolVersion, Cluster: n.cluster, Boot: n.boot, Witness: n.createWitnessHeader(host), Envelopes: envelopes[:count],
 			}))
 			envelopes = envelopes[count:]
 		}

@@ -79,7 +79,7 @@ func FuzzAddStoreRecord(f *testing.F) {
 	f.Add(encodeEntryKey(testGroup, 2), encodeProto(&pb.Entry{Index: new(uint64(2))}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		contents := storeContents{
-			fences: map[ids.GroupID]Generation{}, tombstones: map[ids.GroupID]tombstone{},
+			watermarks: map[ids.HostID]watermark{}, fences: map[ids.GroupID]Generation{}, tombstones: map[ids.GroupID]tombstone{},
 			replicas: map[ids.GroupID]*storedReplica{testGroup: {replicaRecord: record}},
 		}
 		if contents.addRecord(key, value) == nil {

@@ -26,9 +26,11 @@ type Config struct {
 	Liveness  *liveness.Monitor
 	Machines  map[ids.GroupKind]Machine
 	// Locate returns hosts that may have the group. It is called when the hints fail, and may be nil.
-	Locate   func(ctx context.Context, group ids.GroupID) []ids.HostID
-	Removals removal.Gate
-	Logger   *slog.Logger
+	Locate func(ctx context.Context, group ids.GroupID) []ids.HostID
+	// ListAgents returns the hosts that a restarted one asks for evidence of a rollback. It may be nil.
+	ListAgents func() []ids.HostID
+	Removals   removal.Gate
+	Logger     *slog.Logger
 }
 
 // bootID identifies one call of Open. It is random, because a counter repeats after a rollback.
@@ -99,6 +101,9 @@ func Open(config Config) (*Node, error) {
 		n.postTask(func() { n.handleLivenessChange(host) })
 	})
 	n.tombstones = contents.tombstones
+	for host, witnessed := range contents.watermarks {
+		n.getPeer(host).watermark = witnessed
+	}
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
 	}
@@ -111,12 +116,16 @@ func Open(config Config) (*Node, error) {
 	requestMethod.Handle(config.Transport, n.serveRequest)
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
+	witnessMethod.Handle(config.Transport, n.serveWitness)
 	fetchFencesMethod.Handle(config.Transport, n.serveFetchFences)
 	addFencesMethod.Handle(config.Transport, n.mergeFences)
 	purgeMethod.Handle(config.Transport, n.servePurge)
 	lockMethod.Handle(config.Transport, n.serveLock)
 	inspectMethod.Handle(config.Transport, n.serveInspect)
 	exportMethod.Handle(config.Transport, n.serveExport)
+	if n.isAskingWitnesses {
+		n.goroutines.Go(func() { n.askWitnesses(contents.watermarks) })
+	}
 	n.goroutines.Go(n.runLoop)
 	n.goroutines.Go(n.runWriter)
 	return n, nil
@@ -130,7 +139,10 @@ func (n *Node) loadStore() (*storeContents, error) {
 	if err != nil {
 		return nil, err
 	}
-	return contents, n.store.bindCluster(n.cluster)
+	if err := n.store.bindCluster(n.cluster); err != nil {
+		return nil, err
+	}
+	return contents, n.beginBoot(contents.sequence)
 }
 
 // Close stops the node, within closeTimeout even if the store has failed. It leaves the transport open.

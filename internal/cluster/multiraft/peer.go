@@ -24,6 +24,9 @@ type peer struct {
 	// Batches from previousBoot are dropped for staleBootTimeout after bootChangeTime.
 	previousBoot   bootID
 	bootChangeTime time.Time
+	// watermark is the latest one witnessed of the peer. confirmedBoot is for witnessHeader.Confirmed.
+	watermark     watermark
+	confirmedBoot bootID
 }
 
 func (n *Node) getPeer(host ids.HostID) *peer {

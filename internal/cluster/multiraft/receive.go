@@ -33,6 +33,7 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		if !n.recordSender(from, batch.Boot) {
 			return
 		}
+		n.recordWitnessHeader(from, batch.Boot, batch.Witness)
 		for index := range batch.Envelopes {
 			n.dispatchEnvelope(from, batch.Boot, &batch.Envelopes[index])
 		}

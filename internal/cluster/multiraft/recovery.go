@@ -105,13 +105,14 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 	if err := n.lockHosts(ctx, locked, lock); err != nil {
 		return err
 	}
-	if len(found.rankSurvivors()) > 0 {
-		n.AddHints(group, holders)
+	// An earlier holder of the locks may have started a generation.
+	if found = callEachHost(ctx, n, inspectMethod, reachable, group); len(found.rankSurvivors()) > 0 {
+		n.AddHints(group, found.rankSurvivors())
 		if err := n.requireNoQuorum(ctx, group); err != nil {
 			return err
 		}
+		found = callEachHost(ctx, n, inspectMethod, reachable, group)
 	}
-	found = callEachHost(ctx, n, inspectMethod, reachable, group)
 	if found.isDestroyed() {
 		return ErrGroupNotFound
 	}

@@ -24,6 +24,8 @@ type report struct {
 	// IsLearner is true if the replica is no voter after all the entries that it knows to be committed.
 	IsLearner bool `cbor:"7,keyasint,omitempty"`
 	Destroyed bool `cbor:"8,keyasint,omitempty"`
+	// MayBeRolledBack is true if the replica has not caught up, and witnesses have not cleared its host.
+	MayBeRolledBack bool `cbor:"11,keyasint,omitempty"`
 	// Boot and Term are set in the answer to kindVerify: the boot that asked, and the term that the
 	// replica had synced before it read Last.
 	Boot bootID `cbor:"9,keyasint,omitempty"`
@@ -51,6 +53,7 @@ func (n *Node) createReport(group ids.GroupID, knownConfigIndex uint64) report {
 		config = r.storage.Config
 		created.ReplicaID, created.Pending = r.id, r.listPendingConfigurations()
 		created.Applied, created.Last = r.storage.Applied, r.storage.getLastPosition()
+		created.MayBeRolledBack = r.verification != nil && n.mayBeRolledBack()
 		created.IsLearner = !r.isVoter() && r.storage.Applied.Index >= r.storage.Commit
 	}
 	if config.Position.Index > knownConfigIndex {

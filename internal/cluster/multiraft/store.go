@@ -17,6 +17,8 @@ import (
 // and values are wire-encoded unless noted.
 //
 //	h                  hostRecord
+//	q                  sequence number of the last synced batch (8 bytes)
+//	w HOST             []watermark, of which the last is the one witnessed of that peer
 //	f GROUP            Generation of a group that has been recovered
 //	t GROUP            tombstone
 //	g GROUP a          replicaRecord
@@ -29,8 +31,8 @@ const (
 	prefixFence     = 'f'
 	prefixTombstone = 't'
 	prefixGroup     = 'g'
-	// Version 1 has keys with these prefixes. They are ignored, and deleted by bindCluster.
-	prefixVersion1Sequence, prefixVersion1Watermarks = 'q', 'w'
+	prefixSequence  = 'q'
+	prefixWatermark = 'w'
 
 	suffixReplica = 'a'
 	suffixEntry   = 'e'
@@ -42,10 +44,11 @@ const (
 type hostRecord struct {
 	Version int        `cbor:"1,keyasint" v1:"Version"`
 	Host    ids.HostID `cbor:"2,keyasint" v1:"Host"`
-	// Boots and RolledBack occur only in version 1, and are ignored.
-	Boots      [][2]uint64 `cbor:"3,keyasint,omitempty" v1:"Boots"`
-	RolledBack bool        `cbor:"4,keyasint,omitempty" v1:"RolledBack"`
-	Cluster    string      `cbor:"5,keyasint,omitempty"`
+	// Boots holds the final sequence number of every boot except the last one.
+	Boots []watermark `cbor:"3,keyasint,omitempty" v1:"Boots"`
+	// RolledBack occurs only in version 1, and is ignored.
+	RolledBack bool   `cbor:"4,keyasint,omitempty" v1:"RolledBack"`
+	Cluster    string `cbor:"5,keyasint,omitempty"`
 }
 
 type replicaRecord struct {
@@ -72,6 +75,8 @@ type storedReplica struct {
 }
 
 type storeContents struct {
+	sequence   uint64
+	watermarks map[ids.HostID]watermark
 	fences     map[ids.GroupID]Generation
 	tombstones map[ids.GroupID]tombstone
 	replicas   map[ids.GroupID]*storedReplica
@@ -101,10 +106,8 @@ type writeBatch struct {
 func (w *writeBatch) setValue(key, value []byte) { _ = w.batch.Set(key, value, nil) }
 func (w *writeBatch) deleteKey(key []byte)       { _ = w.batch.Delete(key, nil) }
 
-func (w *writeBatch) deleteRange(start, end []byte) { _ = w.batch.DeleteRange(start, end, nil) }
-
 func (w *writeBatch) deleteReplica(group ids.GroupID) {
-	w.deleteRange(encodeGroupKey(prefixGroup, group), encodeGroupKey(prefixGroup, group, 0xff))
+	_ = w.batch.DeleteRange(encodeGroupKey(prefixGroup, group), encodeGroupKey(prefixGroup, group, 0xff), nil)
 	w.mustSync = true
 }
 
@@ -129,6 +132,7 @@ func (w *writeBatch) setHostRecord(record hostRecord) {
 
 func (s *store) loadContents() (*storeContents, error) {
 	contents := &storeContents{
+		watermarks: map[ids.HostID]watermark{},
 		fences:     map[ids.GroupID]Generation{},
 		tombstones: map[ids.GroupID]tombstone{},
 		replicas:   map[ids.GroupID]*storedReplica{},
@@ -157,7 +161,13 @@ func (c *storeContents) addRecord(key, value []byte) (err error) {
 	}
 	switch {
 	case len(key) == 1 && key[0] == prefixHost:
-	case len(key) > 0 && (key[0] == prefixVersion1Sequence || key[0] == prefixVersion1Watermarks):
+	case len(key) == 1 && key[0] == prefixSequence && len(value) == 8:
+		c.sequence = binary.BigEndian.Uint64(value)
+	case len(key) == 9 && key[0] == prefixWatermark:
+		var watermarks []watermark
+		if watermarks, err = wire.Decode[[]watermark](value); len(watermarks) > 0 {
+			c.watermarks[ids.HostID(binary.BigEndian.Uint64(key[1:]))] = watermarks[len(watermarks)-1]
+		}
 	case len(key) == groupKeyLength && key[0] == prefixFence:
 		c.fences[group], err = wire.Decode[Generation](value)
 	case len(key) == groupKeyLength && key[0] == prefixTombstone:

@@ -146,10 +146,15 @@ func (r *replica) listVerifyingConfigurations() []configuration {
 	return append(pending, committed)
 }
 
+// canReportFor reports whether received, which may be nil, counts as the report of m. The later replica
+// of a host answers for the one that it has replaced, whose term it has kept. The rule assumes one
+// rollback, so two replicas that may both be rolled back do not verify each other.
+func (r *replica) canReportFor(m member, received *report) bool {
+	return received != nil && received.ReplicaID >= m.ID && (!received.MayBeRolledBack || !r.node.mayBeRolledBack())
+}
+
 // hasEnoughReports reports whether, in each half of each verifying configuration, the other voters
 // whose reports satisfy isAccepted are a majority by themselves, or else are all other voters.
-//
-// The later replica of a host answers for the one that it has replaced, whose term it has kept.
 func (r *replica) hasEnoughReports(isAccepted func(*report) bool) bool {
 	for _, config := range r.listVerifyingConfigurations() {
 		for _, isInHalf := range []func(member) bool{member.isOldVoter, member.isNewVoter} {
@@ -159,7 +164,7 @@ func (r *replica) hasEnoughReports(isAccepted func(*report) bool) bool {
 					continue
 				}
 				voterCount++
-				if received := r.verification.reports[m.Host]; received != nil && received.ReplicaID >= m.ID && isAccepted(received) {
+				if received := r.verification.reports[m.Host]; r.canReportFor(m, received) && isAccepted(received) {
 					acceptedCount++
 				} else if m.Host != r.node.host {
 					missingCount++

@@ -186,7 +186,9 @@ func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bo
 func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
 	record := entry.Record
 	diskCreated := make(chan error, 1)
-	go func() { diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts) }()
+	go func() {
+		diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts, entry.Voters...)
+	}()
 	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
 	select {
 	case diskErr := <-diskCreated:

@@ -14,11 +14,11 @@ import (
 	"evac/internal/network/transport"
 )
 
-// CreateDisk creates an empty replica on each of hosts, and then the disk group on the same
-// hosts. It returns ErrNoCapacity if one of them is full. After a failure it deletes what it
+// CreateDisk creates an empty replica on each of hosts, and then the disk group on those and
+// on voters. It returns ErrNoCapacity if one of hosts is full. After a failure it deletes what it
 // created; a host that it cannot reach deletes its replica by itself. If the creation of the
 // group failed, the ID cannot be used again.
-func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID) error {
+func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID, voters ...ids.HostID) error {
 	if err := replicastore.ValidateSize(sizeBytes); err != nil {
 		return err
 	}
@@ -31,7 +31,8 @@ func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, 
 		s.deleteReplicas(cleanupContext, hosts, deleteRequest{Disk: disk, OnlyIfUnused: true})
 		return fmt.Errorf("create replicas of disk %s: %w", disk, err)
 	}
-	err := diskrecord.Type.Create(ctx, s.config.Groups, disk, hosts, diskrecord.NewRecord(sizeBytes, hosts))
+	voters = slices.Concat(hosts, subtractHosts(voters, hosts...))
+	err := diskrecord.Type.Create(ctx, s.config.Groups, disk, voters, diskrecord.NewRecord(sizeBytes, hosts))
 	if err == nil {
 		return nil
 	}

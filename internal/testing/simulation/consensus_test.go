@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
@@ -77,6 +81,70 @@ func TestBootFromOldCopyDoesNotInvalidateCurrentDirectory(t *testing.T) {
 			t.Errorf("%s has ID %s, expected %s", host.Name, host.GetID(), expectedID)
 		}
 	})
+}
+
+// The old copies agree with each other, so the disk's own comparison of its replicas would accept them.
+func TestAllHoldersOnOldCopiesServeNothingUntilCurrentDirectoriesReturn(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		holders := getVMHosts(c, subjectVM).replicas
+		moveVM(c, subjectVM, holders[0])
+		restartHolders := func(data map[*Host]*vfs.MemFS) map[*Host]*vfs.MemFS {
+			previous := map[*Host]*vfs.MemFS{}
+			for _, host := range holders {
+				host.Crash()
+				previous[host] = host.CopyData()
+			}
+			for _, host := range holders {
+				host.ReplaceData(cmp.Or(data[host], previous[host]))
+				host.Start()
+			}
+			return previous
+		}
+		old := restartHolders(nil)
+		c.WaitUntilConverged()
+		time.Sleep(restartLimit)
+		current := restartHolders(old)
+		time.Sleep(2 * restartLimit)
+		restartHolders(current)
+		c.WaitUntilConverged()
+	})
+}
+
+// TestRandomPowerLossWithOneLostDirectory takes its seeds as TestRandomFaultsKeepInvariants does, and runs a
+// tenth as many.
+func TestRandomPowerLossWithOneLostDirectory(t *testing.T) {
+	t.Parallel()
+	for offset := range 1 + getSetting(t, "EVAC_SIMULATION_SEED_COUNT", 1)/10 {
+		seed := getFirstSeed(t) + uint64(offset)
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			RunCluster(t, Options{Seed: seed, GroupSize: 5, HostCount: 5 + offset%2}, func(_ *testing.T, c *Cluster) {
+				createVMs(c, 4)
+				e := &episode{Cluster: c, random: c.NewRandom(1), busyNames: map[string]bool{}}
+				lost := e.drawHost()
+				data := []*vfs.MemFS{lost.CopyData(), vfs.NewCrashableMem()}[e.random.IntN(2)]
+				e.planMigration()
+				e.planCreates()
+				e.addAction(func() {
+					lost.ReplaceData(data)
+					for _, host := range c.ListHosts() {
+						host.Crash()
+					}
+				})
+				var running sync.WaitGroup
+				for _, action := range e.actions {
+					delay := e.drawDuration(100 * time.Millisecond)
+					running.Go(func() {
+						time.Sleep(delay)
+						action()
+					})
+				}
+				running.Wait()
+				restoreCluster(c)
+			})
+		})
+	}
 }
 
 func TestRepeatedPowerLossErasesNoHost(t *testing.T) {
