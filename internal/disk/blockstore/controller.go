@@ -18,6 +18,8 @@ const (
 	// every change of the record.
 	minControllerDelay = 100 * time.Millisecond
 	maxControllerDelay = 3 * time.Second
+	// maxLastCopyDelay applies instead to a disk without a lasting copy.
+	maxLastCopyDelay = time.Second
 	// lossTimeout is the silence of all complete replicas after which a disk is reported lost.
 	lossTimeout = 30 * time.Second
 	// maxDelayedCopyTime is the link time of the largest disk whose repair waits for the migrations.
@@ -74,6 +76,9 @@ func (c *controller) run() {
 			if c.addReplicas(s.ctx, record, info) || c.removeReplicas(s.ctx, record) || !c.isAtFullStrength(record) {
 				c.startRelocation(record, info.Voters)
 				delay, retryDelay = retryDelay, min(2*retryDelay, maxControllerDelay)
+				if !record.Lost && !slices.ContainsFunc(record.ListCompleteHosts(), s.isStable) {
+					delay = min(delay, maxLastCopyDelay)
+				}
 			} else {
 				delay = c.improvePlacement(s.ctx, record, info)
 			}

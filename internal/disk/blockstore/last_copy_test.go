@@ -1,0 +1,84 @@
+package blockstore
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+const (
+	lastCopyLinkRate  = 512 << 10
+	lastCopySizeBytes = 16 << 20
+	// lastCopyLinkTime is the time of one copy on one link. Headers and pacing take over 7% of it.
+	lastCopyLinkTime = lastCopySizeBytes * time.Second / lastCopyLinkRate * 107 / 100
+)
+
+func (c *testCluster) createFilledDisk(disk ids.VMID, hosts ...hostNumber) {
+	ctx := c.newContext(time.Hour)
+	requireNoError(c.t, c.getObserver().CreateDisk(ctx, disk, lastCopySizeBytes, c.getIDs(hosts...)))
+	content := bytes.Repeat(makeBlock(uint64(disk)), lastCopySizeBytes/blockSize)
+	requireNoError(c.t, c.getObserver().Attach(disk, lastCopySizeBytes, 1).WriteAt(ctx, content, 0))
+}
+
+// revokeHolders gives hosts 1 to 3 a notice, once the writes have left the links' rate meters.
+func (c *testCluster) revokeHolders(notice time.Duration) (deadline time.Time) {
+	time.Sleep(30 * time.Second)
+	deadline = time.Now().Add(notice)
+	for number := range hostNumber(3) {
+		c.setLeaving(number+1, true)
+		c.hosts[number+1].monitor.SetLeaving(true, deadline)
+	}
+	return deadline
+}
+
+func (c *testCluster) requireLastingCopyAt(deadline time.Time, disks ...ids.VMID) {
+	c.t.Helper()
+	time.Sleep(time.Until(deadline))
+	for _, disk := range disks {
+		if record, err := c.getObserver().readRecord(c.t.Context(), disk); err != nil || len(subtractHosts(record.ListCompleteHosts(), c.getIDs(1, 2, 3)...)) == 0 {
+			c.t.Errorf("at the deadline, disk %s has record %+v with error %v, expected a copy on a host without a notice", disk, record, err)
+		}
+	}
+}
+
+func TestLastCopiesRunAtLinkRateBesideOtherRepair(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6, linkRate: lastCopyLinkRate, directory: t.TempDir()}, func(t *testing.T, c *testCluster) {
+		requireNoError(t, c.getObserver().DeleteDisk(t.Context(), testDisk))
+		c.createFilledDisk(1, 1, 2, 3)
+		c.createFilledDisk(2, 1, 2, 3)
+		c.createFilledDisk(3, 1, 2, 6)
+		c.createFilledDisk(4, 1, 5, 6)
+		c.requireLastingCopyAt(c.revokeHolders(lastCopyLinkTime*120/100), 1, 2)
+	})
+}
+
+func TestLateLastCopyMovesToFasterHost(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6, linkRate: lastCopyLinkRate, directory: t.TempDir()}, func(_ *testing.T, c *testCluster) {
+		c.createFilledDisk(1, 1, 2, 3)
+		// Only all three uplinks together can carry the disk in the time that is left.
+		deadline := c.revokeHolders(lastCopyLinkTime * 70 / 100)
+		time.Sleep(lastCopyLinkTime * 20 / 100)
+		c.options.linkRate *= 3
+		c.startHost(7)
+		c.requireLastingCopyAt(deadline, 1)
+	})
+}
+
+func TestLastCopyExcludesCopiesThatCanWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		limiter         *copyLimiter
+		minExcludedRank int
+	}{"receiver": {new(newIncomingLimiter()), 1}, "sender": {new(newOutgoingLimiter()), 2}} {
+		running, _, _ := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false)
+		_, release, _ := test.limiter.tryAcquire(t.Context(), 0, false)
+		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false); ok || running.Err() == nil {
+			t.Errorf("%s: beside a last copy, a new copy is admitted: %t, and a running one has error %v", name, ok, running.Err())
+		}
+		release()
+		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false); !ok {
+			t.Errorf("%s: a copy of rank %d was refused after the last copy had ended", name, test.minExcludedRank)
+		}
+	}
+}
