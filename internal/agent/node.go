@@ -231,7 +231,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Controller.Close)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 
-	provisioner := &provision.Provisioner{Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, InitialGroupSize: settings.GroupSize}
+	provisioner := &provision.Provisioner{
+		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer,
+		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
+	}
 	n.Reconciler = reconciler.Start(reconciler.Config{
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
 		Provisioner: provisioner, Logger: logger,

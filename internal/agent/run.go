@@ -127,6 +127,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	cleanup.pushFallible(directory.Close)
 	member, files, logger := config.Member, directory.GetFS(), config.Logger
+	member.ExpectedNotice = config.ExpectedNotice
 	member.ID = directory.Host
 	if !config.AllowOvercommit {
 		if err := validateCapacities(member, config.DataDirectory); err != nil {

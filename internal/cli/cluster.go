@@ -10,6 +10,8 @@ import (
 	evacv1 "evac/api/evac/v1"
 )
 
+const acceptDiskRiskUsage = "admit disks that have no on-demand copy and cannot leave within the expected notice"
+
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster"}
 	command.AddCommand(newClusterShowCommand(), newClusterSetCommand())
@@ -30,10 +32,14 @@ func newClusterShowCommand() *cobra.Command {
 func newClusterSetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set", Short: "Change settings while the cluster runs", Args: cobra.NoArgs}
 	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
+	acceptsDiskRisk := command.Flags().Bool("accept-disk-risk", false, acceptDiskRiskUsage+"; undo it with =false")
 	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
 		request := &evacv1.UpdateSettingsRequest{}
 		if command.Flags().Changed("group-size") {
 			request.GroupSize = groupSize
+		}
+		if command.Flags().Changed("accept-disk-risk") {
+			request.AcceptDiskRisk = acceptsDiskRisk
 		}
 		if proto.Size(request) == 0 {
 			return newExitError(exitUsage, "no setting was given; see evac cluster set --help")
@@ -48,4 +54,5 @@ func newClusterSetCommand() *cobra.Command {
 
 func printSettings(table io.Writer, settings *evacv1.Settings) {
 	printLine(table, "Group size:\t%d", settings.GetGroupSize())
+	printLine(table, "Accept disk risk:\t%t", settings.GetAcceptDiskRisk())
 }

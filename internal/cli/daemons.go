@@ -62,6 +62,7 @@ func newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&dataDirectory, "data-dir", defaultDataDirectory, "data directory of the first agent")
 	flags.TextVar(&settings.VMNetwork, "vm-network", netip.MustParsePrefix("10.200.0.0/16"), "IPv4 `prefix` from which VMs get their addresses")
+	flags.BoolVar(&settings.AcceptsDiskRisk, "accept-disk-risk", false, acceptDiskRiskUsage)
 	flags.IntVar(&settings.GroupSize, "group-size", placement.DefaultGroupSize, "voters of each VM, disk and address group: 3 or 5")
 	return command
 }
@@ -148,6 +149,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 				return err
 			}
 			defer config.Metrics.Close()
+			if config.Notices != nil && !command.Flags().Changed("expected-notice") {
+				config.ExpectedNotice = config.Notices.GetExpectedNotice()
+			}
 			if config.Notices == nil && !config.Member.OnDemand {
 				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
 			}
@@ -172,8 +176,9 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
 	notices.registerFlags(command)
 	receiver.registerFlags(command)
-	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory that new VMs cannot use")
-	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice against which the host reports its slack")
+	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory and of --disk that new VMs cannot use")
+	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that limits the size of disks and against which the host reports its slack (default: that of --notice-source, or 2m)")
+	flags.Lookup("expected-notice").DefValue = ""
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
 	flags.StringVar(&config.QEMU.BinaryPath, "qemu-path", "qemu-system-x86_64", "`path` of QEMU 10 or later, for VMs of the qemu driver")
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")

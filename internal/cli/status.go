@@ -42,6 +42,10 @@ func printStatus(table io.Writer, status *evacv1.GetStatusResponse, problems []s
 	printRow(table, "Disk:", formatUsage(status.DiskUsedBytes, status.DiskBytes))
 	printRow(table, "Disks short of copies:", formatCountedNames(status.DegradedDisks))
 	printRow(table, "Disks on spot hosts only:", status.SpotOnlyDiskCount)
+	printRow(table, "Disks too large for a notice:", formatCountedNames(status.AtRiskDisks))
+	for _, host := range slices.Sorted(maps.Keys(status.QuarantinedReplicaCounts)) {
+		printRow(table, "Quarantined disk copies:", fmt.Sprintf("%d on %s", status.QuarantinedReplicaCounts[host], host))
+	}
 	printRow(table, "Groups short of voters:", formatCountedNames(status.DegradedGroups))
 	printRow(table, "Catalog shards:", fmt.Sprintf("%d of %d available", status.AvailableCatalogShardCount, status.CatalogShardCount))
 	if len(problems) == 0 {
@@ -61,7 +65,7 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 	}
 	addProblem(status.CatalogShardCount-status.AvailableCatalogShardCount,
 		"catalog shards without a majority, or whose restarted voters wait for a missing one: %d, so the VM figures are incomplete; restart their hosts, or see evac catalog recover --help")
-	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one; see evac vm list --state disk_lost")
+	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one, and run evac vm recover if the VM stays down; see evac vm list --state disk_lost")
 	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
 	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")

@@ -3706,9 +3706,11 @@ func (x *HostPlan) GetVmsAtRisk() []string {
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of voters of each VM, disk and address group: 3 or 5.
-	GroupSize     int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupSize int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	// Admits disks that have no copy on an on-demand host and cannot leave within the expected notice.
+	AcceptDiskRisk bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3" json:"accept_disk_risk,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -3746,6 +3748,13 @@ func (x *Settings) GetGroupSize() int32 {
 		return x.GroupSize
 	}
 	return 0
+}
+
+func (x *Settings) GetAcceptDiskRisk() bool {
+	if x != nil {
+		return x.AcceptDiskRisk
+	}
+	return false
 }
 
 type GetSettingsRequest struct {
@@ -3831,9 +3840,11 @@ func (x *GetSettingsResponse) GetSettings() *Settings {
 type UpdateSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Existing groups are resized in the background.
-	GroupSize     *int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3,oneof" json:"group_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupSize *int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3,oneof" json:"group_size,omitempty"`
+	// Disks that are in use are not affected.
+	AcceptDiskRisk *bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3,oneof" json:"accept_disk_risk,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
@@ -3871,6 +3882,13 @@ func (x *UpdateSettingsRequest) GetGroupSize() int32 {
 		return *x.GroupSize
 	}
 	return 0
+}
+
+func (x *UpdateSettingsRequest) GetAcceptDiskRisk() bool {
+	if x != nil && x.AcceptDiskRisk != nil {
+		return *x.AcceptDiskRisk
+	}
+	return false
 }
 
 type UpdateSettingsResponse struct {
@@ -3969,6 +3987,11 @@ type GetStatusResponse struct {
 	DegradedGroups []string `protobuf:"bytes,10,rep,name=degraded_groups,json=degradedGroups,proto3" json:"degraded_groups,omitempty"`
 	// VMs whose disks have no complete replica on an on-demand host.
 	SpotOnlyDiskCount int32 `protobuf:"varint,11,opt,name=spot_only_disk_count,json=spotOnlyDiskCount,proto3" json:"spot_only_disk_count,omitempty"`
+	// Those among them whose full disks could not leave within the expected notice of their hosts.
+	AtRiskDisks []string `protobuf:"bytes,25,rep,name=at_risk_disks,json=atRiskDisks,proto3" json:"at_risk_disks,omitempty"`
+	// The number of disk replicas that no record names, by host. They are kept until their disk is at
+	// full strength or deleted, and count as used space.
+	QuarantinedReplicaCounts map[string]int32 `protobuf:"bytes,26,rep,name=quarantined_replica_counts,json=quarantinedReplicaCounts,proto3" json:"quarantined_replica_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Catalog shards that have a leader, out of catalog_shard_count.
 	AvailableCatalogShardCount int32 `protobuf:"varint,12,opt,name=available_catalog_shard_count,json=availableCatalogShardCount,proto3" json:"available_catalog_shard_count,omitempty"`
 	CatalogShardCount          int32 `protobuf:"varint,13,opt,name=catalog_shard_count,json=catalogShardCount,proto3" json:"catalog_shard_count,omitempty"`
@@ -4085,6 +4108,20 @@ func (x *GetStatusResponse) GetSpotOnlyDiskCount() int32 {
 		return x.SpotOnlyDiskCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetAtRiskDisks() []string {
+	if x != nil {
+		return x.AtRiskDisks
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetQuarantinedReplicaCounts() map[string]int32 {
+	if x != nil {
+		return x.QuarantinedReplicaCounts
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetAvailableCatalogShardCount() int32 {
@@ -4606,20 +4643,23 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\")\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"S\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x01 \x01(\x05R\tgroupSize\"\x14\n" +
+	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
+	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"J\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x8e\x01\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
-	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01B\r\n" +
-	"\v_group_size\"G\n" +
+	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
+	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01B\r\n" +
+	"\v_group_sizeB\x13\n" +
+	"\x11_accept_disk_risk\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xf7\x06\n" +
+	"\x10GetStatusRequest\"\xe0\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -4635,7 +4675,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0edegraded_disks\x18\t \x03(\tR\rdegradedDisks\x12'\n" +
 	"\x0fdegraded_groups\x18\n" +
 	" \x03(\tR\x0edegradedGroups\x12/\n" +
-	"\x14spot_only_disk_count\x18\v \x01(\x05R\x11spotOnlyDiskCount\x12A\n" +
+	"\x14spot_only_disk_count\x18\v \x01(\x05R\x11spotOnlyDiskCount\x12\"\n" +
+	"\rat_risk_disks\x18\x19 \x03(\tR\vatRiskDisks\x12v\n" +
+	"\x1aquarantined_replica_counts\x18\x1a \x03(\v28.evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntryR\x18quarantinedReplicaCounts\x12A\n" +
 	"\x1davailable_catalog_shard_count\x18\f \x01(\x05R\x1aavailableCatalogShardCount\x12.\n" +
 	"\x13catalog_shard_count\x18\r \x01(\x05R\x11catalogShardCount\x12?\n" +
 	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12C\n" +
@@ -4644,6 +4686,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a;\n" +
 	"\rVmCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aK\n" +
+	"\x1dQuarantinedReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\";\n" +
 	"\x11ListEventsRequest\x12\x0e\n" +
@@ -4735,7 +4780,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -4809,8 +4854,9 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	nil,                             // 69: evac.v1.ListVMsRequest.LabelsEntry
 	nil,                             // 70: evac.v1.GetStatusResponse.HostCountsEntry
 	nil,                             // 71: evac.v1.GetStatusResponse.VmCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 72: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 73: google.protobuf.Duration
+	nil,                             // 72: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	(*timestamppb.Timestamp)(nil),   // 73: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 74: google.protobuf.Duration
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
 	67, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
@@ -4819,17 +4865,17 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	0,  // 3: evac.v1.VM.state:type_name -> evac.v1.VMState
 	6,  // 4: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	7,  // 5: evac.v1.VM.groups:type_name -> evac.v1.Group
-	72, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	73, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 7: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 8: evac.v1.Host.state:type_name -> evac.v1.HostState
-	73, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	73, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	73, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	74, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	74, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	74, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	9,  // 12: evac.v1.Host.migrations:type_name -> evac.v1.Migration
 	3,  // 13: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	11, // 14: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	73, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	72, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	74, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	73, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	4,  // 17: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 18: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 19: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
@@ -4841,85 +4887,86 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	4,  // 25: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 26: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 27: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	73, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	74, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	5,  // 29: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 30: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	73, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	73, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	74, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	74, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	8,  // 33: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	8,  // 34: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	10, // 35: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	73, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	74, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	8,  // 37: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	8,  // 38: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	8,  // 39: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	73, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	74, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	55, // 41: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	73, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	73, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	74, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	74, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
 	56, // 44: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
 	56, // 45: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
 	70, // 46: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
 	71, // 47: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	12, // 48: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	73, // 49: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	13, // 50: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	15, // 51: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	17, // 52: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	19, // 53: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	21, // 54: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	23, // 55: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	25, // 56: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	27, // 57: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	29, // 58: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	31, // 59: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	33, // 60: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	35, // 61: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	37, // 62: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	39, // 63: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	41, // 64: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	43, // 65: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	45, // 66: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	47, // 67: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	49, // 68: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	51, // 69: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	53, // 70: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	61, // 71: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	57, // 72: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	59, // 73: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	63, // 74: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	65, // 75: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	14, // 76: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	16, // 77: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	18, // 78: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	20, // 79: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	22, // 80: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	24, // 81: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	26, // 82: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	28, // 83: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	30, // 84: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	32, // 85: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	34, // 86: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	36, // 87: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	38, // 88: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	40, // 89: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	42, // 90: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	44, // 91: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	46, // 92: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	48, // 93: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	50, // 94: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	52, // 95: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	54, // 96: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	62, // 97: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	58, // 98: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	60, // 99: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	64, // 100: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	66, // 101: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	76, // [76:102] is the sub-list for method output_type
-	50, // [50:76] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	72, // 48: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	12, // 49: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	74, // 50: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	13, // 51: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	15, // 52: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	17, // 53: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	19, // 54: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	21, // 55: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	23, // 56: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	25, // 57: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	27, // 58: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	29, // 59: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	31, // 60: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	33, // 61: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	35, // 62: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	37, // 63: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	39, // 64: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	41, // 65: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	43, // 66: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	45, // 67: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	47, // 68: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	49, // 69: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	51, // 70: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	53, // 71: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	61, // 72: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	57, // 73: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	59, // 74: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	63, // 75: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	65, // 76: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	14, // 77: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	16, // 78: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	18, // 79: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	20, // 80: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	22, // 81: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	24, // 82: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	26, // 83: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	28, // 84: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	30, // 85: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	32, // 86: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	34, // 87: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	36, // 88: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	38, // 89: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	40, // 90: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	42, // 91: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	44, // 92: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	46, // 93: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	48, // 94: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	50, // 95: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	52, // 96: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	54, // 97: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	62, // 98: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	58, // 99: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	60, // 100: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	64, // 101: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	66, // 102: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	77, // [77:103] is the sub-list for method output_type
+	51, // [51:77] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -4934,7 +4981,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,7 +92,14 @@ func (r DiskRequest) isFallback(candidate diskCandidate) bool {
 
 // RankDiskHosts returns hosts for the requested replica, best first. They come from the first of
 // listDiskClasses in which a host has room. If none has, an urgent request gets full hosts.
-func (p *Placer) RankDiskHosts(ctx context.Context, request DiskRequest) []ids.HostID {
+func (p *Placer) RankDiskHosts(ctx context.Context, request DiskRequest) (hosts []ids.HostID) {
+	for _, candidate := range p.rankDiskCandidates(ctx, request) {
+		hosts = append(hosts, candidate.ID)
+	}
+	return hosts
+}
+
+func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []diskCandidate {
 	fetchLoad := func(ctx context.Context, host membership.Member) (diskCandidate, error) {
 		load, err := DiskLoadMethod.Call(ctx, p.Transport, host.ID, DiskLoadRequest{Disk: request.Disk, Keep: request.Keep})
 		return diskCandidate{host, load}, err
@@ -161,20 +168,12 @@ func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Me
 
 // sortDiskCandidates prefers, for an urgent copy, a free and fast link. It then prefers a set of three
 // hosts whose disks could all be copied twice within a notice, and then the emptiest host.
-func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequest) []ids.HostID {
+func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequest) []diskCandidate {
 	computeCopyTime := func(candidate diskCandidate) float64 {
 		if !request.IsUrgent() {
 			return 0
 		}
 		return float64(candidate.load.PrecedingCopyCount+1) / float64(max(candidate.LinkBytesPerSecond, 1))
-	}
-	kept := slices.Clip(getMembers(p.Members, request.Keep))
-	computeExcessBytes := func(candidate diskCandidate) int64 {
-		budget, isLimited := computeNoticeBudget(append(kept, candidate.Member))
-		if !isLimited || len(kept) != DiskReplicaCount-1 || candidate.load.SharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
-			return 0
-		}
-		return candidate.load.SharedBytes
 	}
 	// Concurrent repairs see the same loads. The jitter of up to 5% of a disk spreads them.
 	computeUsage := func(candidate diskCandidate) float64 {
@@ -182,27 +181,39 @@ func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequ
 		return float64(candidate.load.UsedBytes)/float64(candidate.load.CapacityBytes) + jitter
 	}
 	slices.SortFunc(candidates, func(a, b diskCandidate) int {
-		return cmp.Or(cmp.Compare(computeCopyTime(a), computeCopyTime(b)), cmp.Compare(computeExcessBytes(a), computeExcessBytes(b)),
+		return cmp.Or(cmp.Compare(computeCopyTime(a), computeCopyTime(b)),
+			cmp.Compare(p.computeExcessBytes(a, request), p.computeExcessBytes(b, request)),
 			cmp.Compare(computeUsage(a), computeUsage(b)))
 	})
-	hosts := make([]ids.HostID, len(candidates))
-	for index, candidate := range candidates {
-		hosts[index] = candidate.ID
+	return candidates
+}
+
+// computeExcessBytes returns what candidate and the two kept hosts hold alone, or zero if that and the
+// requested disk could be copied twice within a notice.
+func (p *Placer) computeExcessBytes(candidate diskCandidate, request DiskRequest) int64 {
+	budget, isLimited := computeNoticeBudget(append(getMembers(p.Members, request.Keep), candidate.Member))
+	if !isLimited || len(request.Keep) != DiskReplicaCount-1 || candidate.load.SharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
+		return 0
 	}
-	return hosts
+	return candidate.load.SharedBytes
 }
 
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
 	replicaCount := max(1, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
-	var hosts []ids.HostID
-	for len(hosts) < replicaCount {
-		ranked := p.RankDiskHosts(ctx, DiskRequest{Disk: disk, SizeBytes: sizeBytes, Keep: hosts, IsNew: true})
+	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true}, int64(0)
+	// While the three hosts hold too much alone, the two that were chosen without the others are chosen again.
+	for step := 0; step < replicaCount || excessBytes > 0 && step < 2*replicaCount-1; step++ {
+		if step >= replicaCount {
+			request.Keep = request.Keep[1:]
+		}
+		ranked := p.rankDiskCandidates(ctx, request)
 		if len(ranked) == 0 {
 			return nil, fmt.Errorf("%w: disk: %d replicas of %s needed, but only %d usable hosts have that much free beside the evacuation reserve; add hosts or delete VMs",
-				ErrNoCapacity, replicaCount, units.FormatBytes(sizeBytes), len(hosts))
+				ErrNoCapacity, replicaCount, units.FormatBytes(sizeBytes), len(request.Keep))
 		}
-		hosts = append(hosts, ranked[0])
+		excessBytes = p.computeExcessBytes(ranked[0], request)
+		request.Keep = append(request.Keep, ranked[0].ID)
 	}
-	return hosts, nil
+	return request.Keep, nil
 }

@@ -33,7 +33,9 @@ type Status struct {
 	RequestingExit bool `cbor:",omitempty"`
 
 	VMCount, DiskReplicaCount, RaftReplicaCount, RaftLeaderCount int
-	HaltedReplicaCount                                           int `cbor:"40,keyasint,omitempty"`
+	// QuarantinedReplicaCount counts the disk replicas that no record names.
+	QuarantinedReplicaCount int `cbor:",omitempty"`
+	HaltedReplicaCount      int `cbor:"40,keyasint,omitempty"`
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
@@ -90,7 +92,7 @@ func (c *Controller) GetStatus(request StatusRequest) Status {
 	instances, replicas, raft := c.Supervisor.ListInstances(), c.Disks.GetUsage().Replicas, c.Groups.GetStats()
 	status := Status{
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
-		VMCount: len(instances), DiskReplicaCount: len(replicas),
+		VMCount: len(instances), DiskReplicaCount: len(replicas), QuarantinedReplicaCount: len(c.Disks.GetUsage().Quarantined),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
 		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
 	}

@@ -43,6 +43,9 @@ const (
 	DefaultPollInterval = time.Second
 	// DefaultGCPNotice is the time between a preemption and the power-off.
 	DefaultGCPNotice = 30 * time.Second
+	// The clouds document these times between a spot notice and the interruption. Azure's is a minimum.
+	awsNotice   = 2 * time.Minute
+	azureNotice = 30 * time.Second
 
 	requestTimeout   = 2 * time.Second
 	maxResponseBytes = 1 << 20
@@ -206,4 +209,9 @@ func (c *metadataClient) fetchMetadata(ctx context.Context, request metadataRequ
 		return nil, fmt.Errorf("%s %s: %w", request.method, request.path, err)
 	}
 	return body, nil
+}
+
+// GetExpectedNotice returns the notice that the source gives a spot instance.
+func (c Config) GetExpectedNotice() time.Duration {
+	return map[string]time.Duration{SourceAWS: awsNotice, SourceGCP: c.GCPNotice, SourceAzure: azureNotice}[c.Source]
 }

@@ -107,6 +107,10 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 		}
 	}
 	diskHosts, err := p.Placer.ChooseDiskHosts(ctx, c.vm, c.Spec.DiskBytes)
+	// The disk of a new, stopped VM stays empty until ValidateFirstUse has passed.
+	if isEmpty := c.IsStopped && !c.AwaitsImport && c.replaced.ID == 0; err == nil && !isEmpty {
+		err = p.validateDiskRisk(ctx, diskHosts, c.Spec.DiskBytes)
+	}
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Provisioner struct {
 	Placer  *placement.Placer
 	// InitialGroupSize is the one that the cluster was created with. See GetGroupSize.
 	InitialGroupSize int
+	// InitiallyAcceptsDiskRisk is the value that the cluster was created with. See ReadDiskRiskAcceptance.
+	InitiallyAcceptsDiskRisk bool
 }
 
 var errActivated = errors.New("the creation has succeeded")

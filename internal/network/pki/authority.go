@@ -38,6 +38,8 @@ const (
 type Settings struct {
 	VMNetwork netip.Prefix `cbor:"1,keyasint" v1:"VMNetwork"`
 	GroupSize int          `cbor:"2,keyasint" v1:"GroupSize"`
+	// AcceptsDiskRisk admits disks that cannot leave their spot hosts within a notice.
+	AcceptsDiskRisk bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Authority is immutable and safe for concurrent use.

@@ -74,6 +74,9 @@ func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequ
 	if diskBytes := entry.Record.Spec.DiskBytes; request.SizeBytes <= 0 || request.SizeBytes > diskBytes {
 		return entry.Record, newError(connect.CodeInvalidArgument, "the image has %d bytes, expected 1 to the %d bytes of the disk of VM %s", request.SizeBytes, diskBytes, request.Name)
 	}
+	if err := s.Provisioner.ValidateFirstUse(ctx, entry); err != nil {
+		return entry.Record, err
+	}
 	importID, precondition := ids.New[vmrecord.ImportID](), requireRevision(ctx, request.Revision)
 	return s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 		return vmrecord.BeginImport(record.Revision, importID), precondition(record)

@@ -13,7 +13,11 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	groupSize, err := s.Provisioner.ReadGroupSize(ctx)
-	return &evacv1.Settings{GroupSize: int32(groupSize)}, err
+	if err != nil {
+		return nil, err
+	}
+	acceptsDiskRisk, err := s.Provisioner.ReadDiskRiskAcceptance(ctx)
+	return &evacv1.Settings{GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk}, err
 }
 
 // GetSettings implements the API call of the same name.
@@ -32,6 +36,11 @@ func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSetti
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		if err := s.Provisioner.SetGroupSize(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	if request.AcceptDiskRisk != nil {
+		if err := s.Provisioner.SetDiskRiskAcceptance(ctx, request.GetAcceptDiskRisk()); err != nil {
 			return nil, err
 		}
 	}

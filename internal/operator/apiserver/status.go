@@ -65,7 +65,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 	}
 	status := &evacv1.GetStatusResponse{
 		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount,
-		HostCounts: map[string]int32{}, VmCounts: map[string]int32{},
+		HostCounts: map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{},
 	}
 	health := addHosts(status, reports)
 	for _, shard := range shards {
@@ -81,6 +81,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 		}
 	}
 	slices.Sort(status.DegradedDisks)
+	slices.Sort(status.AtRiskDisks)
 	slices.Sort(status.DegradedGroups)
 	status.ColocatedAntiAffinityGroups = listColocatedGroups(shards[:])
 	return status, nil
@@ -101,6 +102,9 @@ func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealt
 			continue
 		}
 		status.HostCounts[formatState(state.String(), "HOST_STATE_")]++
+		if count := report.status.QuarantinedReplicaCount; count > 0 {
+			status.QuarantinedReplicaCounts[report.member.Name] = int32(count)
+		}
 		load := report.status.Load
 		status.MemoryBytes += load.Memory.CapacityBytes
 		status.MemoryUsedBytes += load.Memory.UsedBytes
@@ -127,6 +131,13 @@ func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary
 	}
 	if !slices.ContainsFunc(completeHosts, func(host ids.HostID) bool { return health.staying[host].OnDemand }) {
 		status.SpotOnlyDiskCount++
+		spotHosts := slices.DeleteFunc(slices.Clone(completeHosts), func(host ids.HostID) bool {
+			member, _ := s.Members.GetMember(host)
+			return member.OnDemand // It is leaving or does not answer.
+		})
+		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, summary.Record.Spec.DiskBytes); isAtRisk {
+			status.AtRiskDisks = append(status.AtRiskDisks, name)
+		}
 	}
 }
 

@@ -227,6 +227,9 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, shutdownTimeout time.Duration, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
 	name := request.GetName()
 	entry, err := s.findTargetVM(ctx, name, request.GetVmId())
+	if err == nil && intent == vmrecord.IntentRunning {
+		err = s.Provisioner.ValidateFirstUse(ctx, entry)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 		Testbed: testbed.Config{DataDirectory: config.DataDirectory, LogDirectory: logDirectory},
 		Cluster: testbed.ClusterConfig{
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
-			Standby: plan.Standby, EnableFailpoints: true, LogLevel: config.LogLevel,
+			Standby: plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
 		Load: load.Config{
 			Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, StartWorker: testbed.StartClient, WorkerLog: clientLog,

@@ -202,7 +202,7 @@ func (h *Host) startProcessLocked() error {
 	c.members.SetAlive(h.id, false)
 	h.id = id
 	member := membership.Member{
-		ID: id, Name: h.Name, Zone: h.Zone, Versions: version.Supported,
+		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported,
 		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
 	}
 	if c.options.ConfigureMember != nil {
@@ -222,7 +222,7 @@ func (h *Host) startProcessLocked() error {
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
 		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion,
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
-		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: 30 * time.Second, JournalSegmentBytes: 128 << 10,
+		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: 128 << 10,
 		Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
 	}
 	if c.options.ConfigureNode != nil {

@@ -49,7 +49,7 @@ func New(seed uint64) *Network { return NewWithGroupSize(seed, 3) }
 
 // NewWithGroupSize is New with the given pki.Settings.GroupSize.
 func NewWithGroupSize(seed uint64, groupSize int) *Network {
-	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: groupSize})
+	authority, err := pki.CreateAuthority(pki.Settings{VMNetwork: netip.MustParsePrefix("10.200.0.0/16"), GroupSize: groupSize, AcceptsDiskRisk: true})
 	if err != nil {
 		panic(err) // The certificate template is constant.
 	}

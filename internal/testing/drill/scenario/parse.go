@@ -92,9 +92,10 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 				p.RecordError(v.Node.Line, "group_size is 4; valid values: 3, 5")
 			}
 		},
-		"gateways": func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
-		"warmup":   func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
-		"duration": func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
+		"expected_notice": func(v yamlfile.Value) { s.ExpectedNotice = p.parsePositiveDuration(v) },
+		"gateways":        func(v yamlfile.Value) { s.Gateways = p.ParseInteger(v, 1, MaxGatewayCount) },
+		"warmup":          func(v yamlfile.Value) { s.Warmup = p.parseDuration(v) },
+		"duration":        func(v yamlfile.Value) { s.Duration = p.parseDuration(v) },
 		"hosts": func(v yamlfile.Value) {
 			p.ParseList(v, MaxHostCount, func(item yamlfile.Value) {
 				group := newDefaultHostGroup(item.Node.Line)

@@ -24,19 +24,20 @@ const (
 
 // Plan is a scenario after scaling and drawing. Its sizes and rates are those that really run.
 type Plan struct {
-	Name      string
-	Seed      uint64
-	Scale     int64
-	Standby   bool
-	ZoneRTT   time.Duration
-	GroupSize int
-	Gateways  []string
-	Hosts     []Host
-	VMs       []VM
-	Warmup    time.Duration
-	Duration  time.Duration
-	Steps     []Step
-	Expect    Expectations
+	Name           string
+	Seed           uint64
+	Scale          int64
+	Standby        bool
+	ExpectedNotice time.Duration
+	ZoneRTT        time.Duration
+	GroupSize      int
+	Gateways       []string
+	Hosts          []Host
+	VMs            []VM
+	Warmup         time.Duration
+	Duration       time.Duration
+	Steps          []Step
+	Expect         Expectations
 }
 
 // Host is one planned host, named ZONE-INDEX.
@@ -127,7 +128,7 @@ func (s *Scenario) Resolve() (*Plan, error) {
 		return nil, fmt.Errorf("scale %d must be between 1 and %d", s.Scale, MaxScale)
 	}
 	plan := &Plan{
-		Name: s.Name, Seed: s.Seed, Scale: s.Scale, Standby: s.Standby, ZoneRTT: s.ZoneRTT,
+		Name: s.Name, Seed: s.Seed, Scale: s.Scale, Standby: s.Standby, ExpectedNotice: s.ExpectedNotice, ZoneRTT: s.ZoneRTT,
 		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect,
 	}
 	r := resolver{

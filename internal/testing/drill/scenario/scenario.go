@@ -27,18 +27,20 @@ const (
 // Scenario is a parsed scenario file. Sizes and rates are at production scale.
 type Scenario struct {
 	// File names the source in error messages.
-	File      string
-	Name      string
-	Seed      uint64
-	Scale     int64
-	Standby   bool
-	ZoneRTT   time.Duration
-	GroupSize int
-	Gateways  int
-	Hosts     []HostGroup
-	VMs       []VMGroup
-	Warmup    time.Duration
-	Duration  time.Duration
+	File    string
+	Name    string
+	Seed    uint64
+	Scale   int64
+	Standby bool
+	// ExpectedNotice is the agents' setting. Events may give another notice.
+	ExpectedNotice time.Duration
+	ZoneRTT        time.Duration
+	GroupSize      int
+	Gateways       int
+	Hosts          []HostGroup
+	VMs            []VMGroup
+	Warmup         time.Duration
+	Duration       time.Duration
 	// Events are ordered by At; events with equal times keep the order of the file.
 	Events []Event
 	Expect Expectations
@@ -176,7 +178,7 @@ type Expectations struct {
 
 func newDefaultScenario(file string) *Scenario {
 	return &Scenario{
-		File: file, Seed: 1, Scale: 256, Standby: true, GroupSize: 5, Gateways: 2,
+		File: file, Seed: 1, Scale: 256, Standby: true, ExpectedNotice: 2 * time.Minute, GroupSize: 5, Gateways: 2,
 		Warmup: 60 * time.Second, Duration: 150 * time.Second,
 	}
 }

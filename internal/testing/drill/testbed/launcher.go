@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"evac/api/client"
 	"evac/internal/testing/drill/scenario"
@@ -43,9 +44,11 @@ type ClusterConfig struct {
 	// Executable is the evac binary. evac-guest must be beside it.
 	Executable string
 	// SecretDirectory receives the join token and the credentials, which must outlive the first host.
-	SecretDirectory  string
-	GroupSize        int
-	Standby          bool
+	SecretDirectory string
+	GroupSize       int
+	Standby         bool
+	// ExpectedNotice is zero for the agents' default.
+	ExpectedNotice   time.Duration
 	EnableFailpoints bool
 	// LogLevel is passed to the agents unless it is empty.
 	LogLevel string
@@ -88,6 +91,9 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 	}
 	if host.OnDemand {
 		arguments = append(arguments, "--lifecycle", "on-demand")
+	}
+	if l.config.ExpectedNotice != 0 {
+		arguments = append(arguments, "--expected-notice", l.config.ExpectedNotice.String())
 	}
 	if !l.config.Standby {
 		arguments = append(arguments, "--no-standby")
@@ -133,7 +139,7 @@ func (l *LocalLauncher) InitializeCluster(ctx context.Context, name string) (cli
 	if err != nil {
 		return client.Credentials{}, err
 	}
-	output, err := exec.CommandContext(ctx, l.config.Executable, "init", "--data-dir", first.DataDirectory,
+	output, err := exec.CommandContext(ctx, l.config.Executable, "init", "--data-dir", first.DataDirectory, "--accept-disk-risk",
 		"--vm-network", VMNetwork.String(), "--group-size", strconv.Itoa(l.config.GroupSize)).CombinedOutput()
 	if err != nil {
 		return client.Credentials{}, fmt.Errorf("evac init: %w: %s", err, strings.TrimSpace(string(output)))
