@@ -15,7 +15,7 @@ import (
 )
 
 // singleVMHosts describes three hosts, each of which has room for one new VM.
-var singleVMHosts = Options{HostCount: 3, MemoryBytes: 2 * DefaultMemoryBytes}
+var singleVMHosts = Options{GroupSize: 5, HostCount: 3, MemoryBytes: 2 * DefaultMemoryBytes}
 
 func TestIdenticalCreatesShareLastCapacity(t *testing.T) {
 	runParallelCluster(t, singleVMHosts, func(t *testing.T, c *Cluster) {

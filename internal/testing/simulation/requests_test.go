@@ -26,7 +26,7 @@ func readSubjectVM(c *Cluster, api evacv1connect.EvacServiceClient) *evacv1.VM {
 func TestDelayedRequestWithoutIDMissesLaterVM(t *testing.T) {
 	for _, test := range []struct{ isConnectionReused, hasEarlierVM bool }{{false, false}, {false, true}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+			runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 				network, gate, other := startAPINetwork(c), &sendGate{}, c.ListHosts()[1]
 				if test.hasEarlierVM {
 					createVMs(c, 1)
@@ -52,7 +52,7 @@ func TestDelayedRequestWithoutIDMissesLaterVM(t *testing.T) {
 }
 
 func TestTimelyRequestsWithoutIDSucceed(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		api := startAPINetwork(c).newPlainClient(&sendGate{}, c.ListHosts()[1])
 		c.RequireNoError(getError(api.GetStatus(t.Context(), &evacv1.GetStatusRequest{})))
 		createVMs(c, 1)
@@ -65,7 +65,7 @@ func TestTimelyRequestsWithoutIDSucceed(t *testing.T) {
 }
 
 func TestDelayedHostChangeIsRefused(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		gate, host := &sendGate{}, c.ListHosts()[0]
 		api := startAPINetwork(c).newPlainClient(gate, host)
 		time.AfterFunc(2*time.Second, gate.holdWrites())
@@ -78,7 +78,7 @@ func TestDelayedHostChangeIsRefused(t *testing.T) {
 }
 
 func TestOutdatedPreconditionsChangeNothing(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		host, ctx := c.ListHosts()[0], t.Context()
 		api := startAPINetwork(c).newClient(&sendGate{}, host)
@@ -113,7 +113,7 @@ func TestOutdatedPreconditionsChangeNothing(t *testing.T) {
 }
 
 func TestConcurrentUpdatesAreAllStored(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		const updateCount = 24
 		createVMs(c, 1)
 		network, hosts := startAPINetwork(c), c.ListHosts()
@@ -134,7 +134,7 @@ func TestConcurrentUpdatesAreAllStored(t *testing.T) {
 }
 
 func TestUpdateWithoutRevisionDoesNotUndoConcurrentUpdate(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		network, host := startAPINetwork(c), c.ListHosts()[0]
 		shared := network.newClient(&sendGate{}, host)
@@ -152,7 +152,7 @@ func TestUpdateWithoutRevisionDoesNotUndoConcurrentUpdate(t *testing.T) {
 }
 
 func TestClientLeavesIsolatedAgent(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		network, hosts := startAPINetwork(c), c.ListHosts()
 		c.Partition(hosts[0], hosts[1])
 		time.Sleep(10 * time.Second)

@@ -17,7 +17,7 @@ const transferDiskBytes = 4<<20 + 3*driver.BlockSize
 
 // runTransferTest passes test a client of a cluster whose only VM awaits an import.
 func runTransferTest(t *testing.T, test func(*testing.T, *Cluster, *client.Client)) {
-	runParallelCluster(t, Options{HostCount: 3, DiskBytes: 64 << 20, LinkBytesPerSecond: 1e9}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 3, DiskBytes: 64 << 20, LinkBytesPerSecond: 1e9}, func(t *testing.T, c *Cluster) {
 		api, spec := startAPINetwork(c).newClient(&sendGate{}, getAPIHost(c)), newSubjectSpec()
 		spec.DiskBytes = transferDiskBytes
 		c.RequireNoError(getError(api.CreateVM(t.Context(), &evacv1.CreateVMRequest{Spec: spec, AwaitsImport: true})))
