@@ -108,10 +108,10 @@ func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecor
 // Precondition returns an error unless a change may be applied to the record.
 type Precondition func(vmrecord.Record) error
 
-// SetIntentIf is SetIntent for a record that precondition accepts or that has the intent already.
+// SetIntentIf is SetIntent for a record that precondition accepts or that it would not change.
 func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
 	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
-		if record.Intent != intent {
+		if record.Intent != intent || shutdownTimeout < record.ShutdownTimeout {
 			err = precondition(record)
 		}
 		command = vmrecord.SetIntent(record.Revision, intent)

@@ -15,6 +15,9 @@ import (
 // stableRunTime is how long a guest must run for its exit not to count toward FailureCount.
 const stableRunTime = time.Minute
 
+// recoveryChangeGap exceeds the changes that a recovery can lose, so that no ChangeCount is used twice.
+const recoveryChangeGap = 1 << 20
+
 // ErrConflict is the class of rejections: the record is not in the state that the command expects.
 var ErrConflict = wire.NewError("vm_conflict", "the VM's record has changed")
 
@@ -268,6 +271,9 @@ func (r *Record) reportRecovery(command Command) error {
 	}
 	r.Booted, r.Unfenced, r.StandbyHolder = false, true, 0
 	r.startEpoch(command.Epoch, Owner{})
+	if command.IsCounted {
+		r.ChangeCount += recoveryChangeGap
+	}
 	r.appendEvent(command.Time, Event{Type: EventRecovered, Cause: CauseRecovery, Message: RecoveryWarning})
 	return nil
 }

@@ -114,3 +114,25 @@ func TestInvariantsHoldUnderDelayedAndRepeatedCommands(outer *testing.T) {
 		}
 	})
 }
+
+func TestRecoveryReusesNoChangeCount(t *testing.T) {
+	lost, survivor := newBootedRecord(t), newBootedRecord(t)
+	for _, intent := range []Intent{IntentStopped, IntentRunning, IntentStopped} {
+		applyAll(t, lost, SetIntent(lost.Revision, intent))
+	}
+	applyAll(t, survivor, ReportRecovery(lost.LastEpoch+1))
+	if survivor.ChangeCount <= lost.ChangeCount {
+		t.Errorf("ChangeCount is %d after the recovery, expected more than %d", survivor.ChangeCount, lost.ChangeCount)
+	}
+}
+
+func TestRepeatedUpdateDiffersFromEqualUpdate(t *testing.T) {
+	record := newBootedRecord(t)
+	first, concurrent := UpdateSpec(record.Revision, Spec{Name: "vm", Priority: 1}), UpdateSpec(record.Revision, Spec{Name: "vm", Priority: 1})
+	applyAll(t, record, first)
+	expectConflict(t, record, concurrent)
+	applyAll(t, record, UpdateSpec(record.Revision, Spec{Name: "vm", Priority: 2}), first)
+	if record.Spec.Priority != 2 {
+		t.Errorf("the priority is %d after a repetition of the first update, expected 2", record.Spec.Priority)
+	}
+}

@@ -155,7 +155,7 @@ func SetStandbyHolder(epoch ids.Epoch, holder ids.HostID) Command {
 // ReportRecovery follows a forced rebuild of the group, which may have lost entries. It evicts
 // the owner and continues at newEpoch, which must exceed every epoch that was ever allocated.
 func ReportRecovery(newEpoch ids.Epoch) Command {
-	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch}
+	return Command{Operation: operationReportRecovery, Time: time.Now(), Epoch: newEpoch, IsCounted: true}
 }
 
 // ClaimDisk gives a VM that is stopped at epoch a new epoch without an owner, under which the
