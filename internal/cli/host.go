@@ -58,14 +58,14 @@ func matchesFilter(filter string, values ...string) bool {
 
 func (s *session) printHosts(hosts []*evacv1.Host) error {
 	return s.printResult(&evacv1.ListHostsResponse{Hosts: hosts}, func(table io.Writer) {
-		printRow(table, "NAME", "ROLE", "ZONE", "LIFECYCLE", "STATE", "VMS", "MEMORY", "EVACUATION", "SLACK", "DEADLINE")
+		printRow(table, "NAME", "ROLE", "ZONE", "LIFECYCLE", "STATE", "VMS", "MEMORY", "EVACUATION", "SLACK", "DEADLINE", "VERSIONS")
 		for _, host := range hosts {
 			vmCount, memory := fmt.Sprint(host.VmCount), formatUsage(host.MemoryUsedBytes, host.MemoryBytes)
 			if host.Role == roleGateway || host.State == evacv1.HostState_HOST_STATE_UNREACHABLE {
 				vmCount, memory = "", ""
 			}
 			printRow(table, host.Name, host.Role, host.Zone, host.Lifecycle, formatEnum(host.State), vmCount, memory,
-				formatDuration(host.ProjectedEvacuationTime), formatDuration(host.Slack), formatDuration(host.TimeToDeadline))
+				formatDuration(host.ProjectedEvacuationTime), formatDuration(host.Slack), formatDuration(host.TimeToDeadline), formatVersions(host))
 		}
 	})
 }
@@ -89,6 +89,8 @@ func printHostDetail(table io.Writer, host *evacv1.Host, detail *evacv1.HostDeta
 	printRow(table, "Role:", host.Role)
 	printRow(table, "Address:", host.Address)
 	printRow(table, "State:", formatEnum(host.State))
+	printRow(table, "Release:", host.Release)
+	printRow(table, "Cluster versions:", formatVersions(host))
 	if host.Role == roleGateway {
 		printRow(table, "Forwarded:", units.FormatBytes(detail.GetGuestIoBytes()))
 		printRow(table, "Stale packets rejected:", detail.GetStalePacketsRejected())

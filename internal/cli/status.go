@@ -35,6 +35,7 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(table io.Writer, status *evacv1.GetStatusResponse, problems []string) {
 	printRow(table, "Cluster:", status.ClusterId)
+	printRow(table, "Cluster version:", describeClusterVersion(status.Versions))
 	printRow(table, "Hosts:", formatCounts(status.HostCounts))
 	printRow(table, "Gateways:", status.GatewayCount)
 	printRow(table, "VMs:", formatCounts(status.VmCounts))
@@ -80,7 +81,7 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 	if status.GatewayCount == 0 {
 		problems = append(problems, "no gateway runs, so clients cannot reach VMs; start evac gateway")
 	}
-	return problems
+	return append(problems, listVersionProblems(status.Versions)...)
 }
 
 func formatCounts(counts map[string]int32) string {

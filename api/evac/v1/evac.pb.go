@@ -699,9 +699,13 @@ type Host struct {
 	// As vms_evacuated, and no disk or group needs the host either.
 	Released bool `protobuf:"varint,22,opt,name=released,proto3" json:"released,omitempty"`
 	// Migrations from and to this host.
-	Migrations    []*Migration `protobuf:"bytes,23,rep,name=migrations,proto3" json:"migrations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Migrations []*Migration `protobuf:"bytes,23,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	// The version of the host's binary, and the range of cluster versions that it supports.
+	Release           string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	MinClusterVersion uint32 `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,42,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -893,6 +897,27 @@ func (x *Host) GetMigrations() []*Migration {
 		return x.Migrations
 	}
 	return nil
+}
+
+func (x *Host) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Host) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *Host) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type Migration struct {
@@ -3998,7 +4023,8 @@ type GetStatusResponse struct {
 	// Catalog shards with fewer voters on usable hosts than the fleet allows.
 	DegradedCatalogShardCount int32 `protobuf:"varint,14,opt,name=degraded_catalog_shard_count,json=degradedCatalogShardCount,proto3" json:"degraded_catalog_shard_count,omitempty"`
 	// Anti-affinity groups that have two VMs on one host.
-	ColocatedAntiAffinityGroups []string `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
+	ColocatedAntiAffinityGroups []string       `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
+	Versions                    *VersionStatus `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -4152,6 +4178,102 @@ func (x *GetStatusResponse) GetColocatedAntiAffinityGroups() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetVersions() *VersionStatus {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+type VersionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The committed version of the disk and wire formats. Zero until the agent has learned it.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Set while every host supports a later version. From raise_time on, no host can be downgraded.
+	NextClusterVersion uint32                 `protobuf:"varint,2,opt,name=next_cluster_version,json=nextClusterVersion,proto3" json:"next_cluster_version,omitempty"`
+	RaiseTime          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=raise_time,json=raiseTime,proto3" json:"raise_time,omitempty"`
+	// Hosts that lack a version that other hosts support.
+	OutdatedHosts []string `protobuf:"bytes,4,rep,name=outdated_hosts,json=outdatedHosts,proto3" json:"outdated_hosts,omitempty"`
+	// Running nodes that are not members because they do not support cluster_version.
+	RefusedHosts []string `protobuf:"bytes,5,rep,name=refused_hosts,json=refusedHosts,proto3" json:"refused_hosts,omitempty"`
+	// Hosts with Raft replicas that wait at an entry that they cannot apply.
+	HaltedHosts   []string `protobuf:"bytes,6,rep,name=halted_hosts,json=haltedHosts,proto3" json:"halted_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionStatus) Reset() {
+	*x = VersionStatus{}
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionStatus) ProtoMessage() {}
+
+func (x *VersionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
+func (*VersionStatus) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *VersionStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *VersionStatus) GetNextClusterVersion() uint32 {
+	if x != nil {
+		return x.NextClusterVersion
+	}
+	return 0
+}
+
+func (x *VersionStatus) GetRaiseTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RaiseTime
+	}
+	return nil
+}
+
+func (x *VersionStatus) GetOutdatedHosts() []string {
+	if x != nil {
+		return x.OutdatedHosts
+	}
+	return nil
+}
+
+func (x *VersionStatus) GetRefusedHosts() []string {
+	if x != nil {
+		return x.RefusedHosts
+	}
+	return nil
+}
+
+func (x *VersionStatus) GetHaltedHosts() []string {
+	if x != nil {
+		return x.HaltedHosts
+	}
+	return nil
+}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -4163,7 +4285,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4297,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4310,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4216,7 +4338,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4350,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4363,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -4276,7 +4398,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4288,7 +4410,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4301,7 +4423,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4347,7 +4469,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4481,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4494,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -4422,7 +4544,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x04 \x03(\tR\blearners\"\x94\a\n" +
+	"\blearners\x18\x04 \x03(\tR\blearners\"\x8e\b\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4450,7 +4572,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\breleased\x18\x16 \x01(\bR\breleased\x122\n" +
 	"\n" +
 	"migrations\x18\x17 \x03(\v2\x12.evac.v1.MigrationR\n" +
-	"migrations\"\xec\x01\n" +
+	"migrations\x12\x18\n" +
+	"\arelease\x18( \x01(\tR\arelease\x12.\n" +
+	"\x13min_cluster_version\x18) \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\"\xec\x01\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -4659,7 +4784,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11_accept_disk_risk\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xe0\b\n" +
+	"\x10GetStatusRequest\"\x94\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -4681,7 +4806,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x1davailable_catalog_shard_count\x18\f \x01(\x05R\x1aavailableCatalogShardCount\x12.\n" +
 	"\x13catalog_shard_count\x18\r \x01(\x05R\x11catalogShardCount\x12?\n" +
 	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12C\n" +
-	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x1a=\n" +
+	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x122\n" +
+	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x1a=\n" +
 	"\x0fHostCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a;\n" +
@@ -4690,7 +4816,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aK\n" +
 	"\x1dQuarantinedReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\";\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x94\x02\n" +
+	"\rVersionStatus\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x120\n" +
+	"\x14next_cluster_version\x18\x02 \x01(\rR\x12nextClusterVersion\x129\n" +
+	"\n" +
+	"raise_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\traiseTime\x12%\n" +
+	"\x0eoutdated_hosts\x18\x04 \x03(\tR\routdatedHosts\x12#\n" +
+	"\rrefused_hosts\x18\x05 \x03(\tR\frefusedHosts\x12!\n" +
+	"\fhalted_hosts\x18\x06 \x03(\tR\vhaltedHosts\";\n" +
 	"\x11ListEventsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"]\n" +
@@ -4780,7 +4914,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -4845,41 +4979,42 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*UpdateSettingsResponse)(nil),  // 60: evac.v1.UpdateSettingsResponse
 	(*GetStatusRequest)(nil),        // 61: evac.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),       // 62: evac.v1.GetStatusResponse
-	(*ListEventsRequest)(nil),       // 63: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 64: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 65: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 66: evac.v1.SetFailpointResponse
-	nil,                             // 67: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 68: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 69: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 70: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 71: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 72: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 73: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 74: google.protobuf.Duration
+	(*VersionStatus)(nil),           // 63: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 64: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 65: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 66: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 67: evac.v1.SetFailpointResponse
+	nil,                             // 68: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 69: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 70: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 71: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 72: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 73: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	(*timestamppb.Timestamp)(nil),   // 74: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 75: google.protobuf.Duration
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	67, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	68, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	68, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	69, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	4,  // 2: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 3: evac.v1.VM.state:type_name -> evac.v1.VMState
 	6,  // 4: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	7,  // 5: evac.v1.VM.groups:type_name -> evac.v1.Group
-	73, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	74, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 7: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 8: evac.v1.Host.state:type_name -> evac.v1.HostState
-	74, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	74, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	74, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	75, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	75, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	75, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	9,  // 12: evac.v1.Host.migrations:type_name -> evac.v1.Migration
 	3,  // 13: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	11, // 14: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	74, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	73, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	75, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	74, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	4,  // 17: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 18: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 19: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	69, // 20: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	70, // 20: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,  // 21: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	5,  // 22: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	4,  // 23: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -4887,86 +5022,88 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	4,  // 25: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
 	5,  // 26: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 27: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	74, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	75, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	5,  // 29: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
 	5,  // 30: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	74, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	74, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	75, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	75, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	8,  // 33: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	8,  // 34: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	10, // 35: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	74, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	75, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	8,  // 37: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	8,  // 38: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	8,  // 39: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	74, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	75, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	55, // 41: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	74, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	74, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	75, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	75, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
 	56, // 44: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
 	56, // 45: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	70, // 46: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	71, // 47: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	72, // 48: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	12, // 49: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	74, // 50: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	13, // 51: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	15, // 52: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	17, // 53: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	19, // 54: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	21, // 55: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	23, // 56: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	25, // 57: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	27, // 58: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	29, // 59: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	31, // 60: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	33, // 61: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	35, // 62: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	37, // 63: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	39, // 64: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	41, // 65: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	43, // 66: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	45, // 67: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	47, // 68: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	49, // 69: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	51, // 70: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	53, // 71: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	61, // 72: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	57, // 73: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	59, // 74: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	63, // 75: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	65, // 76: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	14, // 77: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	16, // 78: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	18, // 79: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	20, // 80: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	22, // 81: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	24, // 82: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	26, // 83: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	28, // 84: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	30, // 85: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	32, // 86: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	34, // 87: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	36, // 88: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	38, // 89: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	40, // 90: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	42, // 91: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	44, // 92: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	46, // 93: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	48, // 94: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	50, // 95: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	52, // 96: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	54, // 97: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	62, // 98: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	58, // 99: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	60, // 100: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	64, // 101: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	66, // 102: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	77, // [77:103] is the sub-list for method output_type
-	51, // [51:77] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	71, // 46: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	72, // 47: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	73, // 48: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	63, // 49: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	74, // 50: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	12, // 51: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	75, // 52: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	13, // 53: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	15, // 54: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	17, // 55: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	19, // 56: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	21, // 57: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	23, // 58: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	25, // 59: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	27, // 60: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	29, // 61: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	31, // 62: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	33, // 63: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	35, // 64: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	37, // 65: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	39, // 66: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	41, // 67: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	43, // 68: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	45, // 69: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	47, // 70: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	49, // 71: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	51, // 72: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	53, // 73: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	61, // 74: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	57, // 75: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	59, // 76: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	64, // 77: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	66, // 78: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	14, // 79: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	16, // 80: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	18, // 81: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	20, // 82: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	22, // 83: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	24, // 84: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	26, // 85: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	28, // 86: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	30, // 87: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	32, // 88: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	34, // 89: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	36, // 90: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	38, // 91: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	40, // 92: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	42, // 93: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	44, // 94: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	46, // 95: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	48, // 96: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	50, // 97: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	52, // 98: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	54, // 99: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	62, // 100: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	58, // 101: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	60, // 102: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	65, // 103: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	67, // 104: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -4981,7 +5118,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

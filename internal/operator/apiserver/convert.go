@@ -117,6 +117,7 @@ func convertHost(report hostReport) *evacv1.Host {
 	host := &evacv1.Host{
 		Id: member.ID.String(), Name: member.Name, Zone: member.Zone, Role: member.Role.String(), Address: member.Address.String(),
 		State: getHostState(report), MemoryBytes: member.MemoryBytes, DiskBytes: member.DiskBytes, LinkBytesPerSecond: member.LinkBytesPerSecond,
+		Release: member.Release, MinClusterVersion: uint32(member.Versions.Min), MaxClusterVersion: uint32(member.Versions.Max),
 	}
 	if member.Role != membership.RoleAgent {
 		return host

@@ -66,6 +66,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 	status := &evacv1.GetStatusResponse{
 		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount,
 		HostCounts: map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{},
+		Versions: s.describeVersions(reports),
 	}
 	health := addHosts(status, reports)
 	for _, shard := range shards {
