@@ -4,8 +4,8 @@ import "errors"
 
 // Error is an error whose class survives encoding: errors.Is compares codes.
 type Error struct {
-	Code    string
-	Message string
+	Code    string `cbor:"1,keyasint"`
+	Message string `cbor:"2,keyasint"`
 }
 
 // NewError returns a sentinel. The code must be unique in the program.

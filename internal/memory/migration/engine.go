@@ -56,8 +56,8 @@ var (
 
 // Key identifies one migration attempt. Epoch is the epoch of the target instance.
 type Key struct {
-	VM    ids.VMID
-	Epoch ids.Epoch
+	VM    ids.VMID  `cbor:"1,keyasint"`
+	Epoch ids.Epoch `cbor:"2,keyasint"`
 }
 
 // Options are switches of the source for measuring each optimization alone. The zero value is the

@@ -52,30 +52,30 @@ const (
 )
 
 type hello struct {
-	Version  int
-	Key      Key
-	SenderID uint64
+	Version  int    `cbor:"1,keyasint"`
+	Key      Key    `cbor:"2,keyasint"`
+	SenderID uint64 `cbor:"3,keyasint"`
 	// ReceiverID is zero until the source has received a welcome.
-	ReceiverID uint64
+	ReceiverID uint64 `cbor:"4,keyasint"`
 	// Generation orders the sessions of one sender.
-	Generation  uint64
-	StreamIndex uint8
-	PageCount   uint32
+	Generation  uint64 `cbor:"5,keyasint"`
+	StreamIndex uint8  `cbor:"6,keyasint"`
+	PageCount   uint32 `cbor:"7,keyasint"`
 }
 
 type welcome struct {
-	Error      *wire.Error
-	ReceiverID uint64
-	IsComplete bool
+	Error      *wire.Error `cbor:"1,keyasint"`
+	ReceiverID uint64      `cbor:"2,keyasint"`
+	IsComplete bool        `cbor:"3,keyasint"`
 	// Missing is set on the control stream if the target has processed the handoff.
-	Missing []byte
+	Missing []byte `cbor:"4,keyasint"`
 }
 
 type handoffMessage struct {
-	DeviceState []byte
-	Missing     []byte
+	DeviceState []byte `cbor:"1,keyasint"`
+	Missing     []byte `cbor:"2,keyasint"`
 	// Required is a subset of Missing. It is nil if the sets are equal.
-	Required []byte
+	Required []byte `cbor:"3,keyasint"`
 }
 
 // getMessageLimit returns the payload limit for a region: it covers a handoff and a history.

@@ -51,11 +51,11 @@ const (
 )
 
 type streamHeader struct {
-	Version  int
-	Location location
+	Version  int      `cbor:"1,keyasint"`
+	Location location `cbor:"2,keyasint"`
 	// Key and Seed are set on verify streams. Seed keys the page hashes.
-	Key  migration.Key
-	Seed uint64
+	Key  migration.Key `cbor:"3,keyasint"`
+	Seed uint64        `cbor:"4,keyasint"`
 }
 
 // selection is a subset of the pages of one block.

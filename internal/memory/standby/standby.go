@@ -132,8 +132,8 @@ type copyID uint64
 
 // location says where a copy is. The zero value means that there is none.
 type location struct {
-	Holder ids.HostID
-	ID     copyID
+	Holder ids.HostID `cbor:"1,keyasint"`
+	ID     copyID     `cbor:"2,keyasint"`
 }
 
 // Start removes the files of earlier runs and registers the handlers with the transport.

@@ -33,8 +33,8 @@ const (
 )
 
 type joinResponse struct {
-	Rejection string
-	Authority []byte
+	Rejection string `cbor:"1,keyasint"`
+	Authority []byte `cbor:"2,keyasint"`
 }
 
 // Join connects from source to each HOST:PORT in addresses, concurrently, and returns the Authority

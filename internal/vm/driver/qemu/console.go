@@ -23,8 +23,8 @@ const (
 // consoleLog is the end of the serial output of one boot.
 type consoleLog struct {
 	// Offset is the number of bytes that precede Data.
-	Offset int64
-	Data   []byte
+	Offset int64  `cbor:"1,keyasint"`
+	Data   []byte `cbor:"2,keyasint"`
 }
 
 func (l consoleLog) getSuffix(length int) consoleLog {

@@ -29,13 +29,13 @@ const (
 
 // deviceState is encoded with package wire.
 type deviceState struct {
-	Version int
+	Version int `cbor:"1,keyasint"`
 	// Machine is QEMU's migration stream, with the disk requests that must be issued again. It is
 	// empty if the agent carries that stream.
-	Machine []byte
+	Machine []byte `cbor:"2,keyasint"`
 	// Frames are input that the guest may not have received.
-	Frames  [][]byte
-	Console consoleLog
+	Frames  [][]byte   `cbor:"3,keyasint"`
+	Console consoleLog `cbor:"4,keyasint"`
 }
 
 func decodeDeviceState(data []byte) (deviceState, error) {
