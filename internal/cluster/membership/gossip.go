@@ -259,6 +259,10 @@ func (g *Gossip) handleEvent(node *memberlist.Node, reachable bool) {
 	for _, id := range g.table.applyEvent(reported, reachable) {
 		g.publishChange(id)
 	}
+	if local, other := g.table.getLocal().Member, reported.Member; reachable && !isCompatible(local, other) {
+		g.config.Logger.Error("refusing a node that does not support the cluster version", "name", other.Name, "address", other.Address,
+			"its_versions", other.Versions, "local_versions", local.Versions, "cluster_version", local.ClusterVersion)
+	}
 }
 
 func (g *Gossip) publishChange(id ids.HostID) {
