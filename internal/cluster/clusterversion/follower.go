@@ -80,6 +80,10 @@ func (f Follower) FollowVersion(ctx context.Context) error {
 			continue
 		}
 		if err := f.Tracker.GetSupportedRange().ValidateClusterVersion(latest); err != nil {
+			// Further starts then fail before their first heartbeat, which would delay the failover of VMs.
+			if latest > f.Tracker.GetSupportedRange().Max {
+				err = errors.Join(err, f.saveVersion(latest))
+			}
 			return err
 		}
 		if err := f.saveVersion(latest); err == nil {

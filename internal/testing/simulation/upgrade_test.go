@@ -35,7 +35,7 @@ func TestRollingUpgradeRaisesTheClusterVersionAfterTheDowngradeWindow(t *testing
 	current := version.Supported.Max
 	next, isUpgraded := current+1, map[string]bool{}
 	options := Options{
-		HostCount: 4, GatewayCount: 1,
+		HostCount: 4, GatewayCount: 1, GroupSize: 5,
 		ConfigureMember: func(member *membership.Member) {
 			if isUpgraded[member.Name] {
 				member.Versions.Max = next
@@ -84,19 +84,12 @@ func TestRollingUpgradeRaisesTheClusterVersionAfterTheDowngradeWindow(t *testing
 			t.Fatal("the old host still runs")
 		}
 		old.Crash()
-		isUpgraded[old.Name] = true
-		old.Start()
-		waitUntilVersions(c, next, 0)
-		c.WaitUntilConverged()
-
-		// The data directory now refuses the old release by itself.
-		old.Crash()
-		isUpgraded[old.Name] = false
 		if err := old.TryStart(); !errors.Is(err, version.ErrUnsupported) {
-			t.Fatalf("a downgrade after the window returned %v, expected ErrUnsupported", err)
+			t.Fatalf("the second start of the old release returned %v, expected ErrUnsupported", err)
 		}
 		isUpgraded[old.Name] = true
 		restoreCluster(c)
+		waitUntilVersions(c, next, 0)
 		for _, name := range names {
 			requireBootCount(c, name, 1)
 		}
