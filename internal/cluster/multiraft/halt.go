@@ -4,11 +4,17 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 // haltError is the panic value with which a replica stops before an entry that it cannot interpret.
 // Skipping or rejecting the entry would make it diverge from the replicas that can.
 type haltError struct{ error }
+
+var roleVersions = map[memberRole]version.Number{roleVoter: version.V1, roleLearner: version.V1, roleIncoming: version.V1, roleOutgoing: version.V1}
+
+// GetVersion implements wire.Enum.
+func (r memberRole) GetVersion() version.Number { return roleVersions[r] }
 
 // haltReplica keeps the log and the state of r, so it continues with the same entry after a restart
 // with a later release. Meanwhile the leader may replace it, like any member that does not participate.

@@ -184,6 +184,29 @@ func TestOldReplicaHaltsAtUnknownEntryAndCatchesUpAfterItsUpgrade(t *testing.T) 
 	}
 }
 
+func TestOldReplicaKeepsUnknownFieldOfSnapshot(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.createOldCounter(5)
+		for index := range 3 {
+			c.installRelease(index, nextVersion)
+			c.waitUntilCounter(newRecord{RenamedValue: 5}, index)
+		}
+		// Afterwards no host knows of the raise, so none refuses the connections of the old host.
+		c.hosts[0].versions.SetClusterVersion(nextVersion)
+		c.requireSuccess(c.proposeToCounter(0, newCommand{Operation: counterAdd, Expected: 5, Label: "new"}))
+		c.hosts[0].versions.SetClusterVersion(version.V2)
+		c.setMembers(0, 0, 1, 3)
+		if record, info, found := oldCounter.GetLocal(c.getNode(3), testVM); found || info.ConfigIndex != 0 || record.Value != 0 {
+			c.t.Errorf("GetLocal returned the partial record %+v with %+v", record, info)
+		}
+		c.requireSuccess(c.proposeToCounter(0, newCommand{Operation: counterAdd, Expected: 6}))
+		c.waitUntil(requestTimeout, "the old replica has halted", func() bool { return c.getNode(3).GetStats().HaltedCount == 1 })
+		c.installRelease(3, nextVersion)
+		c.waitUntilCounter(newRecord{RenamedValue: 7, Label: "new"}, 0, 1, 3)
+	})
+}
+
 func TestOldCommandCannotWriteNewField(t *testing.T) {
 	faulty := RecordType[newRecord, newCommand]{Apply: func(record *newRecord, _ newCommand) error {
 		record.Label = "unconditional"

@@ -198,7 +198,8 @@ func decodeConfigurationEntry(entry *pb.Entry) (configuration, error) {
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return configuration{}, err
 	}
-	return wire.Decode[configuration](change.GetContext())
+	config, _, err := wire.DecodeVersioned[configuration](change.GetContext())
+	return config, err
 }
 
 // applyConfigurationEntry skips an invalid change, as every other replica does.

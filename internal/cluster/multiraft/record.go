@@ -77,19 +77,21 @@ func (t RecordType[R, C]) Read(ctx context.Context, n *Node, id ids.VMID) (R, er
 	return decodeResult[R](result, err)
 }
 
-// GetLocal returns the possibly stale record of the local replica, if there is one.
+// GetLocal returns the possibly stale record of the local replica. All results are zero if there is
+// none, or if a snapshot has given it a record that this release cannot interpret.
 func (t RecordType[R, C]) GetLocal(n *Node, id ids.VMID) (record R, info GroupInfo, found bool) {
 	n.ViewLocal(id.GetGroup(t.Kind), func(localInfo GroupInfo, state *State) {
-		var err error
-		record, err = t.DecodeState(state)
-		info, found = localInfo, err == nil
+		if decoded, err := t.DecodeState(state); err == nil {
+			record, info, found = decoded, localInfo, true
+		}
 	})
 	return record, info, found
 }
 
 // DecodeState returns the record in a State that ViewLocal supplied.
 func (t RecordType[R, C]) DecodeState(state *State) (R, error) {
-	return wire.Decode[R](state.Get(recordKey))
+	record, _, err := wire.DecodeVersioned[R](state.Get(recordKey))
+	return record, err
 }
 
 func decodeResult[R any](result []byte, requestErr error) (R, error) {

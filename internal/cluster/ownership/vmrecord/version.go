@@ -1,0 +1,23 @@
+package vmrecord
+
+import "evac/internal/format/version"
+
+// The versions that introduced the values of the package's enumerations. A replica halts at any other value.
+var (
+	intentVersions      = map[Intent]version.Number{IntentRunning: version.V1, IntentStopped: version.V1, IntentDeleted: version.V1}
+	importStateVersions = map[ImportState]version.Number{
+		ImportNone: version.V1, ImportAwaited: version.V2, ImportIncomplete: version.V2, ImportComplete: version.V2,
+	}
+	shutdownVersions = map[Shutdown]version.Number{
+		0: version.V1, ShutdownOnRequest: version.V2, ShutdownByGuest: version.V2, ShutdownTimedOut: version.V2,
+	}
+)
+
+// GetVersion implements wire.Enum.
+func (i Intent) GetVersion() version.Number { return intentVersions[i] }
+
+// GetVersion implements wire.Enum.
+func (s ImportState) GetVersion() version.Number { return importStateVersions[s] }
+
+// GetVersion implements wire.Enum.
+func (s Shutdown) GetVersion() version.Number { return shutdownVersions[s] }
