@@ -18,8 +18,12 @@ import (
 // DiskReplicaCount is the number of replicas of a disk in a fleet with at least that many hosts.
 const DiskReplicaCount = diskrecord.TargetReplicaCount
 
-// diskSampleSize is how many hosts of one preference class are compared first.
-const diskSampleSize = 4
+const (
+	// diskSampleSize is how many hosts of one preference class are compared first.
+	diskSampleSize = 4
+	// maxReselectionCount bounds the search for three hosts that share no other large disk.
+	maxReselectionCount = 2 * DiskReplicaCount
+)
 
 // DiskRequest asks for the host of one more replica of a disk.
 type DiskRequest struct {
@@ -29,6 +33,18 @@ type DiskRequest struct {
 	Keep, Excluded []ids.HostID
 	// IsNew is true for a disk that is being created. It cannot use the evacuation reserve.
 	IsNew bool
+	// sharedBytes holds the answers to announcements, which only one host of each set knows.
+	sharedBytes map[hostTriple]int64
+}
+
+// hostTriple holds the hosts of a disk in ascending order.
+type hostTriple [DiskReplicaCount]ids.HostID
+
+// getTriple returns false unless the requested replica on host is the disk's third.
+func (r DiskRequest) getTriple(host ids.HostID) (triple hostTriple, ok bool) {
+	triple[copy(triple[:len(triple)-1], r.Keep)] = host
+	slices.Sort(triple[:])
+	return triple, len(r.Keep) == len(triple)-1
 }
 
 // IsUrgent reports whether the replica is one of the first two of an existing disk.
@@ -40,6 +56,8 @@ func (r DiskRequest) isLastCopy() bool { return !r.IsNew && len(r.Keep) == 0 }
 type DiskLoadRequest struct {
 	Disk ids.VMID     `cbor:"1,keyasint,omitempty"`
 	Keep []ids.HostID `cbor:"2,keyasint,omitempty"`
+	// AnnouncedBytes, if positive, is the size of a disk that is about to be created on Keep and the called host.
+	AnnouncedBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // DiskLoad is what a host reports about its replicas.
@@ -191,19 +209,34 @@ func (p *Placer) sortDiskCandidates(candidates []diskCandidate, request DiskRequ
 // computeExcessBytes returns what candidate and the two kept hosts hold alone, or zero if that and the
 // requested disk could be copied twice within a notice.
 func (p *Placer) computeExcessBytes(candidate diskCandidate, request DiskRequest) int64 {
-	budget, isLimited := computeNoticeBudget(append(getMembers(p.Members, request.Keep), candidate.Member))
-	if !isLimited || len(request.Keep) != DiskReplicaCount-1 || candidate.load.SharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
+	triple, isThird := request.getTriple(candidate.ID)
+	sharedBytes := max(candidate.load.SharedBytes, request.sharedBytes[triple])
+	budget, isLimited := computeNoticeBudget(getMembers(p.Members, triple[:]))
+	if !isThird || !isLimited || sharedBytes+request.SizeBytes <= budget.GetBytes()/diskrecord.MinCopyCount {
 		return 0
 	}
-	return candidate.load.SharedBytes
+	return sharedBytes
+}
+
+// announceDisk orders concurrent choices of the same three hosts at the first of them, and returns
+// computeExcessBytes with its answer.
+func (p *Placer) announceDisk(ctx context.Context, candidate diskCandidate, request DiskRequest) int64 {
+	if triple, isThird := request.getTriple(candidate.ID); isThird {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		// The limit is a preference, so a failed call counts as no shared bytes.
+		load, _ := DiskLoadMethod.Call(ctx, p.Transport, triple[0], DiskLoadRequest{Disk: request.Disk, Keep: triple[1:], AnnouncedBytes: request.SizeBytes})
+		request.sharedBytes[triple] = load.SharedBytes
+	}
+	return p.computeExcessBytes(candidate, request)
 }
 
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
 	replicaCount := max(1, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
-	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true}, int64(0)
-	// While the three hosts hold too much alone, the two that were chosen without the others are chosen again.
-	for step := 0; step < replicaCount || excessBytes > 0 && step < 2*replicaCount-1; step++ {
+	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, sharedBytes: map[hostTriple]int64{}}, int64(0)
+	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
+	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {
 		if step >= replicaCount {
 			request.Keep = request.Keep[1:]
 		}
@@ -212,7 +245,7 @@ func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes i
 			return nil, fmt.Errorf("%w: disk: %d replicas of %s needed, but only %d usable hosts have that much free beside the evacuation reserve; add hosts or delete VMs",
 				ErrNoCapacity, replicaCount, units.FormatBytes(sizeBytes), len(request.Keep))
 		}
-		excessBytes = p.computeExcessBytes(ranked[0], request)
+		excessBytes = p.announceDisk(ctx, ranked[0], request)
 		request.Keep = append(request.Keep, ranked[0].ID)
 	}
 	return request.Keep, nil

@@ -175,7 +175,7 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if candidate.LastResort {
 		needed |= concedeLastResort
 	}
-	if candidate.Load.IsReceivingUrgentCopy {
+	if candidate.Load.UrgentCopyTime > 0 {
 		needed |= concedeBusyLink
 	}
 	if load.hasGroupConflict(s.demand) {

@@ -7,7 +7,6 @@ package placement
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -29,6 +29,9 @@ const (
 	stragglerTimeout = 40 * time.Millisecond
 )
 
+// ErrLinkBusy is the refusal of ReserveMemoryUnlessBusy.
+var ErrLinkBusy = wire.NewError("link_busy", "the host receives an urgent disk copy")
+
 // Load is what a host reports about itself.
 type Load struct {
 	Memory             MemoryLoad
@@ -37,15 +40,15 @@ type Load struct {
 	LinkBytesPerSecond int64
 	// UnplacedBytes is the memory of VMs that must leave the host and have no reservation.
 	UnplacedBytes int64 `cbor:",omitempty"`
-	// IsReceivingUrgentCopy is true while a disk copy that outranks migrations takes the downlink.
-	IsReceivingUrgentCopy bool `cbor:",omitempty"`
+	// UrgentCopyTime is how long disk copies that outrank migrations will take the downlink.
+	UrgentCopyTime time.Duration `cbor:",omitempty"`
 }
 
 type reserveRequest struct {
 	Demand Demand
 	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
 	SeenUsedBytes *int64 `cbor:",omitempty"`
-	// NeedsFreeLink makes it conditional on Load.IsReceivingUrgentCopy being false.
+	// NeedsFreeLink makes it conditional on Load.UrgentCopyTime being zero.
 	NeedsFreeLink bool `cbor:",omitempty"`
 }
 
@@ -65,8 +68,8 @@ var (
 func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad func() Load) {
 	loadMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (Load, error) { return getLoad(), nil })
 	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
-		if request.NeedsFreeLink && getLoad().IsReceivingUrgentCopy {
-			return reserveResponse{}, fmt.Errorf("%w: link: host %s receives an urgent disk copy", ErrNoCapacity, local.Name)
+		if request.NeedsFreeLink && getLoad().UrgentCopyTime > 0 {
+			return reserveResponse{}, ErrLinkBusy
 		}
 		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)
 		return reserveResponse{Owner: local, NewerLoad: newerLoad}, err

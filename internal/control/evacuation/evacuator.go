@@ -74,6 +74,7 @@ type Evacuator struct {
 	// isLinkUnclaimed is set if the last pass found spare link time and no saved VM to give it to.
 	isLinkUnclaimed bool
 	nextRank        int
+	targetLoadTime  time.Time
 	lastLoadTime    time.Time
 	lastStartTime   time.Time
 	windowStart     time.Time
@@ -200,6 +201,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.reviewTransfers(instances, plan, timeToDeadline)
 	saved = sortArrivingLast(sortLoadedFirst(e.startLoads(saved, plan, deadline)))
 	e.reviewLeadTransfer(instances, plan)
+	e.reviewTargetLoads(instances)
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	e.isLinkUnclaimed = e.hasSpareLink(instances) && !e.startNext(instances, saved, deadline, plan)
 	if e.isLinkUnclaimed && !slices.ContainsFunc(instances, isTransferring) {

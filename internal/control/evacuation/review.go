@@ -2,11 +2,13 @@ package evacuation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -126,7 +128,8 @@ func (e *Evacuator) reviewLeadTransfer(instances []supervisor.InstanceStatus, pl
 	*meter = current
 	restartDuration := plan.Duration + EstimateDuration(outgoing.SentBytes, e.Link.GetAverageRate())
 	if isStarved(achievedRate, availableRate, getRemainingWireBytes(lead), restartDuration) {
-		e.group.Go(func() { e.replaceTarget(lead, achievedRate) })
+		reason := fmt.Errorf("host %s receives only %.0f bytes per second", outgoing.Target.Name, achievedRate)
+		e.group.Go(func() { e.replaceTarget(lead, reason) })
 	}
 }
 
@@ -137,8 +140,9 @@ func isStarved(achievedRate, availableRate float64, remainingBytes int64, restar
 		float64(remainingBytes) > achievedRate*(restartDuration.Seconds()+retargetCost.Seconds())
 }
 
-// replaceTarget aborts the pre-copy of instance, provided that another host has room for the VM.
-func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, achievedRate float64) {
+// replaceTarget aborts the pre-copy of instance, provided that another host has room for the VM and
+// receives no urgent disk copy.
+func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, reason error) {
 	e.mu.Lock()
 	isAllowed := e.retargetCounts[instance.Key] < maxRetargetCount
 	e.mu.Unlock()
@@ -150,13 +154,17 @@ func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, achievedRa
 	if err != nil {
 		return
 	}
+	_, err = e.Placer.ReserveMemoryUnlessBusy(e.ctx, replacement.Host, supervisor.GetDemand(record, true))
 	// The reservation loop takes over once the VM waits again.
 	e.Placer.CancelReservation(e.ctx, replacement.Host, record.ID)
+	if errors.Is(err, placement.ErrLinkBusy) {
+		return
+	}
 	e.mu.Lock()
 	e.retargetCounts[instance.Key]++
 	e.mu.Unlock()
 	if status, err := e.Supervisor.GetInstanceStatus(instance.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == instance.Outgoing.Epoch {
 		// It fails if the cutover has just begun.
-		_ = e.Supervisor.CancelMigration(instance.Key, fmt.Errorf("host %s receives only %.0f bytes per second", target.Name, achievedRate))
+		_ = e.Supervisor.CancelMigration(instance.Key, reason)
 	}
 }

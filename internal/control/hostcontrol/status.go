@@ -81,7 +81,7 @@ func (c *Controller) GetLoad() placement.Load {
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
 		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(),
-		IsReceivingUrgentCopy: c.Disks.IsReceivingUrgentCopy(),
+		UrgentCopyTime: c.Disks.EstimateUrgentCopyTime(),
 	}
 }
 

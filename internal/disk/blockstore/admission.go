@@ -152,16 +152,12 @@ func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placemen
 	_, err := s.engine.GetReplica(request.Disk)
 	load := placement.DiskLoad{
 		CapacityBytes: s.config.CapacityBytes, ReserveBytes: s.getReserveBytes(), HasReplica: err == nil,
-		IsLeaving: s.isLeaving(s.host), IsCordoned: local.Cordoned,
+		IsLeaving: s.isLeaving(s.host), IsCordoned: local.Cordoned, SharedBytes: s.sumSharedBytes(request),
 		HasStorageFailed: errors.Is(err, replicastore.ErrStorageFailed) || s.admission.hasStorageFailed(),
 	}
 	for _, worker := range s.listWorkers() {
-		record := worker.getRecord()
-		if plan := s.planRebuild(record); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
+		if plan := s.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
 			load.PrecedingCopyCount++
-		}
-		if others := subtractHosts(record.ListHosts(), s.host); record.HasReplica(s.host) && len(subtractHosts(others, request.Keep...)) == 0 {
-			load.SharedBytes += record.SizeBytes
 		}
 	}
 	s.admission.mu.Lock()

@@ -59,6 +59,7 @@ func (s *Store) deleteFiles(ctx context.Context, replica *replicastore.Replica,
 		return err
 	})
 	if worker != nil && err == nil {
+		s.announcedDisks.removeDisk(disk)
 		worker.wake.Notify()
 	}
 	return err

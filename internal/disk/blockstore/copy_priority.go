@@ -107,14 +107,18 @@ func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
 	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, neededTime, s.getTimeToDeadline(w.getRecord()))
 }
 
-// IsReceivingUrgentCopy reports whether a copy that outranks guest memory takes the host's downlink.
-func (s *Store) IsReceivingUrgentCopy() bool {
-	return slices.ContainsFunc(s.listWorkers(), func(worker *replicaWorker) bool {
+// EstimateUrgentCopyTime returns how long copies that outrank guest memory will take the host's
+// downlink. It is positive while there is one, even if its size is not known yet.
+func (s *Store) EstimateUrgentCopyTime() (copyTime time.Duration) {
+	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
 		plan := s.planRebuild(record)
-		return plan.joinVersion != 0 && !record.Lost && (plan.rank == 0 || plan.hasStableSource) &&
-			worker.getReceiverPriority(plan.rank).class == linksched.ClassUrgentRepair
-	})
+		if plan.joinVersion != 0 && !record.Lost && (plan.rank == 0 || plan.hasStableSource) &&
+			worker.getReceiverPriority(plan.rank).class == linksched.ClassUrgentRepair {
+			copyTime += 1 + computeTransferTime(worker.remainingBytes.Load(), s.getUrgentCopyRate(linksched.Ingress))
+		}
+	}
+	return copyTime
 }
 
 // getTimeToDeadline returns the time until the last deadline of a complete replica's host. It is

@@ -18,6 +18,10 @@ import (
 // holders' uplinks. The first receiver keeps its blocks and becomes the second copy. See
 // journal/last-copy-scheduling.md.
 
+// minSpeedup is the least gain for which a copy starts over. The estimates of equal links differ by up
+// to a quarter, as their guest traffic varies.
+const minSpeedup = 1.5
+
 // copyLoad describes a host as a source or a receiver of the last copy of one disk.
 type copyLoad struct {
 	// IngressRate is the downlink that guests leave, and EgressRate is the disk's share of such an uplink.
@@ -104,7 +108,7 @@ func (s *Store) listFasterReceivers(ctx context.Context, disk ids.VMID, record d
 	}
 	loads = s.fetchCopyLoads(ctx, disk, hosts)
 	hosts = filterHosts(hosts, func(host ids.HostID) bool {
-		return loads[host].IngressRate > 0 && addSafetyMargin(estimateCopyTime(host)) < currentTime
+		return loads[host].IngressRate > 0 && time.Duration(minSpeedup*float64(estimateCopyTime(host)))+claimTime < currentTime
 	})
 	slices.SortStableFunc(hosts, func(a, b ids.HostID) int { return cmp.Compare(estimateCopyTime(a), estimateCopyTime(b)) })
 	return hosts

@@ -104,6 +104,7 @@ type Store struct {
 	incomingCopies, outgoingCopies copyLimiter
 	slowness                       slownessMeter
 	admission                      admission
+	announcedDisks                 announcedDisks
 
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
@@ -83,13 +85,18 @@ func TestDiskWithOnDemandCopyIsNotAtRisk(t *testing.T) {
 }
 
 func TestLargeDisksDoNotShareAllThreeHosts(t *testing.T) {
-	// A choice between two hosts for the third replica always leaves an unused set for two disks.
+	// Four hosts in three zones form exactly two sets.
 	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, ConfigureMember: setNoticeForDisks(3), DiskBytes: 1 << 30}, func(t *testing.T, c *Cluster) {
 		for round := range 6 {
 			var hostSets [][]string
 			names := []string{fmt.Sprint("first-", round), fmt.Sprint("second-", round)}
+			var creations errgroup.Group
+			creations.SetLimit(1 + round%2)
+			for index, name := range names {
+				creations.Go(func() error { return c.ListHosts()[index].CreateVM(&evacv1.VMSpec{Name: name}) })
+			}
+			c.RequireNoError(creations.Wait())
 			for _, name := range names {
-				c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: name}))
 				waitUntilBootCount(c, name, 1, restartLimit)
 				var hostNames []string
 				for _, host := range getVMHosts(c, name).replicas {
