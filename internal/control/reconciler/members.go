@@ -25,10 +25,7 @@ const diskRepairDelay = 500 * time.Millisecond
 // covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
 const voteReleaseMargin = 5 * time.Second
 
-var (
-	errShortOfVoters      = errors.New("no usable host can replace a voter")
-	errReplacementDelayed = errors.New("the replacement of a voter under notice is not due yet")
-)
+var errShortOfVoters = errors.New("no usable host can replace a voter")
 
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
@@ -42,8 +39,9 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 	if err != nil || !info.IsLeader {
 		return err
 	}
-	if !r.isReplacementDue(vm, request, info) {
-		return errReplacementDelayed
+	if delay := r.getReplacementDelay(vm, request, info); delay > 0 {
+		r.scheduleStep(r.memberQueue, vm, delay)
+		return nil
 	}
 	voters, shortage := r.chooseVoters(ctx, request, info)
 	// The VM group goes last: this host reconciles the other two only while it leads that one.
@@ -67,21 +65,20 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 	return errors.Join(errs[0], errs[1], err, shortage)
 }
 
-// isReplacementDue returns false only for a group whose one problem is a single voter under notice,
+// getReplacementDelay is positive only for a group whose one problem is a single voter under notice,
 // and only early in that notice. Every other group is repaired at once.
-func (r *Reconciler) isReplacementDue(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) bool {
+func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) (delay time.Duration) {
 	if len(info.Voters) != request.Count || !hasVoters(info, info.Voters) || len(request.Current) != request.Count-1 {
-		return true
+		return 0
 	}
-	isDue := true
 	for _, host := range info.Voters {
 		status := r.Liveness.GetStatus(host)
 		if status.Suspect {
-			return true
+			return 0
 		}
-		isDue = isDue && status.GetReplacementDelay(uint64(vm)) <= 0
+		delay = max(delay, status.GetReplacementDelay(uint64(vm)))
 	}
-	return isDue
+	return delay
 }
 
 // buildVoterRequest returns a zero GroupInfo if there is nothing for this host to do.

@@ -72,7 +72,7 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 		// Voters that were cut off themselves have lost a healthy owner too, and give it the whole
 		// timeout once they are connected again. After a crash that time has passed already.
 		if remaining := liveness.FailureTimeout - r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters); remaining > 0 {
-			r.scheduleOwnershipCheck(record.ID, remaining)
+			r.scheduleStep(r.ownershipQueue, record.ID, remaining)
 			return nil
 		}
 		cause := vmrecord.CauseHostFailure
@@ -99,16 +99,6 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
 	}
 	return err
-}
-
-// scheduleOwnershipCheck replaces any earlier schedule of the VM.
-func (r *Reconciler) scheduleOwnershipCheck(vm ids.VMID, delay time.Duration) {
-	r.withState(vm, func(state *vmState) {
-		if state.ownershipTimer != nil {
-			state.ownershipTimer.Stop()
-		}
-		state.ownershipTimer = time.AfterFunc(delay, func() { r.ownershipQueue.Add(vm) })
-	})
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {

@@ -63,9 +63,9 @@ type vmState struct {
 	publishDeadline time.Time
 	// needsAudit requests a comparison of published with the catalog.
 	needsAudit bool
-	// ownershipTimer is nil until scheduleOwnershipCheck is called.
-	ownershipTimer *time.Timer
-	suspension     suspension
+	// timers holds the latest result of scheduleStep for each queue.
+	timers     map[*workqueue.Queue[ids.VMID]]*time.Timer
+	suspension suspension
 }
 
 // Reconciler runs until it is closed.
@@ -244,6 +244,18 @@ func (r *Reconciler) replaceWatches(watches map[ids.HostID]func(), hosts []ids.H
 		}
 	}
 	return watches
+}
+
+// scheduleStep adds vm to queue after delay, instead of any time that was scheduled before.
+func (r *Reconciler) scheduleStep(queue *workqueue.Queue[ids.VMID], vm ids.VMID, delay time.Duration) {
+	r.withState(vm, func(state *vmState) {
+		if state.timers == nil {
+			state.timers = map[*workqueue.Queue[ids.VMID]]*time.Timer{}
+		} else if timer := state.timers[queue]; timer != nil {
+			timer.Stop()
+		}
+		state.timers[queue] = time.AfterFunc(delay, func() { queue.Add(vm) })
+	})
 }
 
 // withState calls access under the mutex, unless the VM's replica has been removed.
