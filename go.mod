@@ -28,6 +28,8 @@ require golang.org/x/term v0.49.0
 
 require github.com/ulikunitz/xz v0.5.17
 
+require github.com/bits-and-blooms/bitset v1.30.3
+
 require (
 	golang.org/x/mod v0.43.0 // indirect
 	golang.org/x/tools v0.53.0

@@ -51,12 +51,12 @@ func (s *Store) deleteFiles(ctx context.Context, replica *replicastore.Replica,
 	if worker != nil && worker.isQuarantined.Load() {
 		subject = removal.NewQuarantinedSubject(disk, s.host)
 	}
-	err := replica.Delete(ctx, func(status replicastore.Status) error {
+	err := replica.Delete(ctx, func(status replicastore.Status) (removal.Permit, error) {
 		evidence, err := getEvidence(status)
-		if err == nil {
-			_, err = s.config.Removals.Authorize(subject, evidence)
+		if err != nil {
+			return removal.Permit{}, err
 		}
-		return err
+		return s.config.Removals.Authorize(subject, evidence)
 	})
 	if worker != nil && err == nil {
 		s.announcedDisks.removeDisk(disk)
@@ -98,12 +98,16 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 	return struct{}{}, err
 }
 
-// listLastingCopies returns the other stable hosts that confirm a complete and current replica.
+// listLastingCopies returns the other stable hosts that confirm a complete and current replica, which
+// lacks no block that the local one could supply.
 func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record) []ids.HostID {
 	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) < minStableReplicaCount {
 		return nil
 	}
-	return filterHosts(subtractHosts(s.surveyReplicas(ctx, disk, record, diskrecord.Version{}).trusted, s.host), s.isStable)
+	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
+	return filterHosts(subtractHosts(result.trusted, s.host), func(host ids.HostID) bool {
+		return s.isStable(host) && (result.statuses[host].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, host))
+	})
 }
 
 // confirmRedundancy takes the result of a linearizable read.
@@ -111,6 +115,27 @@ func (s *Store) confirmRedundancy(ctx context.Context, disk ids.VMID, record dis
 	return removal.Redundancy{
 		Disk: disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts(), VerifiedHosts: s.listLastingCopies(ctx, disk, record),
 	}
+}
+
+// collectOrphan removes files that no manifest names once their disk is deleted or at full strength.
+func (s *Store) collectOrphan(ctx context.Context, orphan replicastore.Orphan) error {
+	var evidence removal.Evidence
+	switch record, err := s.readRecord(ctx, orphan.Disk); {
+	case errors.Is(err, multiraft.ErrGroupNotFound), err == nil && record.Deleted:
+		evidence = newDeletion(orphan.Disk)
+	case err != nil:
+		return err
+	default:
+		redundancy := removal.Redundancy{Disk: orphan.Disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts()}
+		result := s.surveyReplicas(ctx, orphan.Disk, record, diskrecord.Version{})
+		redundancy.VerifiedHosts = filterHosts(result.trusted, func(host ids.HostID) bool { return result.statuses[host].DamagedExtentCount == 0 })
+		evidence = redundancy
+	}
+	permit, err := s.config.Removals.Authorize(removal.NewQuarantinedSubject(orphan.Disk, s.host), evidence)
+	if err != nil {
+		return err
+	}
+	return s.engine.RemoveOrphan(orphan, permit)
 }
 
 // deleteRedundantReplica deletes a replica that has left the set, if enough others are confirmed.

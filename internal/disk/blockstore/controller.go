@@ -144,7 +144,7 @@ func (s *Store) isQuickToCopy(disk ids.VMID) bool {
 		return false
 	}
 	storedBytes, err := replica.GetStoredBytes()
-	copyTime := s.estimateLinkTime(storedBytes)
+	copyTime := s.estimateLinkTime(max(storedBytes, blockSize))
 	return err == nil && copyTime > 0 && copyTime <= maxDelayedCopyTime
 }
 

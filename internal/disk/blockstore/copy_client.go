@@ -1,146 +1,195 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"net"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/vm/driver"
 )
 
 const (
-	extentBytes = replicastore.ExtentBlockCount * driver.BlockSize
-	// copyPipelineDepth is the number of extents that are requested but not yet received.
-	copyPipelineDepth = 8
-	// installBlockCount is the number of copied blocks from which they are journaled together.
-	installBlockCount = 384
+	// A copy has one stream per streamBytesPerSecond of the link, and at least one per source. A stream
+	// uses one processor and one request to the storage device on each host, and clouds limit the rate of each.
+	streamBytesPerSecond = 150e6
+	maxStreamCount       = 8
+	// minStreamBytes is the amount of data that is worth a further connection.
+	minStreamBytes = 8 << 20
+	// maxCommitExtentCount bounds the extents that share one sync, and those that wait for the next.
+	maxCommitExtentCount = 128
 )
 
-// copier pulls the blocks in which a rebuilding replica differs from a source.
-type copier struct {
-	worker     *replicaWorker
-	connection net.Conn
-	replica    *replicastore.Replica
-	// generation is that of the local replica when the copy began.
+var errStarved = errors.New("copy receives too little of the links")
+
+// copySource identifies the chain that is copied.
+type copySource struct {
+	host       ids.HostID
 	generation uint64
-	// claimExtent is that of the copyPass.
-	claimExtent func(extent int64) bool
-	// reportRemaining receives an estimate of the bytes left, before each extent.
-	reportRemaining func(byteCount int64)
 }
 
-func (c *copier) copyDifferences(ctx context.Context) error {
-	for first := int64(0); first < c.replica.GetExtentCount(); {
-		extents, end, err := c.compareDigests(first)
-		if err != nil {
-			return err
-		}
-		// The rest of the disk is assumed to differ as densely as this part.
-		laterCount := int64(len(extents)) * (c.replica.GetExtentCount() - end) / (end - first)
-		if err := c.copyExtents(ctx, extents, laterCount); err != nil {
-			return err
-		}
-		first = end
-	}
-	return nil
+// extentCopy pulls extents from all sources at once into a local replica, for a rebuild or a repair.
+// What one source cannot supply intact is requested from the others.
+type extentCopy struct {
+	worker  *replicaWorker
+	replica *replicastore.Replica
+	sources []copySource
+	rank    int
+	// generation is that of the local replica when a rebuild was planned.
+	generation uint64
+	// limit is the argument of InspectExtent.
+	limit diskrecord.Stamp
+	// getLossPolicy applies to the blocks that no source can supply. Nil accepts no loss.
+	getLossPolicy func() replicastore.LossPolicy
+
+	queue      *copyQueue
+	staged     chan stagedTask
+	starvation starvationTimer
+	// receivedBytes counts the bytes of all streams.
+	receivedBytes atomic.Int64
+	// repairedExtentCount is final when copyExtents returns.
+	repairedExtentCount int64
 }
 
-// compareDigests returns the differing extents from first up to end, which it chooses.
-func (c *copier) compareDigests(first int64) (extents []int64, end int64, err error) {
-	if err := writeFrame(c.connection, copyRequest{Extent: first, ListDigests: true}); err != nil {
-		return nil, 0, err
-	}
-	local, err := c.replica.ListDigests(first, digestPageSize)
-	if err != nil {
-		return nil, 0, err
-	}
-	response, err := receiveResponse(c.connection)
-	if err != nil {
-		return nil, 0, err
-	}
-	end = c.replica.GetExtentCount()
-	differing := make(map[int64]uint64)
-	for _, page := range [][]replicastore.ExtentDigest{local, response.Digests} {
-		if len(page) >= digestPageSize {
-			end = min(end, page[len(page)-1].Extent+1)
-		}
-		for _, entry := range page {
-			if digest, ok := differing[entry.Extent]; ok && digest == entry.Digest {
-				delete(differing, entry.Extent)
-			} else {
-				differing[entry.Extent] = entry.Digest
-			}
-		}
-	}
-	if end <= first {
-		return nil, 0, fmt.Errorf("digests requested from extent %d end at extent %d", first, end)
-	}
-	extents = slices.Sorted(maps.Keys(differing))
-	return slices.DeleteFunc(extents, func(extent int64) bool { return extent >= end }), end, nil
+type stagedTask struct {
+	claim  taskClaim
+	extent replicastore.StagedExtent
 }
 
-// copyExtents receives blocks while the previous ones are journaled. Nothing is stored after it returns.
-func (c *copier) copyExtents(ctx context.Context, extents []int64, laterCount int64) (err error) {
-	var (
-		blocks       []replicastore.Block
-		installation errgroup.Group
-	)
-	// After an error, the remaining blocks only save the next attempt work.
-	defer func() { err = errors.Join(err, installation.Wait(), c.installBlocks(ctx, blocks)) }()
-	depth := copyPipelineDepth
-	if c.claimExtent != nil {
-		depth = 1 // A source that turns out to be busy then delays only one extent.
-	}
-	for pendingCount := 0; ; pendingCount, depth = pendingCount-1, min(depth+1, copyPipelineDepth) {
-		for ; len(extents) > 0 && pendingCount < depth; extents = extents[1:] {
-			if c.claimExtent != nil && !c.claimExtent(extents[0]) {
-				continue
-			}
-			stamps, err := c.replica.ReadStamps(extents[0])
-			if err != nil {
-				return err
-			}
-			if err := writeFrame(c.connection, copyRequest{Extent: extents[0], Stamps: stamps}); err != nil {
-				return err
-			}
-			pendingCount++
-		}
-		if pendingCount == 0 {
-			return nil
-		}
-		c.reportRemaining((int64(len(extents)+pendingCount) + laterCount) * extentBytes)
-		response, err := receiveResponse(c.connection)
-		if err != nil {
-			return err
-		}
-		for _, block := range response.Blocks {
-			c.worker.store.copiedBytes.Add(int64(len(block.Data)))
-			c.worker.copiedBytes.Add(int64(len(block.Data)))
-		}
-		if blocks = append(blocks, response.Blocks...); len(blocks) >= installBlockCount {
-			if err := installation.Wait(); err != nil {
-				return err
-			}
-			received := blocks
-			installation.Go(func() error { return c.installBlocks(ctx, received) })
-			blocks = nil
-		}
-	}
-}
-
-func (c *copier) installBlocks(ctx context.Context, blocks []replicastore.Block) error {
-	if len(blocks) == 0 {
+// copyExtents returns nil if all extents are complete. Otherwise it keeps what it has received.
+// Nothing is stored after it returns.
+func (c *extentCopy) copyExtents(ctx context.Context, extents []replicastore.PendingExtent) error {
+	if len(extents) == 0 {
 		return nil
 	}
-	err := c.replica.InstallBlocks(ctx, c.generation, blocks)
-	if err == nil {
-		c.worker.store.reportCorruptBlocks(c.replica.GetDisk(), blocks)
+	c.starvation = c.worker.store.newStarvationTimer(ctx)
+	defer c.starvation.stop()
+	streamCtx, cancel := context.WithCancel(c.starvation.expired)
+	defer cancel()
+	c.queue, c.staged = newCopyQueue(extents, c.getAllSources(), cancel), make(chan stagedTask, maxCommitExtentCount)
+	var commits errgroup.Group
+	commits.Go(func() error { return c.commitStagedExtents(context.WithoutCancel(ctx), cancel) })
+
+	var streams sync.WaitGroup
+	streamCount := computeStreamCount(c.worker.store.getLinkRate(), sumPendingBytes(extents), len(c.sources))
+	errs := make([]error, len(c.sources))
+	for index := range c.sources {
+		streams.Go(func() {
+			for streamCtx.Err() == nil {
+				if err := c.copyFromSource(streamCtx, index, streamCount); streamCtx.Err() == nil {
+					errs[index] = err
+				}
+				c.queue.setSourceActive(1<<index, false)
+				_ = workqueue.Sleep(streamCtx, workerRetryInterval) // The loop ends with streamCtx.
+			}
+		})
 	}
-	return err
+	streams.Wait()
+	close(c.staged)
+	switch err := commits.Wait(); {
+	case err != nil || c.queue.incompleteCount == 0:
+		return err
+	case c.starvation.expired.Err() != nil:
+		return errors.Join(cmp.Or(ctx.Err(), errStarved), errors.Join(errs...))
+	}
+	return errors.Join(fmt.Errorf("%d extents: %w", c.queue.incompleteCount, replicastore.ErrIncomplete), errors.Join(errs...))
+}
+
+func (c *extentCopy) getAllSources() sourceSet { return 1<<len(c.sources) - 1 }
+
+func sumPendingBytes(extents []replicastore.PendingExtent) (byteCount int64) {
+	for _, extent := range extents {
+		byteCount += extent.ByteCount
+	}
+	return byteCount
+}
+
+// computeStreamCount returns the streams per source. linkRate is a result of getLinkRate.
+func computeStreamCount(linkRate, byteCount int64, sourceCount int) int {
+	totalCount := min(byteCount/minStreamBytes, maxStreamCount)
+	if linkRate > 0 {
+		totalCount = min(totalCount, linkRate/streamBytesPerSecond)
+	}
+	return max((int(totalCount)+sourceCount-1)/sourceCount, 1)
+}
+
+// copyFromSource runs until ctx ends or one of its streams fails.
+func (c *extentCopy) copyFromSource(ctx context.Context, sourceIndex, streamCount int) error {
+	streams, ctx := errgroup.WithContext(ctx)
+	newFlow := func() *copyFlow { return &copyFlow{extentCopy: c, sourceIndex: sourceIndex, streamCount: streamCount} }
+	streams.Go(func() error {
+		return newFlow().runStream(ctx, func() {
+			c.queue.setSourceActive(1<<sourceIndex, true)
+			for range streamCount - 1 {
+				streams.Go(func() error { return newFlow().runStream(ctx, nil) })
+			}
+		})
+	})
+	return streams.Wait()
+}
+
+// countReceivedBytes judges starvation by the bytes of all streams, because one extent can take long on each of them.
+func (c *extentCopy) countReceivedBytes(byteCount int) {
+	if total := c.receivedBytes.Add(int64(byteCount)); total%extentBytes < int64(byteCount) {
+		c.starvation.reset()
+	}
+}
+
+// selectLossPolicy gives up a block only at the last source that could have had it.
+func (c *extentCopy) selectLossPolicy(claim taskClaim) replicastore.LossPolicy {
+	if c.getLossPolicy == nil || claim.snapshot.tried|claim.source != c.getAllSources() {
+		return replicastore.AcceptNoLoss
+	}
+	policy := c.getLossPolicy()
+	if policy == replicastore.AcceptCorruptBlocks && claim.snapshot.corrupt != claim.snapshot.tried {
+		return replicastore.AcceptNoLoss
+	}
+	return policy
+}
+
+// commitStagedExtents runs until c.staged is closed, and calls cancel after a failure.
+func (c *extentCopy) commitStagedExtents(ctx context.Context, cancel func()) (firstErr error) {
+	for first := range c.staged {
+		claims, extents := []taskClaim{first.claim}, []replicastore.StagedExtent{first.extent}
+		for len(c.staged) > 0 && len(claims) < maxCommitExtentCount {
+			next := <-c.staged
+			claims, extents = append(claims, next.claim), append(extents, next.extent)
+		}
+		if err := c.replica.CommitExtents(ctx, extents); err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			cancel()
+			continue
+		}
+		for index, extent := range extents {
+			c.recordCommittedExtent(claims[index], extent)
+		}
+	}
+	return firstErr
+}
+
+func (c *extentCopy) recordCommittedExtent(claim taskClaim, extent replicastore.StagedExtent) {
+	s := c.worker.store
+	if extent.LostCount > 0 {
+		s.config.Logger.Error("no replica has an intact copy of some blocks", "disk", c.worker.disk, "offset", extent.Extent*extentBytes, "blocks", extent.LostCount)
+	}
+	if extent.RepairedCount > 0 {
+		s.repairedBlockCount.Add(int64(extent.RepairedCount))
+		c.repairedExtentCount++
+	}
+	c.completeTask(claim, extent.Missing)
+}
+
+func (c *extentCopy) completeTask(claim taskClaim, missing []replicastore.Block) {
+	if len(missing) == 0 {
+		c.worker.remainingBytes.Add(-claim.snapshot.ByteCount)
+	}
+	c.starvation.reset()
+	c.queue.completeTask(claim, missing)
 }

@@ -40,14 +40,10 @@ type copySlot struct {
 }
 
 // tryAcquire takes a free slot, or that of the copy with the highest rank above rank. The
-// returned context ends if the slot is taken in turn. If isExclusive is set, it fails unless all
-// running copies have a higher rank.
-func (l *copyLimiter) tryAcquire(ctx context.Context, rank int, isExclusive bool) (slotContext context.Context, release func(), ok bool) {
+// returned context ends if the slot is taken in turn.
+func (l *copyLimiter) tryAcquire(ctx context.Context, rank int) (slotContext context.Context, release func(), ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if isExclusive && len(l.slots) > 0 && l.slots[0].rank <= rank {
-		return nil, nil, false
-	}
 	if rank > l.maxRankBesideLastCopy && len(l.slots) > 0 && l.slots[0].rank == 0 {
 		return nil, nil, false
 	}

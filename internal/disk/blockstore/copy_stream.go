@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -16,94 +18,116 @@ import (
 	"evac/internal/network/transport"
 )
 
-// A copy stream carries frames of a 4-byte little-endian length and a CBOR value. The rebuilding
-// replica sends one copyHeader and then copyRequests. The source answers each of them, in order,
-// with a copyResponse.
+// A copy stream carries frames of a 4-byte little-endian length and a result of
+// replicastore.EncodeMessage. The target sends one copyHeader and then a replicastore.Inventory per
+// extent. The source answers each of them, in order, with a copyResponse and the differing blocks.
 const (
-	maxFrameSize = 1 << 20
-	// frameTimeout ends a copy whose stream makes no progress.
-	frameTimeout = 20 * time.Second
-	// digestPageSize bounds the digests of one response.
-	digestPageSize = 1024
+	frameLengthSize = 4
+	maxFrameSize    = 1 << 20
+	// streamIdleTimeout ends a stream that transfers no byte.
+	streamIdleTimeout = 20 * time.Second
 )
 
 var errSourceBusy = wire.NewError("blockstore.source_busy", "source is serving its maximum number of copies")
 
 type copyHeader struct {
-	Disk ids.VMID
+	Disk ids.VMID `cbor:"1,keyasint"`
 	// Generation is that of the source when it was surveyed.
-	Generation uint64
-	Rank       int
-	// IsExclusive refuses to share the source with a copy of the same or a lower rank.
-	IsExclusive bool
-}
-
-type copyRequest struct {
-	Extent int64
-	// ListDigests requests the digests from Extent on, instead of the blocks of Extent whose
-	// stamps differ from Stamps.
-	ListDigests bool
-	Stamps      []diskrecord.Stamp
+	Generation uint64 `cbor:"2,keyasint"`
+	Rank       int    `cbor:"3,keyasint,omitempty"`
+	// IsAdditional marks a further stream of a copy that the source has admitted. It ends with the first.
+	IsAdditional bool `cbor:"4,keyasint,omitempty"`
 }
 
 type copyResponse struct {
-	Digests []replicastore.ExtentDigest
-	Blocks  []replicastore.Block
-	Error   *wire.Error
+	// Progress is that of the source when it read the blocks.
+	Progress diskrecord.Stamp `cbor:"1,keyasint,omitzero"`
+	Error    *wire.Error      `cbor:"2,keyasint,omitempty"`
 }
 
-func closeOnTimeout(connection net.Conn) *time.Timer {
-	return time.AfterFunc(frameTimeout, func() { connection.Close() })
+// frameStream is one end of a copy stream. One goroutine uses it.
+type frameStream struct {
+	connection net.Conn
+	// onReceive, if set, gets the length of each read.
+	onReceive          func(byteCount int)
+	outgoing, incoming []byte
 }
 
-func writeFrame(connection net.Conn, value any) error {
-	payload := wire.Encode(value)
-	defer closeOnTimeout(connection).Stop()
-	frame := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+len(payload)), uint32(len(payload)))
-	_, err := connection.Write(append(frame, payload...))
-	return err
+func (f *frameStream) encodeFrame(header any, blocks []replicastore.Block) {
+	f.outgoing = replicastore.AppendHeader(binary.LittleEndian.AppendUint32(f.outgoing[:0], 0), header)
+	f.outgoing = replicastore.AppendBlocks(f.outgoing, blocks)
+	binary.LittleEndian.PutUint32(f.outgoing, uint32(len(f.outgoing)-frameLengthSize))
 }
 
-func receiveFrame[T any](connection net.Conn) (T, error) {
-	defer closeOnTimeout(connection).Stop()
-	return readFrame[T](connection)
-}
-
-func readFrame[T any](reader io.Reader) (value T, err error) {
-	var header [4]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return value, err
+// flushFrame sends the result of encodeFrame.
+func (f *frameStream) flushFrame() error {
+	for unsent := f.outgoing; ; {
+		if err := f.connection.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+			return err
+		}
+		length, err := f.connection.Write(unsent)
+		if unsent = unsent[length:]; length == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
 	}
-	length := binary.LittleEndian.Uint32(header[:])
+}
+
+func (f *frameStream) writeFrame(header any, blocks []replicastore.Block) error {
+	f.encodeFrame(header, blocks)
+	return f.flushFrame()
+}
+
+// Read applies streamIdleTimeout to each call.
+func (f *frameStream) Read(buffer []byte) (int, error) {
+	if err := f.connection.SetReadDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	length, err := f.connection.Read(buffer)
+	if f.onReceive != nil {
+		f.onReceive(length)
+	}
+	return length, err
+}
+
+// readFrame returns blocks whose data is in *buffer, which it reuses.
+func readFrame[Header any](reader io.Reader, buffer *[]byte) (header Header, blocks []replicastore.Block, err error) {
+	var prefix [frameLengthSize]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return header, nil, err
+	}
+	length := int(binary.LittleEndian.Uint32(prefix[:]))
 	if length > maxFrameSize {
-		return value, fmt.Errorf("frame length %d exceeds %d", length, maxFrameSize)
+		return header, nil, fmt.Errorf("frame length %d exceeds %d", length, maxFrameSize)
 	}
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(reader, payload); err != nil {
-		return value, err
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	if _, err := io.ReadFull(reader, *buffer); err != nil {
+		return header, nil, err
 	}
-	return wire.Decode[T](payload)
+	return replicastore.DecodeMessage[Header](*buffer)
 }
 
-func receiveResponse(connection net.Conn) (copyResponse, error) {
-	response, err := receiveFrame[copyResponse](connection)
-	if err != nil {
-		return response, err
+func (f *frameStream) readResponse() (sourceProgress diskrecord.Stamp, blocks []replicastore.Block, err error) {
+	response, blocks, err := readFrame[copyResponse](f, &f.incoming)
+	if err == nil {
+		err = describeSourceFailure(response.Error.ToError())
 	}
-	return response, response.Error.ToError()
+	return response.Progress, blocks, err
 }
 
 func (s *Store) handleCopyStream(from ids.HostID, stream *transport.Stream) {
 	defer stream.Close()
 	defer context.AfterFunc(s.ctx, func() { stream.Close() })()
-	if err := s.serveCopy(stream); err != nil {
+	frames := &frameStream{connection: stream}
+	if err := s.serveCopy(frames); err != nil && !errors.Is(err, io.EOF) {
 		s.config.Logger.Debug("disk copy ended", "target", from, "error", err)
-		_ = writeFrame(stream, copyResponse{Error: wire.ConvertError(err)}) // The peer may have closed the stream.
+		if !errors.Is(err, os.ErrDeadlineExceeded) { // A part of a frame may have been sent.
+			_ = frames.writeFrame(copyResponse{Error: wire.ConvertError(err)}, nil) // The peer may have closed the stream.
+		}
 	}
 }
 
-func (s *Store) serveCopy(connection net.Conn) error {
-	header, err := receiveFrame[copyHeader](connection)
+func (s *Store) serveCopy(frames *frameStream) error {
+	header, _, err := readFrame[copyHeader](frames, &frames.incoming)
 	if err != nil {
 		return err
 	}
@@ -111,40 +135,27 @@ func (s *Store) serveCopy(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
-	ctx, release, ok := s.outgoingCopies.tryAcquire(s.ctx, header.Rank, header.IsExclusive)
-	if !ok {
-		return errSourceBusy
+	if !header.IsAdditional {
+		ctx, release, ok := s.outgoingCopies.tryAcquire(s.ctx, header.Rank)
+		if !ok {
+			return errSourceBusy
+		}
+		defer release()
+		defer context.AfterFunc(ctx, func() { frames.connection.Close() })()
 	}
-	defer release()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
-
-	var response copyResponse
-	for {
-		// The generation is checked after the read, so the data belongs to the surveyed chain.
-		status, err := replica.GetStatus()
+	for frames.encodeFrame(copyResponse{}, nil); ; {
+		if err := frames.flushFrame(); err != nil {
+			return err
+		}
+		inventory, inventoryBlocks, err := readFrame[replicastore.Inventory](frames, &frames.incoming)
 		if err != nil {
 			return err
 		}
-		if err := status.ValidateGeneration(header.Generation); err != nil {
-			return err
-		}
-		if err := writeFrame(connection, response); err != nil {
-			return err
-		}
-		request, err := receiveFrame[copyRequest](connection)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		response = copyResponse{}
-		if request.ListDigests {
-			response.Digests, err = replica.ListDigests(request.Extent, digestPageSize)
-		} else {
-			response.Blocks, err = replica.ReadDifference(request.Extent, request.Stamps)
-			s.reportCorruptBlocks(header.Disk, response.Blocks)
-		}
+		inventory.Blocks = inventoryBlocks
+		err = replica.ReadDifference(&inventory, func(blocks []replicastore.Block, status replicastore.Status) error {
+			frames.encodeFrame(copyResponse{Progress: status.Progress}, blocks)
+			return status.ValidateGeneration(header.Generation) // The blocks must belong to the surveyed chain.
+		})
 		if err != nil {
 			return err
 		}

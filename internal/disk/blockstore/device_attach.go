@@ -3,6 +3,8 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -15,18 +17,19 @@ import (
 // attachRetryInterval is the delay before a step of an attachment is repeated.
 const attachRetryInterval = 100 * time.Millisecond
 
-func (d *Device) attachDisk() error {
+func (d *Device) attachDisk(batches *pipeline) error {
 	if err := d.commitAttachment(); err != nil {
 		return err
 	}
-	head, err := d.reconcileReplicas()
+	head, err := d.reconcileReplicas(batches)
 	if err != nil {
 		return err
 	}
 	// The empty batch makes the choice of head final: a replica that is ahead of it rejects it.
 	record, _ := d.getState()
 	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
-	return d.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}, false)
+	batches.acknowledged = head
+	return batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head})
 }
 
 func (d *Device) commitAttachment() error {
@@ -57,30 +60,51 @@ func (d *Device) commitAttachment() error {
 }
 
 // reconcileReplicas fences the replicas and brings all to the most advanced trusted progress.
-func (d *Device) reconcileReplicas() (head diskrecord.Stamp, err error) {
+func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, err error) {
 	for {
 		record := d.watchReplicas()
 		result := d.store.surveyReplicas(d.ctx, d.disk, record, record.GetVersion())
-		if len(result.trusted) > 0 {
-			source := result.trusted[0]
-			head = result.statuses[source].Progress
-			if head.IsZero() || isEveryReplicaAt(record, result, head) {
-				return head, d.validateHead(record, head)
+		if batch, ok := d.selectHead(record, result); ok {
+			if err := d.validateHead(record, batch.Stamp); err != nil || isEveryReplicaAt(record, result, batch.Stamp) {
+				return batch.Stamp, err
 			}
-			response, err := callHost(d.ctx, d.store, lastBatchMethod, source, lastBatchRequest{Disk: d.disk})
-			if err == nil && response.Batch.Stamp == head {
-				if err := d.validateHead(record, head); err != nil {
-					return head, err
-				}
-				return head, d.replicateBatch(response.Batch, false)
-			}
-		} else if record.Lost {
+			return batch.Stamp, batches.replicateBatch(batch)
+		}
+		if _, hasSource := result.findHeadSource(); !hasSource && record.Lost {
 			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
 		}
 		d.changed.Wait(d.ctx, attachRetryInterval)
 		if _, err := d.refreshRecord(); err != nil {
 			return head, err
 		}
+	}
+}
+
+// selectHead returns the merged batches that were in flight, up to the head that the attachment keeps.
+// It passes over a replica that cannot supply them intact, if the others have every acknowledged write.
+func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected replicastore.Batch, ok bool) {
+	for result := surveyed; ; {
+		source, hasSource := result.findHeadSource()
+		if !hasSource {
+			return selected, ok // Its corrupt blocks may have been acknowledged, so older values must not be read.
+		}
+		head := result.statuses[source].Progress
+		if isEveryReplicaAt(record, surveyed, head) {
+			return replicastore.Batch{Stamp: head}, true
+		}
+		batch, _, err := d.store.fetchChanges(d.ctx, source, changesRequest{Disk: d.disk})
+		switch {
+		case errors.Is(err, replicastore.ErrStorageFailed):
+		case err != nil || batch.Stamp != head:
+			return batch, false
+		case !slices.ContainsFunc(surveyed.current, func(host ids.HostID) bool { return batch.SpreadsCorruption(surveyed.statuses[host].Progress) }):
+			return batch, true
+		case !ok:
+			selected, ok = batch, true
+		}
+		statuses := maps.Clone(result.statuses)
+		delete(statuses, source)
+		result = compareReplicas(record, statuses, result.missing)
 	}
 }
 

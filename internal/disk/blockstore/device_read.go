@@ -20,9 +20,10 @@ const (
 )
 
 // ReadAt fills data with the last acknowledged value of each block, or with zeros if there is
-// none. It returns ErrCorrupt if a block fails its checksum on every complete replica.
+// none. It returns ErrCorrupt if a block is corrupt on every complete replica, and waits while
+// the only copies of a block cannot be read.
 func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
-	if err := d.validateRange(data, offset); err != nil {
+	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
 	}
 	if err := d.WaitUntilReady(ctx); err != nil {
@@ -60,37 +61,43 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 // readBlocks combines the intact blocks of as many complete replicas as necessary.
 func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicastore.Block, error) {
 	var blocks []replicastore.Block
-	isCorrupt := func(block replicastore.Block) bool { return block.Corrupt }
 	for {
 		record, acknowledged := d.getState()
-		hosts, answerCount := d.orderReadHosts(record), 0
+		hosts, corruptCounts := d.orderReadHosts(record), make([]int, count)
 		for _, host := range hosts {
 			received, ok := d.readReplica(ctx, host, readRequest{Disk: d.disk, First: first, Count: count}, acknowledged)
 			if !ok {
 				continue
 			}
-			answerCount++
-			for position, block := range blocks {
-				if !block.Corrupt {
-					received[position] = block
+			isComplete := true
+			for position := range received {
+				if blocks != nil && blocks[position].IsIntact() {
+					received[position] = blocks[position]
+				} else if received[position].Corrupt {
+					corruptCounts[position]++
 				}
+				isComplete = isComplete && received[position].IsIntact()
 			}
-			if blocks = received; !slices.ContainsFunc(blocks, isCorrupt) {
+			if blocks = received; isComplete {
 				return blocks, nil
 			}
 		}
-		if answerCount == len(hosts) {
-			index := first + int64(slices.IndexFunc(blocks, isCorrupt))
-			return nil, fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, index, hosts, ErrCorrupt)
+		if position := slices.Index(corruptCounts, len(hosts)); position >= 0 {
+			return nil, fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, first+int64(position), hosts, ErrCorrupt)
 		}
-		// The round removes the replicas that failed, or detects that the device is stale.
-		if err := waitUntilClosed(ctx, d.readCtx, d.requestRound()); err != nil {
+		if err := d.waitForReadRetry(ctx); err != nil {
 			return nil, err
 		}
-		if workqueue.Sleep(ctx, readRetryInterval) != nil {
-			return nil, ctx.Err()
-		}
 	}
+}
+
+// waitForReadRetry runs a round, which removes the replicas that failed or detects that the device is stale.
+func (d *Device) waitForReadRetry(ctx context.Context) error {
+	if err := waitUntilClosed(ctx, d.readCtx, d.requestRound()); err != nil {
+		return err
+	}
+	_ = workqueue.Sleep(ctx, readRetryInterval) // It fails only if ctx has ended.
+	return ctx.Err()
 }
 
 // orderReadHosts prefers the local host, then the local zone, and spares leaving hosts.
@@ -121,7 +128,10 @@ func (d *Device) readReplica(ctx context.Context, host ids.HostID, request readR
 	defer context.AfterFunc(d.ctx, cancelRead)()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	response, err := readMethod.Call(ctx, d.store.config.Transport, host, request)
-	return response.Blocks, err == nil && int64(len(response.Blocks)) == request.Count &&
-		!response.Status.Rebuilding && !response.Status.Progress.IsBefore(acknowledged)
+	status, blocks, err := fetchBlocks[replicastore.Status](ctx, d.store, readMethod, host, request)
+	return blocks, err == nil && int64(len(blocks)) == request.Count && canServeReads(status, acknowledged)
+}
+
+func canServeReads(status replicastore.Status, acknowledged diskrecord.Stamp) bool {
+	return !status.Rebuilding && !status.Progress.IsBefore(acknowledged)
 }

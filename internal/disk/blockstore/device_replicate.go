@@ -50,54 +50,32 @@ func (d *delivery) isReplicaUnusable() bool {
 }
 
 type deliveryResult struct {
-	delivery *delivery
-	err      error
+	round   *round
+	replica replicaKey
+	err     error
 }
 
 // round delivers one batch to every recorded replica. It never abandons the batch, so the
 // batches of a device form one chain.
 type round struct {
-	device     *Device
-	ctx        context.Context
-	batch      replicastore.Batch
+	*pipeline
+	// ctx ends with the round.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// request is the header of payload, which ends with the encodedBlocks of the batch.
+	request                writeRequest
+	payload, encodedBlocks []byte
+	// blockCount counts the blocks and the discards of the batch.
+	blockCount int
+	// waiters are closed when the round is acknowledged.
+	waiters    []chan struct{}
+	startTime  time.Time
 	deliveries map[replicaKey]*delivery
-	results    chan deliveryResult
 	// tick counts all ticks, and lagTickCount those at which a complete replica had the batch.
-	tick, lagTickCount               int
-	needsRefresh, hasAcknowledgement bool
+	tick, lagTickCount int
+	hasAcknowledgement bool
 	// removalTick is zero until mustDelayRemoval sets it.
 	removalTick int
-}
-
-// replicateBatch returns nil when every replica of the record has batch. If needsRedundancy is
-// set, it also waits until the record has enough replicas on stable hosts.
-func (d *Device) replicateBatch(batch replicastore.Batch, needsRedundancy bool) error {
-	ctx, cancel := context.WithCancel(d.ctx)
-	defer cancel()
-	r := &round{
-		device: d, ctx: ctx, batch: batch, deliveries: make(map[replicaKey]*delivery),
-		results: make(chan deliveryResult, diskrecord.MaxReplicaCount),
-	}
-	ticker := time.NewTicker(roundTickInterval)
-	defer ticker.Stop()
-	for {
-		record := d.watchReplicas()
-		if r.sendRequests(record) && (!needsRedundancy || d.store.hasRedundancy(record, record.ListHosts())) {
-			break
-		}
-		if err := r.waitForEvent(record, ticker); err != nil {
-			return err
-		}
-		if err := r.updateRecord(); err != nil {
-			return err
-		}
-	}
-	if !batch.Stamp.IsZero() {
-		d.mu.Lock()
-		d.acknowledged = batch.Stamp
-		d.mu.Unlock()
-	}
-	return nil
 }
 
 func (r *round) getDelivery(replica diskrecord.Replica) *delivery {
@@ -118,11 +96,11 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 			continue
 		}
 		state.isInFlight, state.version = true, record.GetVersion()
-		request := writeRequest{Disk: d.disk, Version: state.version, Batch: r.batch, IsComplete: replica.Complete}
+		payload := r.encodeRequest(record)
 		d.calls.Go(func() {
-			_, err := writeMethod.Call(r.ctx, d.store.config.Transport, replica.Host, request)
+			_, err := writeMethod.Call(r.ctx, d.store.config.Transport, replica.Host, payload)
 			select {
-			case r.results <- deliveryResult{state, err}:
+			case r.results <- deliveryResult{r, replicaKey{replica.Host, replica.JoinVersion}, err}:
 			case <-r.ctx.Done():
 			}
 		})
@@ -130,38 +108,60 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 	return isDelivered
 }
 
-func (r *round) waitForEvent(record diskrecord.Record, ticker *time.Ticker) error {
-	select {
-	case result := <-r.results:
-		return r.recordResult(result)
-	case <-r.device.changed:
-	case <-ticker.C:
-		r.tick++
-		if r.hasCompleteCopy(record) {
-			r.lagTickCount++
-		}
-		r.needsRefresh = r.needsRefresh || r.tick%refreshTickCount == 0 && r.isBlocked(record)
-	case <-r.ctx.Done():
-		return r.device.Err()
+// describeRequest returns the header of a request that is sent now.
+func (r *round) describeRequest(record diskrecord.Record) writeRequest {
+	request := r.request
+	if request.Version != record.GetVersion() {
+		request.Version, request.RebuildingHosts = record.GetVersion(), subtractHosts(record.ListHosts(), record.ListCompleteHosts()...)
 	}
-	return nil
+	if batch := &request.Batch; batch.IsProbe() {
+		batch.Previous, batch.Acknowledged, batch.IsPipelined = r.acknowledged, r.acknowledged, r.acknowledged != r.sent
+	} else if !batch.IsMerged {
+		batch.Acknowledged, batch.IsPipelined = r.acknowledged, r.acknowledged != batch.Previous
+	}
+	return request
 }
 
-func (r *round) recordResult(result deliveryResult) error {
-	state := result.delivery
-	state.isInFlight, state.isAcknowledged, state.err = false, result.err == nil, result.err
-	state.retryTick = r.tick + 2
-	if state.isAcknowledged && !r.hasAcknowledgement {
-		r.hasAcknowledgement = true
-		r.device.store.slowness.recordRound(r.tick)
+// encodeRequest returns one payload for all replicas, until its header is outdated.
+func (r *round) encodeRequest(record diskrecord.Record) []byte {
+	request := r.describeRequest(record)
+	if request.Version != r.request.Version || request.Batch.Acknowledged != r.request.Batch.Acknowledged ||
+		request.Batch.IsPipelined != r.request.Batch.IsPipelined {
+		header := replicastore.AppendHeader(nil, request)
+		r.request, r.payload = request, append(header, r.encodedBlocks...)
+		r.encodedBlocks = r.payload[len(header):]
 	}
+	return r.payload
+}
+
+func (r *round) countTick(record diskrecord.Record) {
+	r.tick++
+	if r.hasCompleteCopy(record) {
+		r.lagTickCount++
+	}
+}
+
+func (r *round) recordResult(replica replicaKey, err error) error {
+	state := r.deliveries[replica]
+	state.isInFlight, state.isAcknowledged, state.err = false, err == nil, err
+	state.retryTick = r.tick + 2
 	switch {
-	case errors.Is(result.err, ErrStaleEpoch):
-		return result.err
-	case errors.Is(result.err, replicastore.ErrStaleSetVersion):
+	case err == nil:
+		if !r.hasAcknowledgement {
+			r.hasAcknowledgement = true
+			r.device.store.slowness.recordRound(r.tick)
+		}
+		if !r.request.Batch.IsProbe() {
+			r.restartTimeouts(replica)
+		}
+	case errors.Is(err, ErrStaleEpoch):
+		return err
+	case errors.Is(err, replicastore.ErrStaleSetVersion):
 		record, _ := r.device.getState()
 		r.needsRefresh = r.needsRefresh || record.GetVersion() == state.version
 		state.err = nil // The replica is healthy.
+	case errors.Is(err, replicastore.ErrOutOfOrder):
+		state.err = nil // An earlier round has the cause.
 	}
 	return nil
 }
@@ -290,7 +290,7 @@ func (r *round) updateRecord() error {
 	}
 	r.needsRefresh = false
 	if isCurrent, err := d.refreshRecord(); !isCurrent {
-		if len(r.batch.Blocks) > 0 && d.mustAttemptStaleWrite(err) {
+		if r.blockCount > 0 && d.mustAttemptStaleWrite(err) {
 			for _, state := range r.deliveries {
 				state.isAcknowledged = false // A replica may have acknowledged the batch before it was fenced.
 			}
@@ -299,7 +299,7 @@ func (r *round) updateRecord() error {
 		return err
 	}
 	for len(r.results) > 0 {
-		if err := r.recordResult(<-r.results); err != nil {
+		if err := r.handleResult(<-r.results); err != nil {
 			return err
 		}
 	}

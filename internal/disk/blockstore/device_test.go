@@ -304,8 +304,8 @@ func TestSupersededWriterCannotVerifyRolledBackReplica(t *testing.T) {
 		c.startHost(1)
 		// The batch continues the chain of the rolled-back replica, whose fence admits it.
 		record, acknowledged := superseded.getState()
-		request := writeRequest{Disk: testDisk, Version: record.GetVersion(), Batch: replicastore.Batch{Previous: acknowledged}, IsComplete: true}
-		_, err := c.hosts[1].store.handleWrite(c.newContext(time.Minute), c.hosts[4].id, request)
+		request := writeRequest{Disk: testDisk, Version: record.GetVersion(), Batch: replicastore.Batch{Previous: acknowledged}}
+		_, err := c.hosts[1].store.handleWrite(c.newContext(time.Minute), c.hosts[4].id, replicastore.EncodeMessage(request, nil))
 		requireError(t, err, ErrStaleEpoch)
 
 		device := c.hosts[1].store.Attach(testDisk, testSizeBytes, 3)
@@ -373,9 +373,9 @@ func TestLateReplicaStaysWhileAllDisksAreSlow(t *testing.T) {
 	})
 }
 
-func TestBatchLimitFollowsOnlySlowLinks(t *testing.T) {
-	for linkRate, expected := range map[int64]int{0: maxBatchBlockCount, 1e6: minBatchBlockCount, 12_288_000: 40, 1250e6: maxBatchBlockCount} {
-		if blockCount := computeMaxBatchBlockCount(linkRate); blockCount != expected {
+func TestWindowLimitFollowsOnlySlowLinks(t *testing.T) {
+	for linkRate, expected := range map[int64]int{0: maxWindowBlockCount, 1e6: minWindowBlockCount, 12_288_000: 40, 1250e6: maxWindowBlockCount} {
+		if blockCount := computeMaxWindowBlockCount(linkRate); blockCount != expected {
 			t.Errorf("limit at %d bytes per second is %d blocks, expected %d", linkRate, blockCount, expected)
 		}
 	}

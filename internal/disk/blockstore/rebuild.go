@@ -6,14 +6,22 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
 
-// maxPromotionAttempts bounds the compare-and-swaps of one rebuild attempt.
-const maxPromotionAttempts = 5
+const (
+	// maxPromotionAttempts bounds the compare-and-swaps of one rebuild attempt.
+	maxPromotionAttempts = 5
+	// maxPassCount bounds the passes of one attempt. A later pass copies only what the earlier ones left.
+	maxPassCount = 2
+	// salvageTime is how long before the deadline of its last source a rebuild gives up the blocks that
+	// cannot be read, so that the rest of the disk survives.
+	salvageTime = 10 * time.Second
+)
 
 // rebuildAttempt brings a replica up to date once. A later attempt skips the extents that this one
 // has copied.
@@ -21,181 +29,162 @@ type rebuildAttempt struct {
 	worker  *replicaWorker
 	replica *replicastore.Replica
 	plan    rebuildPlan
+	sources []copySource
 	// mergeSource is the result of findMergeSource, or zero.
 	mergeSource ids.HostID
+	// hasSilentReplica reports that a complete replica did not answer the survey.
+	hasSilentReplica bool
 }
 
-// copySource identifies the chain that is copied.
-type copySource struct {
-	host       ids.HostID
-	generation uint64
-}
-
-// copyPass is one comparison of the whole disk with a source.
-type copyPass struct {
-	source copySource
-	// isExclusive refuses a source that serves a copy of the same or a lower rank.
-	isExclusive bool
-	// claimExtent reports whether the pass is to copy a differing extent. Nil accepts all.
-	claimExtent func(extent int64) bool
-	// reportProgress is called before each extent. It may be nil.
-	reportProgress func()
-	// stop closes the stream when it ends, but lets the pass store what it has received.
-	stop context.Context
-}
-
-// run copies from the trusted sources and promotes the replica.
-func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) error {
-	sources := a.listSources(ctx, record)
-	if len(sources) == 0 {
+// run copies from the sources, and promotes the replica if every block is then verified.
+func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) (err error) {
+	if a.selectSources(ctx, record); len(a.sources) == 0 {
 		return fmt.Errorf("no trusted replica on hosts %v", record.ListCompleteHosts())
 	}
-	if len(sources) > 1 {
-		if !a.worker.wasStarved {
-			if source, localGeneration, err := a.copyBriefly(ctx, sources); err == nil {
-				return a.promoteReplica(ctx, source, localGeneration)
-			}
+	for range maxPassCount {
+		var generation uint64
+		if generation, err = a.runPass(ctx); err == nil {
+			err = a.promoteReplica(ctx, generation)
 		}
-		fastest, err := a.copyStriped(ctx, sources)
-		if err != nil {
-			return err
+		if !errors.Is(err, replicastore.ErrIncomplete) || errors.Is(err, errSourceBusy) {
+			break
 		}
-		sources = []copySource{fastest}
 	}
-	// Whatever other passes have stored, this one makes the replica equal to one source.
-	starvation := a.worker.store.newStarvationTimer(ctx)
-	defer starvation.stop()
-	localGeneration, err := a.runPass(ctx, copyPass{source: sources[0], reportProgress: starvation.reset, stop: starvation.expired})
-	if err != nil {
-		return err
-	}
-	return a.promoteReplica(ctx, sources[0], localGeneration)
+	return err
 }
 
-// listSources returns the trusted replicas in random order, those on leaving hosts last.
-func (a *rebuildAttempt) listSources(ctx context.Context, record diskrecord.Record) (sources []copySource) {
+// selectSources lists the trusted replicas in random order, those on leaving hosts last.
+func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Record) {
 	s := a.worker.store
 	// After the seal, no write is acknowledged without the local replica.
 	result := s.surveyReplicas(ctx, a.worker.disk, record, record.GetVersion())
-	rand.Shuffle(len(result.trusted), func(i, j int) { result.trusted[i], result.trusted[j] = result.trusted[j], result.trusted[i] })
-	leaving := filterHosts(result.trusted, s.isLeaving)
-	for _, host := range append(subtractHosts(result.trusted, leaving...), leaving...) {
-		sources = append(sources, copySource{host, result.statuses[host].Generation})
+	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0
+	local, hasLocal := result.statuses[s.host]
+	hosts := result.trusted
+	if len(hosts) == 0 && hasLocal && result.hasAllAnswers && local.Progress == result.latest && !local.Progress.IsBefore(result.committed) {
+		// A complete replica that was rolled back lacks only batches that the local one has.
+		hosts = filterHosts(subtractHosts(record.ListCompleteHosts(), result.missing...), func(host ids.HostID) bool {
+			return !result.statuses[host].Rebuilding && hasBatchesAfter(local, result.statuses[host].Progress)
+		})
 	}
-	if local, ok := result.statuses[s.host]; ok && len(sources) == 0 {
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	leaving := filterHosts(hosts, s.isLeaving)
+	for _, host := range append(subtractHosts(hosts, leaving...), leaving...) {
+		a.sources = append(a.sources, copySource{host, result.statuses[host].Generation})
+	}
+	if hasLocal && len(a.sources) == 0 {
 		if host, status, ok := s.findMergeSource(ctx, a.worker.disk, record, local); ok {
-			a.mergeSource, sources = host, append(sources, copySource{host, status.Generation})
+			a.mergeSource, a.sources = host, []copySource{{host, status.Generation}}
 		}
 	}
-	return sources
 }
 
-// copyBriefly copies from an idle source for stripeDelay, or for one pipeline of extents if that is longer.
-func (a *rebuildAttempt) copyBriefly(ctx context.Context, sources []copySource) (source copySource, localGeneration uint64, err error) {
-	stop, cancel := context.WithTimeout(ctx, max(stripeDelay, a.worker.store.estimateLinkTime(copyPipelineDepth*extentBytes)))
-	defer cancel()
+// getLossPolicy keeps the rebuild incomplete for as long as an intact copy of a block may turn up.
+func (a *rebuildAttempt) getLossPolicy() replicastore.LossPolicy {
+	hasTime := slices.ContainsFunc(a.sources, func(source copySource) bool {
+		deadline := a.worker.store.config.Liveness.GetStatus(source.host).Deadline
+		return deadline.IsZero() || time.Until(deadline) > salvageTime
+	})
+	switch {
+	case !hasTime:
+		return replicastore.AcceptUnreadableBlocks
+	case !a.hasSilentReplica || a.mergeSource != 0:
+		return replicastore.AcceptCorruptBlocks
+	}
+	return replicastore.AcceptNoLoss
+}
+
+// runPass copies or verifies the extents that are not rebuilt yet. It returns the generation of the local replica.
+func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
+	source, status, err := a.catchUp(ctx, a.sources, diskrecord.Version{})
+	if err != nil {
+		return 0, err
+	}
+	var incompleteErr error
+	summarizedBytes := int64(0)
+	for summary, err := range a.worker.store.fetchSummaries(ctx, source.host, a.worker.disk, 0, a.replica.GetExtentCount()) {
+		if err == nil {
+			err = summary.Status.ValidateGeneration(source.generation)
+		}
+		if err != nil {
+			return 0, err
+		}
+		extents, err := a.replica.PlanRebuild(ctx, status.Generation, summary)
+		if err != nil {
+			return 0, err
+		}
+		for _, listed := range summary.Extents {
+			summarizedBytes += int64(listed.DataBlockCount) * blockSize
+		}
+		a.worker.remainingBytes.Store(sumPendingBytes(extents) + max(summary.StoredBytes-summarizedBytes, 0))
+		copier := &extentCopy{worker: a.worker, replica: a.replica, sources: a.sources, rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy}
+		if err := copier.copyExtents(ctx, extents); errors.Is(err, replicastore.ErrIncomplete) && !errors.Is(err, errSourceBusy) {
+			incompleteErr = err // A block that is unreadable now must not delay the rest of the disk.
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return status.Generation, incompleteErr
+}
+
+// catchUp appends the batches that the first usable one of sources is ahead by, and raises the local
+// fence to version. It returns that source, which is then on the chain of the returned local status.
+func (a *rebuildAttempt) catchUp(ctx context.Context, sources []copySource, version diskrecord.Version) (copySource, replicastore.Status, error) {
+	var errs []error
 	for _, source := range sources {
-		localGeneration, err = a.runPass(ctx, copyPass{source: source, isExclusive: true, stop: stop})
-		if !errors.Is(err, errSourceBusy) {
-			return source, localGeneration, err
+		status, err := a.catchUpWithSource(ctx, source, version)
+		if err == nil {
+			return source, status, nil
 		}
+		errs = append(errs, err)
 	}
-	return copySource{}, 0, err
+	return copySource{}, replicastore.Status{}, errors.Join(errs...)
 }
 
-// runPass returns the generation of the local replica during the pass.
-func (a *rebuildAttempt) runPass(ctx context.Context, pass copyPass) (localGeneration uint64, err error) {
-	s := a.worker.store
-	ctx, cancel := s.cancelOnSuspicion(ctx, pass.source.host)
-	defer cancel()
-	sourceProgress, err := a.catchUpWithSource(ctx, pass.source)
-	if err != nil {
-		return 0, err
-	}
+func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySource, version diskrecord.Version) (replicastore.Status, error) {
 	status, err := a.replica.GetStatus()
 	if err != nil {
-		return 0, err
+		return status, err
 	}
-	if sourceProgress.IsBefore(status.Base) {
-		return 0, fmt.Errorf("source %s is at %s, before the gap that ends at %s: %w", pass.source.host, sourceProgress, status.Base, replicastore.ErrDiverged)
-	}
-	if status.First.IsZero() {
-		return status.Generation, nil // The replica has missed no batch.
-	}
-
-	getPriority := func() copyPriority { return a.worker.getCopyPriority(a.plan.rank, pass.source.host) }
-	stream, err := s.config.Transport.OpenStream(ctx, pass.source.host, copyStreamName, getPriority().class)
+	batch, sourceStatus, err := a.worker.store.fetchChanges(ctx, source.host, changesRequest{Disk: a.worker.disk, After: status.Progress})
 	if err != nil {
-		return 0, err
+		return status, describeSourceFailure(err)
 	}
-	defer stream.Close()
-	stream.SetRank(getPriority().order)
-	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	defer context.AfterFunc(pass.stop, func() { stream.Close() })()
-	header := copyHeader{Disk: a.worker.disk, Generation: pass.source.generation, Rank: a.plan.rank, IsExclusive: pass.isExclusive}
-	if err := writeFrame(stream, header); err != nil {
-		return 0, err
+	if err := sourceStatus.ValidateGeneration(source.generation); err != nil {
+		return status, err
 	}
-	if _, err := receiveResponse(stream); err != nil {
-		return 0, err
+	if err := a.replica.CatchUp(ctx, batch); err != nil {
+		return status, err
 	}
-	return status.Generation, (&copier{
-		worker: a.worker, connection: stream, replica: a.replica, generation: status.Generation, claimExtent: pass.claimExtent,
-		reportRemaining: func(remainingBytes int64) {
-			a.worker.remainingBytes.Store(remainingBytes)
-			priority := getPriority()
-			stream.SetClass(priority.class)
-			stream.SetRank(priority.order)
-			if pass.reportProgress != nil {
-				pass.reportProgress()
-			}
-		},
-	}).copyDifferences(ctx)
+	if status, err = a.replica.Seal(ctx, version); err != nil {
+		return status, err
+	}
+	if progress := sourceStatus.Progress; progress.IsBefore(status.Base) || source.host != a.mergeSource && !status.HasAncestor(progress) {
+		return status, fmt.Errorf("source %s at %s is not on the chain from %s to %s: %w", source.host, progress, status.Base, status.Progress, replicastore.ErrDiverged)
+	}
+	return status, nil
 }
 
-// catchUpWithSource appends the source's last batch if it is missing, and returns its stamp.
-func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySource) (diskrecord.Stamp, error) {
-	s, disk := a.worker.store, a.worker.disk
-	status, err := a.replica.GetStatus()
-	if err != nil {
-		return diskrecord.Stamp{}, err
-	}
-	response, err := callHost(ctx, s, lastBatchMethod, source.host, lastBatchRequest{Disk: disk, After: status.Progress})
-	if err != nil {
-		return diskrecord.Stamp{}, err
-	}
-	if err := response.Status.ValidateGeneration(source.generation); err != nil {
-		return diskrecord.Stamp{}, err
-	}
-	if err := a.replica.CatchUp(ctx, response.Batch); err != nil {
-		return diskrecord.Stamp{}, err
-	}
-	s.reportCorruptBlocks(disk, response.Batch.Blocks)
-	return response.Status.Progress, nil
-}
-
-// promoteReplica commits the promotion under a record version in which the source is complete
-// and the local replica is on the source's chain.
-func (a *rebuildAttempt) promoteReplica(ctx context.Context, source copySource, localGeneration uint64) error {
+// promoteReplica commits the promotion under a record version in which a source is complete
+// and on the chain of the local replica.
+func (a *rebuildAttempt) promoteReplica(ctx context.Context, localGeneration uint64) error {
 	s, disk := a.worker.store, a.worker.disk
 	record, err := s.readRecord(ctx, disk)
 	if err != nil {
 		return err
 	}
-	a.worker.repairCorruptBlocks(ctx, a.replica, record)
 	for range maxPromotionAttempts {
-		if s.planRebuild(record).joinVersion != a.plan.joinVersion || !slices.Contains(append(record.ListCompleteHosts(), a.mergeSource), source.host) {
-			return fmt.Errorf("record version %s no longer has source %s or the rebuilding replica", record.GetVersion(), source.host)
-		}
-		var sourceProgress diskrecord.Stamp
-		if sourceProgress, err = a.catchUpWithSource(ctx, source); err != nil {
-			return err
+		sources := slices.DeleteFunc(slices.Clone(a.sources), func(source copySource) bool {
+			return source.host != a.mergeSource && !slices.Contains(record.ListCompleteHosts(), source.host)
+		})
+		if s.planRebuild(record).joinVersion != a.plan.joinVersion || len(sources) == 0 {
+			return fmt.Errorf("record version %s no longer has a source or the rebuilding replica", record.GetVersion())
 		}
 		// The fence rejects a delayed BeginRebuild from before the replica was added.
-		if _, err = a.replica.Seal(ctx, record.GetVersion()); err != nil {
+		if _, _, err = a.catchUp(ctx, sources, record.GetVersion()); err != nil {
 			return err
 		}
-		if err = a.replica.FinishRebuild(ctx, localGeneration, sourceProgress); err != nil {
+		if err = a.replica.FinishRebuild(ctx, localGeneration); err != nil {
 			return err
 		}
 		record, err = s.proposeCommand(ctx, disk, diskrecord.PromoteReplica(record.GetVersion(), s.host))

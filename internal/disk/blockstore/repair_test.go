@@ -10,8 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/format/wire"
+	"evac/internal/disk/replicastore"
 )
 
 func TestReturningReplicaCopiesOnlyChangedBlocks(t *testing.T) {
@@ -139,30 +138,29 @@ func TestCreateAndDeleteLeaveNothingBehind(t *testing.T) {
 
 func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
 	limiter := copyLimiter{limit: 2, maxRankBesideLastCopy: 3}
-	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2, false)
-	newer, _, _ := limiter.tryAcquire(t.Context(), 2, false)
-	if _, _, ok := limiter.tryAcquire(t.Context(), 2, false); ok {
+	older, releaseOlder, _ := limiter.tryAcquire(t.Context(), 2)
+	newer, _, _ := limiter.tryAcquire(t.Context(), 2)
+	if _, _, ok := limiter.tryAcquire(t.Context(), 2); ok {
 		t.Fatal("a third copy of equal rank was admitted")
 	}
-	if _, _, ok := limiter.tryAcquire(t.Context(), 0, true); !ok || older.Err() != nil || newer.Err() == nil {
+	if _, _, ok := limiter.tryAcquire(t.Context(), 0); !ok || older.Err() != nil || newer.Err() == nil {
 		t.Fatalf("admitted is %t, older copy has error %v, newer has %v", ok, older.Err(), newer.Err())
 	}
 	releaseOlder()
-	if _, _, ok := limiter.tryAcquire(t.Context(), 0, true); ok {
-		t.Fatal("an exclusive copy was admitted beside one of equal rank")
-	}
-	if _, _, ok := limiter.tryAcquire(t.Context(), 3, false); !ok {
+	if _, _, ok := limiter.tryAcquire(t.Context(), 3); !ok {
 		t.Fatal("a released slot was not reused")
 	}
 }
 
 func FuzzReadFrame(f *testing.F) {
-	payload := wire.Encode(copyRequest{Extent: 1, Stamps: []diskrecord.Stamp{{Epoch: 1}}})
-	f.Add(append([]byte{byte(len(payload)), 0, 0, 0}, payload...))
+	var frames frameStream
+	frames.encodeFrame(replicastore.Inventory{Extent: 1}, []replicastore.Block{{Index: 128, Corrupt: true}})
+	f.Add(frames.outgoing)
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if request, err := readFrame[copyRequest](bytes.NewReader(data)); err == nil && len(request.Stamps) > len(data) {
-			t.Fatalf("%d bytes decoded to %d stamps", len(data), len(request.Stamps))
+		var buffer []byte
+		if _, blocks, _ := readFrame[replicastore.Inventory](bytes.NewReader(data), &buffer); len(blocks) > len(data) || len(buffer) > maxFrameSize {
+			t.Fatalf("%d bytes decoded to %d blocks in a buffer of %d bytes", len(data), len(blocks), len(buffer))
 		}
 	})
 }
@@ -199,13 +197,13 @@ func TestMostEndangeredDiskIsCopiedFirst(t *testing.T) {
 	})
 }
 
-func TestRebuildOfLargeSparseDiskSpansDigestPages(t *testing.T) {
+func TestRebuildOfLargeSparseDiskSpansSummaries(t *testing.T) {
 	const (
 		disk, sizeBytes = ids.VMID(2), 100 << 30
-		writeCount      = digestPageSize + 20
+		writeCount      = minSummaryExtentCount + 20
 		stride          = sizeBytes / blockSize / writeCount
 	)
-	runCluster(t, clusterOptions{hostCount: 4, directory: t.TempDir()}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hostCount: 4, linkRate: 128 << 10, directory: t.TempDir()}, func(t *testing.T, c *testCluster) {
 		ctx := c.newContext(time.Hour)
 		requireNoError(t, c.getObserver().CreateDisk(ctx, disk, sizeBytes, c.getIDs(1, 2, 3)))
 		device := c.hosts[2].store.Attach(disk, sizeBytes, 1)

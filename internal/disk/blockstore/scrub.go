@@ -1,46 +1,127 @@
 package blockstore
 
 import (
+	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
 
 const (
+	// firstComparisonDelay lets the peers of the replicas that the host had at its start come up.
+	firstComparisonDelay = 15 * time.Second
 	// firstScrubDelay keeps the scrub away from the repairs that follow a start.
-	firstScrubDelay = time.Hour
-	// scrubInterval is the time between the end of one pass and the start of the next.
-	scrubInterval = 24 * time.Hour
-	// scrubExtentDelay limits the scrub to 8 MiB/s, which reads 1 TiB of written blocks in 36 hours.
-	scrubExtentDelay = time.Second * extentBytes / (8 << 20)
+	firstScrubDelay = 10 * time.Minute
+	// scrubInterval is the time between the starts of two passes. A pass spreads its reads over
+	// scrubDuration, so that it ends within the life of a spot host: 4.5 TB need 420 MB/s.
+	scrubInterval = 6 * time.Hour
+	scrubDuration = 3 * time.Hour
+	// minScrubBytesPerSecond ends the pass sooner on a host with little data.
+	minScrubBytesPerSecond = 4 << 20
 )
 
-// runScrub verifies the checksums of all local blocks, so that a block which no guest reads is
-// repaired while it still has an intact copy.
+// runScrub finds the damage that no guest reads while an intact copy still exists. It compares each
+// replica's digests with those of its peers, and then its blocks with its digests.
 func (s *Store) runScrub() {
-	for delay := firstScrubDelay; workqueue.Sleep(s.ctx, delay) == nil; delay = scrubInterval {
+	// Files from before the start may have been adopted from a format without digests.
+	loaded := s.engine.ListReplicas()
+	if workqueue.Sleep(s.ctx, firstComparisonDelay) != nil {
+		return
+	}
+	s.compareWithPeers(loaded)
+	for start := time.Now().Add(firstScrubDelay - firstComparisonDelay); workqueue.Sleep(s.ctx, time.Until(start)) == nil; {
+		start = time.Now().Add(scrubInterval)
+		replicas, storedBytes := s.engine.ListReplicas(), int64(0)
+		for _, replica := range replicas {
+			byteCount, _ := replica.GetStoredBytes() // A failed replica is not read.
+			storedBytes += byteCount
+		}
+		s.compareWithPeers(replicas)
 		// The position is not stored, so a fixed order could keep the last disks from being reached.
-		replicas := s.engine.ListReplicas()
 		for _, index := range rand.Perm(len(replicas)) {
-			s.scrubReplica(replicas[index])
+			s.scrubReplica(replicas[index], computeScrubRate(storedBytes))
+		}
+		for _, orphan := range s.engine.ListOrphans() {
+			if err := s.collectOrphan(s.ctx, orphan); err != nil {
+				s.config.Logger.Warn("keeping replica files that the manifest does not name", "files", orphan.Names, "error", err)
+			}
 		}
 	}
 }
 
+// computeScrubRate returns bytes per second.
+func computeScrubRate(storedBytes int64) float64 {
+	return max(float64(storedBytes)/scrubDuration.Seconds(), minScrubBytesPerSecond)
+}
+
 // scrubReplica ends early if the replica is deleted or its storage fails, which its worker handles.
-func (s *Store) scrubReplica(replica *replicastore.Replica) {
-	for first := int64(0); workqueue.Sleep(s.ctx, scrubExtentDelay) == nil; {
-		extent, found := replica.FindAllocatedExtent(first)
-		if !found {
-			return
-		}
-		blocks, err := replica.ReadExtent(extent)
+func (s *Store) scrubReplica(replica *replicastore.Replica, bytesPerSecond float64) {
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), 8*extentBytes)
+	for first := int64(0); first < replica.GetExtentCount(); {
+		summary, err := replica.SummarizeExtents(first, minSummaryExtentCount)
 		if err != nil {
 			return
 		}
-		s.reportCorruptBlocks(replica.GetDisk(), blocks)
-		first = extent + 1
+		for _, listed := range summary.Extents {
+			if limiter.WaitN(s.ctx, max(listed.DataBlockCount*blockSize, 1)) != nil {
+				return
+			}
+			if _, err := replica.InspectExtent(listed.Extent, diskrecord.Stamp{}); err != nil {
+				return
+			}
+		}
+		first = summary.End
 	}
+}
+
+func (s *Store) compareWithPeers(replicas []*replicastore.Replica) {
+	for _, replica := range replicas {
+		worker := s.getWorker(replica.GetDisk())
+		if worker == nil {
+			continue
+		}
+		if hosts := worker.getRecord().ListCompleteHosts(); slices.Contains(hosts, s.host) {
+			for _, host := range subtractHosts(hosts, s.host) {
+				if err := worker.compareWithPeer(s.ctx, replica, host); err != nil {
+					s.config.Logger.Debug("comparison of disk replicas ended", "disk", worker.disk, "peer", host, "error", err)
+				}
+			}
+		}
+	}
+}
+
+// compareWithPeer fetches the writes that the local replica lacks although it is past their batches.
+// The peer fetches those that it lacks in its own comparison.
+func (w *replicaWorker) compareWithPeer(ctx context.Context, replica *replicastore.Replica, peer ids.HostID) error {
+	s := w.store
+	for remote, err := range s.fetchSummaries(ctx, peer, w.disk, 0, replica.GetExtentCount()) {
+		if err != nil {
+			return err
+		}
+		extents, limit, err := replica.ListMismatches(remote)
+		if err != nil {
+			return err
+		}
+		if len(extents) == 0 {
+			continue
+		}
+		s.config.Logger.Error("disk replicas have different digests", "disk", w.disk, "peer", peer, "extents", len(extents))
+		copier := &extentCopy{worker: w, replica: replica, sources: []copySource{{peer, remote.Status.Generation}}, rank: repairRank, limit: limit}
+		err = copier.copyExtents(ctx, extents)
+		if copier.repairedExtentCount > 0 {
+			s.damage.outdatedExtentCount.Add(copier.repairedExtentCount)
+			s.reportDamage(w.disk, copier.repairedExtentCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

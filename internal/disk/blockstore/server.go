@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -15,60 +16,69 @@ import (
 
 // The names carry the version of the protocol.
 const (
-	recordMessageName = "disk.v1.record"
-	copyStreamName    = "disk.v1.copy"
+	recordMessageName = "disk.v2.record"
+	copyStreamName    = "disk.v2.copy"
 )
 
 var (
-	sealMethod      = transport.Method[sealRequest, replicastore.Status]{Name: "disk.v1.seal", Class: linksched.ClassControl}
-	verifyMethod    = transport.Method[verifyRequest, struct{}]{Name: "disk.v1.verify", Class: linksched.ClassControl}
-	writeMethod     = transport.Method[writeRequest, struct{}]{Name: "disk.v1.write", Class: linksched.ClassGuestIO}
-	readMethod      = transport.Method[readRequest, readResponse]{Name: "disk.v1.read", Class: linksched.ClassGuestIO}
-	lastBatchMethod = transport.Method[lastBatchRequest, lastBatchResponse]{Name: "disk.v1.last_batch", Class: linksched.ClassGuestIO}
+	sealMethod    = transport.Method[sealRequest, replicastore.Status]{Name: "disk.v2.seal", Class: linksched.ClassControl}
+	verifyMethod  = transport.Method[verifyRequest, struct{}]{Name: "disk.v2.verify", Class: linksched.ClassControl}
+	summaryMethod = transport.Method[summaryRequest, replicastore.Summary]{Name: "disk.v2.summary", Class: linksched.ClassGuestIO}
+
+	// The payloads of these methods are results of replicastore.EncodeMessage.
+	writeMethod   = transport.RawMethod{Name: "disk.v2.write", Class: linksched.ClassGuestIO}
+	readMethod    = transport.RawMethod{Name: "disk.v2.read", Class: linksched.ClassGuestIO}
+	changesMethod = transport.RawMethod{Name: "disk.v2.changes", Class: linksched.ClassGuestIO}
 )
 
 // recordMessage is sent by the leader of a disk group after each change.
 type recordMessage struct {
-	Disk   ids.VMID
-	Record diskrecord.Record
+	Disk   ids.VMID          `cbor:"1,keyasint"`
+	Record diskrecord.Record `cbor:"2,keyasint"`
 }
 
 // sealRequest raises the fence to Version. A zero Version only reads the status.
 type sealRequest struct {
-	Disk    ids.VMID
-	Version diskrecord.Version
+	Disk    ids.VMID           `cbor:"1,keyasint"`
+	Version diskrecord.Version `cbor:"2,keyasint,omitzero"`
 }
 
 type verifyRequest struct {
-	Disk       ids.VMID
-	Generation uint64
+	Disk       ids.VMID `cbor:"1,keyasint"`
+	Generation uint64   `cbor:"2,keyasint"`
 }
 
+// writeRequest precedes the blocks of Batch. It is the same for all replicas.
 type writeRequest struct {
-	Disk       ids.VMID
-	Version    diskrecord.Version
-	Batch      replicastore.Batch
-	IsComplete bool
+	Disk    ids.VMID           `cbor:"1,keyasint"`
+	Version diskrecord.Version `cbor:"2,keyasint"`
+	Batch   replicastore.Batch `cbor:"3,keyasint"`
+	// RebuildingHosts are those whose replicas are not complete under Version.
+	RebuildingHosts []ids.HostID `cbor:"4,keyasint,omitempty"`
 }
 
+// readRequest is answered with a replicastore.Status and the blocks.
 type readRequest struct {
-	Disk         ids.VMID
-	First, Count int64
+	Disk  ids.VMID `cbor:"1,keyasint"`
+	First int64    `cbor:"2,keyasint"`
+	Count int64    `cbor:"3,keyasint"`
 }
 
-type readResponse struct {
-	Blocks []replicastore.Block
-	Status replicastore.Status
+type changesRequest struct {
+	Disk  ids.VMID         `cbor:"1,keyasint"`
+	After diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 }
 
-type lastBatchRequest struct {
-	Disk  ids.VMID
-	After diskrecord.Stamp
+// changesResponse precedes the blocks of Batch.
+type changesResponse struct {
+	Batch  replicastore.Batch  `cbor:"1,keyasint"`
+	Status replicastore.Status `cbor:"2,keyasint"`
 }
 
-type lastBatchResponse struct {
-	Batch  replicastore.Batch
-	Status replicastore.Status
+type summaryRequest struct {
+	Disk        ids.VMID `cbor:"1,keyasint"`
+	FirstExtent int64    `cbor:"2,keyasint,omitempty"`
+	MaxCount    int      `cbor:"3,keyasint"`
 }
 
 func (s *Store) registerHandlers() {
@@ -77,8 +87,9 @@ func (s *Store) registerHandlers() {
 	verifyMethod.Handle(t, s.handleVerify)
 	writeMethod.Handle(t, s.handleWrite)
 	readMethod.Handle(t, s.handleRead)
-	allocationMethod.Handle(t, s.handleAllocation)
-	lastBatchMethod.Handle(t, s.handleLastBatch)
+	changesMethod.Handle(t, s.handleChanges)
+	offerRepairMethod.Handle(t, s.handleOfferRepair)
+	summaryMethod.Handle(t, s.handleSummary)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)
 	t.HandleStream(copyStreamName, s.handleCopyStream)
 }
@@ -123,49 +134,55 @@ func (s *Store) validateWriter(ctx context.Context, replica *replicastore.Replic
 	return err
 }
 
-func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, request writeRequest) (struct{}, error) {
+func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	request, blocks, err := replicastore.DecodeMessage[writeRequest](payload)
+	if err != nil {
+		return nil, err
+	}
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
-		return struct{}{}, err
+		return nil, err
 	}
+	request.Batch.Blocks = blocks
 	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
-		err = replica.WriteBatch(ctx, request.Version, request.Batch, request.IsComplete)
+		err = replica.WriteBatch(ctx, request.Version, request.Batch, !slices.Contains(request.RebuildingHosts, s.host))
 	}
 	if errors.Is(err, ErrStaleEpoch) {
-		s.staleWriteCount.Add(int64(len(request.Batch.Blocks)))
+		s.staleWriteCount.Add(int64(len(blocks) + len(request.Batch.Ranges)))
 	}
-	return struct{}{}, err
+	return nil, err
 }
 
-func (s *Store) handleRead(_ context.Context, _ ids.HostID, request readRequest) (readResponse, error) {
+func (s *Store) handleRead(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	request, _, err := replicastore.DecodeMessage[readRequest](payload)
+	if err != nil {
+		return nil, err
+	}
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
-		return readResponse{}, err
+		return nil, err
 	}
 	blocks, status, err := replica.ReadBlocks(request.First, request.Count)
-	s.reportCorruptBlocks(request.Disk, blocks)
-	return readResponse{Blocks: blocks, Status: status}, err
+	return replicastore.EncodeMessage(status, blocks), err
 }
 
-func (s *Store) handleLastBatch(_ context.Context, _ ids.HostID, request lastBatchRequest) (lastBatchResponse, error) {
+func (s *Store) handleChanges(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	request, _, err := replicastore.DecodeMessage[changesRequest](payload)
+	if err != nil {
+		return nil, err
+	}
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
-		return lastBatchResponse{}, err
+		return nil, err
 	}
-	batch, status, err := replica.ReadLastBatch(request.After)
-	s.reportCorruptBlocks(request.Disk, batch.Blocks)
-	return lastBatchResponse{Batch: batch, Status: status}, err
+	batch, status, err := replica.ReadChanges(request.After)
+	return replicastore.EncodeMessage(changesResponse{Batch: batch, Status: status}, batch.Blocks), err
 }
 
-// callHost performs a control request with callTimeout.
-func callHost[Request, Response any](ctx context.Context, s *Store, method transport.Method[Request, Response],
-	host ids.HostID, request Request,
-) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	response, err := method.Call(ctx, s.config.Transport, host, request)
+func (s *Store) handleSummary(_ context.Context, _ ids.HostID, request summaryRequest) (replicastore.Summary, error) {
+	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
-		err = fmt.Errorf("%s on host %s: %w", method.Name, host, err)
+		return replicastore.Summary{}, err
 	}
-	return response, err
+	return replica.SummarizeExtents(request.FirstExtent, min(max(request.MaxCount, 1), maxSummaryExtentCount))
 }

@@ -14,6 +14,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -66,8 +67,11 @@ type Config struct {
 	Logger          *slog.Logger
 	// RankHosts returns usable hosts, best first, for one more replica of a disk. It may return none.
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
-	// JournalSegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
+	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	JournalSegmentBytes int64
+	// ReportDamage, if set, is called when a replica has damaged extents, at most once per
+	// damageReportInterval and disk.
+	ReportDamage func(ctx context.Context, disk ids.VMID, extentCount int64)
 	// Failpoints is nil unless failpoints are enabled.
 	Failpoints *failpoint.Set
 }
@@ -84,6 +88,9 @@ type Usage struct {
 	StaleWritesRejected int64
 	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
 	CorruptBlocksRepaired int64
+	// DamagedExtents is the number of extents that wait for a repair, and DamagedExtentsFound counts
+	// all in which a read, a scrub or a comparison with a peer has found damage.
+	DamagedExtents, DamagedExtentsFound int64
 	// CopiedBytes counts the block data that rebuilds received.
 	CopiedBytes int64
 }
@@ -106,6 +113,8 @@ type Store struct {
 	admission                      admission
 	announcedDisks                 announcedDisks
 
+	damage damageMonitor
+
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 
 	// mu guards the maps, and orders the start of goroutines before the wait in Close.
@@ -120,9 +129,10 @@ type Store struct {
 // Open recovers the replicas in config.Directory and starts to serve and repair them.
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	damageFound := workqueue.NewSignal()
 	engine, err := replicastore.Open(replicastore.Config{
 		FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes,
-		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger,
+		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger, OnDamage: damageFound.Notify,
 	})
 	if err != nil {
 		return nil, err
@@ -136,6 +146,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runScrub)
+	s.goroutines.Go(func() { s.dispatchDamage(damageFound) })
 	s.registerHandlers()
 	s.registerReplicaSetHandlers()
 	s.subscriptions = []func(){
@@ -174,10 +185,12 @@ func (s *Store) GetUsage() Usage {
 		StaleWritesRejected:   s.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.repairedBlockCount.Load(),
 		Quarantined:           s.listQuarantinedDisks(),
+		DamagedExtentsFound:   s.engine.GetDetectedDamageCount() + s.damage.outdatedExtentCount.Load(),
 		CopiedBytes:           s.copiedBytes.Load(),
 	}
 	for _, replica := range s.engine.ListReplicas() {
 		usage.Replicas = append(usage.Replicas, replica.GetDisk())
+		usage.DamagedExtents += replica.GetDamagedExtentCount()
 	}
 	return usage
 }

@@ -19,6 +19,11 @@ const suspicionCheckInterval = 100 * time.Millisecond
 // survey is the result of comparing the replicas of a record.
 type survey struct {
 	statuses map[ids.HostID]replicastore.Status
+	// missing lists the hosts that answered that they have no replica.
+	missing       []ids.HostID
+	hasAllAnswers bool
+	// latest is the highest progress of any replica.
+	latest diskrecord.Stamp
 	// committed is the highest stamp that is known to have reached all recorded replicas.
 	committed diskrecord.Stamp
 	// current lists the complete replicas that are not known to be outdated, most advanced first.
@@ -58,11 +63,11 @@ func (s *Store) surveyReplicas(ctx context.Context, disk ids.VMID, record diskre
 // compareReplicas decides which replicas have every acknowledged write, assuming that at most
 // one of those that answered has been rolled back without evidence.
 func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicastore.Status, missing []ids.HostID) survey {
-	result := survey{statuses: statuses, committed: record.Acknowledged, invalid: missing}
+	result := survey{statuses: statuses, committed: record.Acknowledged, missing: missing, invalid: slices.Clone(missing)}
+	result.hasAllAnswers = len(statuses)+len(missing) == len(record.Replicas)
 	for _, status := range statuses {
-		if result.committed.IsBefore(status.Previous) {
-			result.committed = status.Previous
-		}
+		result.committed = replicastore.GetLaterStamp(result.committed, status.Acknowledged)
+		result.latest = replicastore.GetLaterStamp(result.latest, status.Progress)
 	}
 	completeHosts := record.ListCompleteHosts()
 	answerCount, hasVerified := 0, false
@@ -82,7 +87,9 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		hasVerified = hasVerified || status.Verified
 	}
 	slices.SortStableFunc(result.current, func(a, b ids.HostID) int { return statuses[b].Progress.Compare(statuses[a].Progress) })
-	if hasVerified || record.IsAcknowledgedFinal() || answerCount >= 2 || len(statuses)+len(missing) == len(record.Replicas) {
+	// A batch that only rebuilding replicas have may be one that a rollback took from the only complete one.
+	isContradicted := len(result.current) == 1 && statuses[result.current[0]].Progress.IsBefore(result.latest)
+	if hasVerified || record.IsAcknowledgedFinal() || (answerCount >= 2 || result.hasAllAnswers) && !isContradicted {
 		result.trusted = filterHosts(result.current, func(host ids.HostID) bool {
 			return statuses[host].Verified || statuses[host].Progress == statuses[result.current[0]].Progress
 		})
@@ -90,6 +97,29 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		result.invalid = append(result.invalid, subtractHosts(result.current, result.trusted...)...)
 	}
 	return result
+}
+
+// findHeadSource returns the most advanced replica that can bring all current ones to its progress,
+// if that progress includes every acknowledged write. It may be a rebuilding one.
+func (s survey) findHeadSource() (source ids.HostID, ok bool) {
+	followers := s.trusted
+	if ok = len(followers) > 0; ok {
+		source = followers[0]
+	} else if followers = s.current; len(followers) == 0 || !s.hasAllAnswers {
+		return 0, false
+	}
+	for host, status := range s.statuses {
+		isCandidate := status.Progress == s.latest && (!ok || s.statuses[source].Progress != s.latest)
+		if isCandidate && !slices.ContainsFunc(followers, func(follower ids.HostID) bool { return !hasBatchesAfter(status, s.statuses[follower].Progress) }) {
+			return host, true
+		}
+	}
+	return source, ok
+}
+
+// hasBatchesAfter reports whether progress is on the chain of a replica that has stored every later batch.
+func hasBatchesAfter(status replicastore.Status, progress diskrecord.Stamp) bool {
+	return status.HasAncestor(progress) && !progress.IsBefore(status.Base)
 }
 
 // cancelOnSuspicion returns a context that ends when host is suspect.

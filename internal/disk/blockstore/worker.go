@@ -31,8 +31,6 @@ const (
 	// maxFailedAttemptCount is the number of consecutive attempts after which a rebuilding replica
 	// that is stalled, or not on its source's chain, is withdrawn.
 	maxFailedAttemptCount = 5
-	// maxCorruptBlockCount bounds the blocks that wait for repair. Reads report the others again.
-	maxCorruptBlockCount = 1 << 14
 )
 
 // replicaWorker rebuilds, repairs and finally deletes one local replica.
@@ -52,7 +50,7 @@ type replicaWorker struct {
 	isQuarantined atomic.Bool
 
 	// Only run uses these fields.
-	wasStarved         bool
+	repair             repairState
 	failedAttemptCount int
 	failedReadCount    int
 	// auditTime is when the local group replica was last compared with its leader.
@@ -64,8 +62,7 @@ type replicaWorker struct {
 	// record is the latest committed record seen, or the zero record.
 	record diskrecord.Record
 	// preparedAt is the time of the last creation or preparation, or of the start of the store.
-	preparedAt    time.Time
-	corruptBlocks map[int64]struct{}
+	preparedAt time.Time
 	// preparedProgress is the replica's progress before its last preparation, or nil if that preceded
 	// the start of the store.
 	preparedProgress *diskrecord.Stamp
@@ -77,7 +74,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	defer s.mu.Unlock()
 	worker := s.workers[disk]
 	if worker == nil {
-		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), auditTime: time.Now(), corruptBlocks: make(map[int64]struct{})}
+		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), auditTime: time.Now()}
 		s.workers[disk] = worker
 		defer s.startGoroutineLocked(worker.run)
 	}
@@ -197,7 +194,7 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	if plan.isDeferred() {
 		return
 	}
-	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank, false)
+	ctx, release, ok := s.incomingCopies.tryAcquire(ctx, plan.rank)
 	if !ok {
 		return
 	}
@@ -216,7 +213,6 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	release()
 	monitor.Wait()
 
-	w.wasStarved = errors.Is(err, errStarved)
 	// The promotion changes the plan, which may cancel the wait for its own result.
 	if slices.Contains(w.getRecord().ListCompleteHosts(), s.host) {
 		s.config.Logger.Info("rebuilt disk replica", "disk", w.disk, "rank", plan.rank, "duration", time.Since(start))
@@ -240,49 +236,4 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 			s.admission.recordStorageFailure()
 		}
 	}
-}
-
-// reportCorruptBlocks schedules the repair of the corrupt ones among local blocks.
-func (s *Store) reportCorruptBlocks(disk ids.VMID, blocks []replicastore.Block) {
-	for _, block := range blocks {
-		if !block.Corrupt {
-			continue
-		}
-		if worker := s.getWorker(disk); worker != nil {
-			worker.mu.Lock()
-			if _, isKnown := worker.corruptBlocks[block.Index]; !isKnown && len(worker.corruptBlocks) < maxCorruptBlockCount {
-				s.config.Logger.Warn("block checksum mismatch", "disk", disk, "block", block.Index)
-				worker.corruptBlocks[block.Index] = struct{}{}
-				worker.wake.Notify()
-			}
-			worker.mu.Unlock()
-		}
-	}
-}
-
-// repairCorruptBlocks reports whether every reported block has been repaired.
-func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) bool {
-	s := w.store
-	w.mu.Lock()
-	indexes := slices.Sorted(maps.Keys(w.corruptBlocks))
-	w.mu.Unlock()
-	for _, host := range subtractHosts(record.ListCompleteHosts(), s.host) {
-		isReachable := true
-		indexes = slices.DeleteFunc(indexes, func(index int64) bool {
-			if !isReachable {
-				return false
-			}
-			response, err := callHost(ctx, s, readMethod, host, readRequest{Disk: w.disk, First: index, Count: 1})
-			isReachable = err == nil && len(response.Blocks) == 1 && response.Blocks[0].Index == index && !response.Status.Rebuilding
-			if !isReachable || replica.RepairBlock(ctx, response.Blocks[0], response.Status.Progress) != nil {
-				return false
-			}
-			s.repairedBlockCount.Add(1)
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			delete(w.corruptBlocks, index)
-			return true
-		})
-	}
-	return len(indexes) == 0
 }

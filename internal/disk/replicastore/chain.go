@@ -2,7 +2,9 @@ package replicastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -10,12 +12,10 @@ import (
 
 // Seal durably raises the fence to version and returns the status after all earlier changes.
 func (r *Replica) Seal(ctx context.Context, version diskrecord.Version) (Status, error) {
-	err := r.commitChange(ctx, func(status *Status) (*mutation, error) {
-		if version.Compare(status.Fence) <= 0 {
-			return nil, nil
-		}
+	err := r.changeState(ctx, func(status *Status) (bool, error) {
+		isHigher := version.Compare(status.Fence) > 0
 		status.Fence = version
-		return &mutation{Kind: mutationUpdate}, nil
+		return isHigher, nil
 	})
 	if err != nil {
 		return Status{}, err
@@ -23,135 +23,201 @@ func (r *Replica) Seal(ctx context.Context, version diskrecord.Version) (Status,
 	return r.GetStatus()
 }
 
-// WriteBatch durably appends batch for the writer whose record has version. It is idempotent.
-// A batch with a zero stamp writes nothing and only checks the fence and the progress.
-// isComplete is the writer's view of the replica.
+// WriteBatch durably appends batch for the writer whose record has version. It is idempotent, and
+// does not retain batch. Calls for consecutive batches may overlap. isComplete is the writer's view
+// of the replica.
 func (r *Replica) WriteBatch(ctx context.Context, version diskrecord.Version, batch Batch, isComplete bool) error {
-	return r.commitChange(ctx, func(status *Status) (*mutation, error) {
+	validateWriter := func(status Status) error {
 		if err := r.validateFence(status.Fence, version); err != nil {
-			return nil, err
+			return err
 		}
 		if isComplete && status.Rebuilding {
-			return nil, fmt.Errorf("disk %s: replica is recorded as complete but is rebuilding: %w", r.disk, ErrDiverged)
+			return fmt.Errorf("disk %s: replica is recorded as complete but is rebuilding: %w", r.GetDisk(), ErrDiverged)
 		}
-		change, err := r.prepareAppend(status, batch)
-		if change != nil {
-			status.Fence = version
+		return nil
+	}
+	if err := r.validateBatch(batch); err != nil {
+		return err
+	}
+	if batch.IsProbe() {
+		return r.answerProbe(batch, validateWriter)
+	}
+	return r.appendBatch(ctx, batch, func(status *Status) (bool, error) {
+		if err := validateWriter(*status); err != nil {
+			return false, err
 		}
-		status.Verified = status.Verified || !status.Rebuilding
-		return change, err
+		status.Fence = version
+		return r.prepareAppend(status, batch)
 	})
+}
+
+// CatchUp appends a result of ReadChanges from a complete replica, unless the local progress is not less.
+func (r *Replica) CatchUp(ctx context.Context, batch Batch) error {
+	if err := r.validateBatch(batch); err != nil {
+		return err
+	}
+	return r.appendBatch(ctx, batch, func(status *Status) (bool, error) {
+		if !status.Progress.IsBefore(batch.Stamp) {
+			return false, errNothingToAppend
+		}
+		return r.prepareAppend(status, batch)
+	})
+}
+
+// errNothingToAppend ends appendBatch successfully, without a statement about the replica's progress.
+var errNothingToAppend = errors.New("batch is not needed")
+
+// appendBatch verifies a complete replica that accepts batch.
+func (r *Replica) appendBatch(ctx context.Context, batch Batch, prepare prepareFunc) error {
+	// A first evaluation spares a batch that is rejected or repeated the writes to its slots.
+	r.submitMu.Lock()
+	status, err := r.submitted, r.validateOpenLocked()
+	r.submitMu.Unlock()
+	if err != nil {
+		return err
+	}
+	if batch.IsMerged && batch.Continues(status.Progress) {
+		batch = batch.omitChangesUpTo(status.Progress)
+	}
+	c := newChange(record{})
+	needsRecord, err := prepare(&status)
+	isStaged := needsRecord || errors.Is(err, ErrOutOfOrder)
+	if isStaged {
+		if err := r.stageBatch(ctx, &c.record, batch); err != nil {
+			return err
+		}
+	}
+	rows := c.record.Rows
+	err = r.commitChange(ctx, c, func(current *Status) (bool, error) {
+		needsRecord, err := prepare(current)
+		if status = *current; needsRecord && !isStaged {
+			return false, fmt.Errorf("disk %s: state changed during batch %s: %w", r.GetDisk(), batch.Stamp, ErrChanged)
+		}
+		return needsRecord, err
+	})
+	if !c.isEnqueued {
+		r.freeSlots(rows)
+	}
+	switch {
+	case errors.Is(err, errNothingToAppend):
+		return nil
+	case err == nil && !status.Rebuilding:
+		r.isVerified.Store(true)
+	}
+	return err
+}
+
+// omitChangesUpTo keeps a block that is corrupt at the source from replacing an intact copy.
+func (b Batch) omitChangesUpTo(progress diskrecord.Stamp) Batch {
+	b.Blocks = slices.DeleteFunc(slices.Clone(b.Blocks), func(block Block) bool { return !progress.IsBefore(block.Stamp) })
+	b.Ranges = slices.DeleteFunc(slices.Clone(b.Ranges), func(changed BlockRange) bool { return !progress.IsBefore(changed.Stamp) })
+	return b
+}
+
+// SpreadsCorruption reports whether a replica at progress would store a corrupt block from the merged batch b.
+func (b Batch) SpreadsCorruption(progress diskrecord.Stamp) bool {
+	return slices.ContainsFunc(b.Ranges, func(changed BlockRange) bool { return changed.Corrupt && progress.IsBefore(changed.Stamp) })
+}
+
+// answerProbe does not wait for the changes in flight. Their fence counts before it is durable.
+func (r *Replica) answerProbe(probe Batch, validateWriter func(Status) error) error {
+	r.submitMu.Lock()
+	defer r.submitMu.Unlock()
+	if err := r.validateOpenLocked(); err != nil {
+		return err
+	}
+	status := &r.submitted
+	if err := validateWriter(*status); err != nil {
+		return err
+	}
+	if !status.Rebuilding && !status.HasAncestor(probe.Previous) {
+		return fmt.Errorf("disk %s: writer is at %s, replica is at %s: %w", r.GetDisk(), probe.Previous, status.Progress, ErrDiverged)
+	}
+	// With batches in flight, the replica may have lost one that it has already confirmed.
+	if probe.IsPipelined || status.Progress != probe.Previous {
+		return nil
+	}
+	if !status.Rebuilding {
+		r.isVerified.Store(true)
+	}
+	if status.Acknowledged.IsBefore(probe.Acknowledged) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.state.Progress == status.Progress {
+			status.Acknowledged, r.state.Acknowledged = probe.Acknowledged, probe.Acknowledged
+		}
+	}
+	return nil
 }
 
 func (r *Replica) validateFence(fence, version diskrecord.Version) error {
 	switch {
 	case version.CompareWriter(fence) < 0:
-		return fmt.Errorf("disk %s: request version %s is less than fence %s: %w", r.disk, version, fence, diskrecord.ErrStaleEpoch)
+		return fmt.Errorf("disk %s: request version %s is less than fence %s: %w", r.GetDisk(), version, fence, diskrecord.ErrStaleEpoch)
 	case version.Compare(fence) < 0:
-		return fmt.Errorf("disk %s: request version %s is less than fence %s: %w", r.disk, version, fence, ErrStaleSetVersion)
+		return fmt.Errorf("disk %s: request version %s is less than fence %s: %w", r.GetDisk(), version, fence, ErrStaleSetVersion)
 	}
 	return nil
 }
 
-// prepareAppend advances status by batch. It returns nil if there is nothing to write.
-func (r *Replica) prepareAppend(status *Status, batch Batch) (*mutation, error) {
-	if err := r.validateBatch(batch); err != nil {
-		return nil, err
-	}
-	isProbe, isSuccessor := batch.Stamp.IsZero(), batch.Previous == status.Progress
+// prepareAppend advances status by batch, unless the replica already has it.
+func (r *Replica) prepareAppend(status *Status, batch Batch) (needsRecord bool, err error) {
+	isAhead := batch.Stamp.IsBefore(status.Progress)
 	switch {
-	case isProbe && (isSuccessor || status.Rebuilding),
-		!isProbe && batch.Stamp == status.Progress,
-		status.Rebuilding && batch.Stamp.IsBefore(status.Progress):
-		return nil, nil
-	case !isSuccessor && !status.Rebuilding:
-		return nil, fmt.Errorf("disk %s: batch %s follows %s, replica is at %s: %w",
-			r.disk, batch.Stamp, batch.Previous, status.Progress, ErrDiverged)
-	case !isSuccessor:
+	// A merged batch ends at the head that a takeover chose. The batches after that head are discarded.
+	case batch.Stamp == status.Progress, isAhead && (status.Rebuilding || !batch.IsMerged && IsSameWriter(batch.Stamp, status.Progress)):
+		return false, nil
+	case batch.Previous == status.Progress, batch.IsMerged && batch.Continues(status.Progress):
+		status.Acknowledged = GetLaterStamp(status.Acknowledged, batch.Acknowledged)
+	case batch.IsPipelined && status.Progress.IsBefore(batch.Previous):
+		err = ErrOutOfOrder
+	case !status.Rebuilding:
+		err = ErrDiverged
+	default:
 		status.First, status.Base, status.Generation = batch.Stamp, batch.Previous, ids.New[uint64]()
+		if IsSameWriter(batch.Previous, batch.Stamp) {
+			status.First = GetNextStamp(batch.Previous)
+		} else if batch.IsMerged {
+			status.First.Sequence &^= 1<<WriterShift - 1
+		}
+		status.Acknowledged = batch.Acknowledged
 	}
-	status.Progress, status.Previous = batch.Stamp, batch.Previous
-	return &mutation{Kind: mutationAppend, Blocks: batch.Blocks}, nil
+	if err != nil {
+		return false, fmt.Errorf("disk %s: batch %s follows %s, replica is at %s: %w", r.GetDisk(), batch.Stamp, batch.Previous, status.Progress, err)
+	}
+	status.Progress = batch.Stamp
+	return true, nil
 }
 
 func (r *Replica) validateBatch(batch Batch) error {
-	isProbe := batch.Stamp.IsZero() && len(batch.Blocks) == 0
-	if !isProbe && !batch.Previous.IsBefore(batch.Stamp) {
-		return fmt.Errorf("batch %s does not follow %s: %w", batch.Stamp, batch.Previous, ErrInvalidArgument)
+	isOrdered := batch.Previous.IsBefore(batch.Stamp) || batch.IsProbe() || batch.IsMerged && batch.Previous == batch.Stamp
+	if !isOrdered || batch.Previous.IsBefore(batch.Acknowledged) {
+		return fmt.Errorf("batch %s does not follow %s and the acknowledged %s: %w", batch.Stamp, batch.Previous, batch.Acknowledged, ErrInvalidArgument)
+	}
+	isInBatch := func(stamp diskrecord.Stamp) bool {
+		return batch.Previous.IsBefore(stamp) && (stamp == batch.Stamp || batch.IsMerged && stamp.IsBefore(batch.Stamp))
 	}
 	for _, block := range batch.Blocks {
-		if block.Stamp != batch.Stamp {
-			return fmt.Errorf("block %d has stamp %s in batch %s: %w", block.Index, block.Stamp, batch.Stamp, ErrInvalidArgument)
+		if !isInBatch(block.Stamp) || len(block.Data) == 0 {
+			return fmt.Errorf("block %d has stamp %s and %d bytes in batch %s: %w", block.Index, block.Stamp, len(block.Data), batch.Stamp, ErrInvalidArgument)
 		}
 	}
-	return validateBlocks(batch.Blocks, r.sizeBytes)
-}
-
-// ReadBlocks returns count blocks from first on, and the status at the time of the read.
-func (r *Replica) ReadBlocks(first, count int64) ([]Block, Status, error) {
-	if first < 0 || count < 0 || count > MaxBlockCount || first > r.sizeBytes/BlockSize-count {
-		return nil, Status{}, fmt.Errorf("%d blocks from block %d exceed %d blocks or the disk size %d: %w",
-			count, first, MaxBlockCount, r.sizeBytes, ErrInvalidArgument)
-	}
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.err != nil {
-		return nil, Status{}, r.err
-	}
-	return r.blocks.readBlocks(first, count), r.status, nil
-}
-
-// ReadLastBatch returns the status and the last batch, or an empty batch if its stamp is not
-// greater than after.
-func (r *Replica) ReadLastBatch(after diskrecord.Stamp) (Batch, Status, error) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.err != nil || !after.IsBefore(r.status.Progress) {
-		return Batch{}, r.status, r.err
-	}
-	batch := Batch{Stamp: r.status.Progress, Previous: r.status.Previous}
-	for _, index := range r.tail {
-		block := r.blocks.readBlocks(index, 1)[0]
-		if block.Stamp != batch.Stamp {
-			block = Block{Index: index, Stamp: batch.Stamp, Corrupt: true}
+	for position, changed := range batch.Ranges {
+		if !isInBatch(changed.Stamp) || !isRangeValid(changed.First, changed.Count, r.getBlockCount()) || position >= MaxRangeCount {
+			return fmt.Errorf("range %d of %d blocks from block %d with stamp %s is invalid in batch %s: %w",
+				position, changed.Count, changed.First, changed.Stamp, batch.Stamp, ErrInvalidArgument)
 		}
-		batch.Blocks = append(batch.Blocks, block)
 	}
-	return batch, r.status, nil
+	return validateBlocks(batch.Blocks, 0, r.getBlockCount())
 }
 
 // MarkVerified records that the replica of the given generation has been compared with its peers.
 func (r *Replica) MarkVerified(ctx context.Context, generation uint64) error {
-	return r.commitChange(ctx, func(status *Status) (*mutation, error) {
-		status.Verified = true
-		return nil, status.ValidateGeneration(generation)
-	})
-}
-
-// ValidateGeneration returns ErrChanged unless the replica has the given generation.
-func (s Status) ValidateGeneration(generation uint64) error {
-	if s.Generation != generation {
-		return fmt.Errorf("generation is %x, expected %x: %w", s.Generation, generation, ErrChanged)
-	}
-	return nil
-}
-
-// RepairBlock replaces a corrupt block with block, which a complete replica held at progress
-// sourceProgress. It returns ErrDiverged if the value may differ at the local progress.
-func (r *Replica) RepairBlock(ctx context.Context, block Block, sourceProgress diskrecord.Stamp) error {
-	if err := validateBlocks([]Block{block}, r.sizeBytes); err != nil {
-		return err
-	}
-	return r.commitChange(ctx, func(status *Status) (*mutation, error) {
-		local, _, err := r.ReadBlocks(block.Index, 1)
-		if err != nil || !local[0].Corrupt {
-			return nil, err
+	return r.changeState(ctx, func(status *Status) (bool, error) {
+		err := status.ValidateGeneration(generation)
+		if err == nil {
+			r.isVerified.Store(true)
 		}
-		if block.Corrupt || !IsSameWriter(status.Progress, sourceProgress) ||
-			sourceProgress.IsBefore(status.Progress) || status.Progress.IsBefore(block.Stamp) {
-			return nil, fmt.Errorf("disk %s: block %d with stamp %s at progress %s cannot repair a replica at %s: %w",
-				r.disk, block.Index, block.Stamp, sourceProgress, status.Progress, ErrDiverged)
-		}
-		return &mutation{Kind: mutationUpdate, Blocks: []Block{block}}, nil
+		return false, err
 	})
 }

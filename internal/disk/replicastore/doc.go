@@ -5,26 +5,40 @@
 // The writes of a disk form a chain of batches, each of which names its predecessor. A replica
 // that is not rebuilding accepts only the successor of its last batch, so its blocks always equal
 // the result of the chain up to State.Progress. A rebuilding replica also accepts a batch after a
-// gap. It then has every batch from State.First on, and copies the older blocks from a peer.
+// gap. It then has every batch from State.First on, and copies the older blocks from its peers.
+//
+// Every block has the stamp of the batch that last wrote or discarded it, and one of the states
+// zero, data, absent (held by a checkpoint) and damaged. A hole in a file means nothing.
+//
+// # Files (format version 2, little-endian)
+//
+//	manifest         version (4 bytes) | XXH3 of the rest (8) | Snappy-compressed CBOR of type manifest
+//	journal-0,1      frames; see frame.go
+//	replica-ID[.N]   data files: slots of one entry page and then the 128 blocks of one extent
+//	index-ID-DISK    journal key | two positions per table chunk | an alternate entry page per slot
+//	entry page       128 times: epoch (8) | sequence (8) | checksum of index, stamp and data (8) | state (8)
+//	table chunk      128 rows, one per extent; see table.go
+//
+// The manifest has the digest of each table chunk, a row has the digest of its entry page, and an
+// entry has the checksum of its block. Content that is zeroed, truncated, outdated or from another
+// file therefore fails a comparison, and reads as corrupt. Only peers can detect a rollback of the
+// whole directory or of the journal's end. Files that the manifest does not name are kept; see Orphan.
 //
 // # Durability
 //
-// Every change is one journal record, which is synced before any replica file is modified. The
-// replicas of a host share the journal, and concurrent records share one sync. A change is
-// therefore atomic across a crash. After an I/O error every operation fails with
-// ErrStorageFailed until a replay of the journal succeeds.
+// Every change is one journal record, and is therefore atomic across a crash. The replicas of a
+// host share the journal, and concurrent records share one sync.
 //
-// # Files (format version 1, little-endian)
+//  1. A small write is in its record, and overwrites the block in place after the record is synced.
+//  2. A whole extent is written once, to a free slot, which is synced before its record.
+//  3. Entry pages and table chunks change in memory. When a journal segment ends, a table commit
+//     writes them to their other positions, syncs the files and replaces the manifest.
+//  4. Only then are replaced slots and the journal segment reused.
 //
-//	manifest     version (4 bytes) | XXH3 of the rest (8) | Snappy-compressed CBOR of type manifest
-//	journal-0,1  frames: payload length (4) | checksum (8) | CBOR of type mutation
-//	replica-ID   sparse; per extent, one page of 128 entries and then 128 blocks
-//	entry        epoch (8) | sequence (8) | checksum of index, stamp and data (8) | zero (8)
+// After an I/O error every operation fails with ErrStorageFailed until a replay of the journal
+// succeeds. Block data in the journal is encrypted with a key that only the replica's index file
+// holds, so the deletion of a replica leaves none of its bytes readable in any file.
 //
-// Journal segment n overwrites file journal-(n mod 2) in place, so a sync writes no file
-// metadata. A frame's checksum covers the manifest's salt and n, which invalidates the frames of
-// earlier segments. When a segment is full, a checkpoint syncs the replica files and replaces
-// the manifest while the next segment is being written.
-//
-// A replica uses one file descriptor, and one bit of memory per extent.
+// A replica uses 2 to 9 file descriptors, and 32 bytes of memory per extent of the used parts of
+// its disk. journal/replica-format.md has the reasons for the design.
 package replicastore

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,9 +34,11 @@ type Config struct {
 	Directory string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
-	// SegmentBytes is the amount of journal between checkpoints. Zero selects 32 MiB.
+	// SegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	SegmentBytes int64
 	Logger       *slog.Logger
+	// OnDamage is called when a replica finds a damaged extent. It must neither block nor call the Engine.
+	OnDamage func()
 }
 
 // Engine is the set of replicas in one directory. It is safe for concurrent use.
@@ -45,10 +48,13 @@ type Engine struct {
 	cancel    context.CancelFunc
 	done      chan struct{}
 	syncs     syncTimer
+	// damagedExtentCount counts the extents in which damage has been found.
+	damagedExtentCount atomic.Int64
 
 	mu            sync.Mutex
 	journal       *journal
 	replicas      map[ids.VMID]*Replica
+	orphans       []Orphan
 	reservedBytes int64
 }
 
@@ -83,7 +89,7 @@ func (e *Engine) run(ctx context.Context) {
 		err := current.run()
 		unregister()
 		for _, replica := range e.ListReplicas() {
-			replica.closeFile(err)
+			replica.closeFiles(err)
 		}
 		for err != nil {
 			if ctx.Err() != nil {
@@ -109,8 +115,7 @@ func (e *Engine) CreateReplica(ctx context.Context, disk ids.VMID, sizeBytes int
 	if err != nil {
 		return nil, err
 	}
-	// The creation holds the change lock until it is durable, so an empty change waits for it.
-	return replica, replica.commitChange(ctx, func(*Status) (*mutation, error) { return nil, nil })
+	return replica, replica.waitUntilCreated(ctx)
 }
 
 func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State) (*Replica, error) {
@@ -120,19 +125,19 @@ func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State) (*
 		return nil, err
 	}
 	if replica := e.replicas[disk]; replica != nil {
-		if replica.sizeBytes != sizeBytes {
-			return nil, fmt.Errorf("disk %s has size %d, not %d: %w", disk, replica.sizeBytes, sizeBytes, ErrInvalidArgument)
+		if replica.GetSizeBytes() != sizeBytes {
+			return nil, fmt.Errorf("disk %s has size %d, not %d: %w", disk, replica.GetSizeBytes(), sizeBytes, ErrInvalidArgument)
 		}
 		return replica, nil
 	}
 	if err := e.validateCapacityLocked(sizeBytes); err != nil {
 		return nil, err
 	}
-	replica := e.newReplica(e.journal, ids.New[uint64](), disk, sizeBytes)
-	replica.status.State, replica.status.Verified = state, true
-	replica.changeLock <- struct{}{}
-	change := mutation{Kind: mutationCreate, FileID: replica.fileID, Disk: disk, SizeBytes: sizeBytes, State: state}
-	if _, err := replica.submitMutation(change, nil); err != nil {
+	identity := replicaIdentity{FileID: ids.New[fileID](), Disk: disk, SizeBytes: sizeBytes, DataFileCount: selectDataFileCount(sizeBytes)}
+	replica := e.newReplica(e.journal, identity, state)
+	replica.isVerified.Store(true)
+	replica.creation = newChange(record{Created: &identity})
+	if err := replica.enqueueChangeLocked(replica.creation, replica.submitted); err != nil { // No other goroutine has the replica.
 		return nil, err
 	}
 	e.replicas[disk] = replica
@@ -156,14 +161,14 @@ func (e *Engine) GetReplica(disk ids.VMID) (*Replica, error) {
 func (e *Engine) ListReplicas() []*Replica {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return slices.SortedFunc(maps.Values(e.replicas), func(a, b *Replica) int { return cmp.Compare(a.disk, b.disk) })
+	return slices.SortedFunc(maps.Values(e.replicas), func(a, b *Replica) int { return cmp.Compare(a.GetDisk(), b.GetDisk()) })
 }
 
 func (e *Engine) unregisterReplica(replica *Replica) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.replicas[replica.disk] == replica {
-		delete(e.replicas, replica.disk)
+	if e.replicas[replica.GetDisk()] == replica {
+		delete(e.replicas, replica.GetDisk())
 	}
 }
 
@@ -185,7 +190,7 @@ func (e *Engine) ReserveSpace(sizeBytes int64) (release func(), err error) {
 	}), nil
 }
 
-// GetUsedBytes returns the sum of the full sizes of all replicas and of all reservations.
+// GetUsedBytes returns the sum of the full sizes of all replicas, of all reservations and of all orphans.
 func (e *Engine) GetUsedBytes() int64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -195,7 +200,10 @@ func (e *Engine) GetUsedBytes() int64 {
 func (e *Engine) getUsedBytesLocked() int64 {
 	usedBytes := e.reservedBytes
 	for _, replica := range e.replicas {
-		usedBytes += replica.sizeBytes
+		usedBytes += replica.GetSizeBytes()
+	}
+	for _, orphan := range e.orphans {
+		usedBytes += orphan.StoredBytes
 	}
 	return usedBytes
 }

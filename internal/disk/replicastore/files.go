@@ -1,20 +1,27 @@
 package replicastore
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-
-	"evac/internal/base/durable"
+	"regexp"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/durable"
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 )
 
 const (
 	manifestName      = "manifest"
 	replicaNamePrefix = "replica-"
+	indexNamePrefix   = "index-"
 )
+
+var replicaNamePattern = regexp.MustCompile(`^(?:` + replicaNamePrefix + `([0-9a-f]{16})(?:\.[1-7])?|` + indexNamePrefix + `([0-9a-f]{16})-([0-9a-f]{16}))$`)
+
+// fileID distinguishes the files of a replica from those of any other, also of the same disk.
+type fileID uint64
 
 // directory is the location of an Engine's files.
 type directory struct {
@@ -22,35 +29,63 @@ type directory struct {
 	path string
 }
 
-func getReplicaName(fileID uint64) string  { return fmt.Sprintf("%s%016x", replicaNamePrefix, fileID) }
+func getReplicaName(id fileID) string      { return fmt.Sprintf("%s%016x", replicaNamePrefix, id) }
 func getJournalName(segment uint64) string { return fmt.Sprintf("journal-%d", segment%2) }
+
+func getDataName(id fileID, file int) string {
+	if file == 0 {
+		return getReplicaName(id)
+	}
+	return fmt.Sprintf("%s.%d", getReplicaName(id), file)
+}
+
+func getIndexName(id fileID, disk ids.VMID) string {
+	return fmt.Sprintf("%s%016x-%016x", indexNamePrefix, id, uint64(disk))
+}
+
+// parseReplicaName recognizes the files of replicas. Only the name of an index file has the disk.
+func parseReplicaName(name string) (id fileID, disk ids.VMID, ok bool) {
+	match := replicaNamePattern.FindStringSubmatch(name)
+	if match == nil {
+		return 0, 0, false
+	}
+	// The pattern admits only valid numbers, and an empty one is parsed as 0.
+	parsedID, _ := strconv.ParseUint(match[1]+match[2], 16, 64)
+	parsedDisk, _ := strconv.ParseUint(match[3], 16, 64)
+	return fileID(parsedID), ids.VMID(parsedDisk), true
+}
 
 func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
 func (d directory) readFile(name string) ([]byte, error) {
-	file, err := d.fs.Open(d.getPath(name))
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
+	return durable.ReadFile(d.fs, d.getPath(name))
 }
 
-func (d directory) removeFile(name string) error {
-	if err := d.fs.Remove(d.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func (d directory) syncEntries() error { return durable.SyncDirectory(d.fs, d.path) }
 
-func (d directory) openFile(name string) (vfs.File, error) {
-	return durable.OpenFile(d.fs, d.getPath(name))
-}
-
-// replaceFile atomically replaces a file. Entries created earlier become durable first.
+// replaceFile atomically replaces a file. Entries created or removed earlier become durable first.
 func (d directory) replaceFile(name string, data []byte) error {
-	if err := durable.SyncDirectory(d.fs, d.path); err != nil {
+	if err := d.syncEntries(); err != nil {
 		return err
 	}
 	return durable.ReplaceFile(d.fs, d.getPath(name), data)
+}
+
+// removeReplicaFiles removes the index file last, because its name identifies the disk of the others.
+func (d directory) removeReplicaFiles(permit removal.Permit, id fileID, disk ids.VMID) error {
+	for file := range maxDataFileCount {
+		if err := permit.RemoveFile(d.fs, d.getPath(getDataName(id, file))); err != nil {
+			return err
+		}
+	}
+	return permit.RemoveFile(d.fs, d.getPath(getIndexName(id, disk)))
+}
+
+// resumeDeletion removes what is left of a replica whose deletion is in the journal.
+func (d directory) resumeDeletion(id fileID, disk ids.VMID) error {
+	permit, err := removal.Gate{}.Authorize(removal.NewDiskSubject(disk, 0), removal.JournaledDeletion{Disk: disk})
+	if err != nil {
+		return err
+	}
+	return d.removeReplicaFiles(permit, id, disk)
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -19,46 +17,49 @@ const (
 	// paddingDivisor is the ratio of a segment to the zeros that follow a write which extends it.
 	paddingDivisor = 128
 	// bulkShareDivisor is the ratio of a segment to the part that rebuilds may fill while the
-	// checkpoint of the previous segment runs. A full segment blocks all writes until that checkpoint
+	// table commit of the previous segment runs. A full segment blocks all writes until that table commit
 	// ends, so the rest is kept for the guests' writes.
 	bulkShareDivisor = 4
-	// bulkTimeout is the wait for a checkpoint after which a rebuild reports ErrStorageFailed.
+	// bulkTimeout is the wait for a table commit after which a rebuild reports ErrStorageFailed.
 	bulkTimeout = 20 * time.Second
 )
 
 // journalEntry is a record that waits for its sync.
 type journalEntry struct {
-	payload []byte
-	// complete runs exactly once, with nil if the record is durable.
-	complete func(error)
+	fileID       fileID
+	header, body []byte
+	// complete runs exactly once, in the order of the entries, with nil if the record is durable. It
+	// must not block, and calls applied.Done when the record has taken effect.
+	complete func(err error, applied *sync.WaitGroup)
 }
 
 // journal performs group commit from one replay until the first I/O error or until it is stopped.
 type journal struct {
-	files        [2]vfs.File
-	salt         uint64
+	files        [2]*storageFile
 	segmentBytes int64
 	syncs        *syncTimer
-	// writeCheckpoint makes the segments before its argument unnecessary.
-	writeCheckpoint func(segment uint64) error
-	wake            chan struct{}
+	// commitTables makes the frames before its argument unnecessary.
+	commitTables func(start journalPosition) error
+	wake         chan struct{}
 
 	mu    sync.Mutex
 	queue []journalEntry
 	err   error
-	// bulkResumed is checkpointEnded once the segment's bulk share is used, and nil before that.
+	// bulkResumed is commitEnded once the segment's bulk share is used, and nil before that.
 	bulkResumed chan struct{}
+	// isCommitRequested ends the segment as soon as the previous table commit has ended.
+	isCommitRequested bool
 
 	// Only run uses the remaining fields.
-	segment uint64
-	offset  int64
-	buffer  []byte
+	position journalPosition
+	offset   int64
+	buffer   []byte
 	// lengths holds the end offset of what this journal has written to each file.
 	lengths [2]int64
-	// completions counts the running complete functions of the current segment.
+	// completions counts the records of the current segment that have not taken effect.
 	completions *sync.WaitGroup
-	// checkpointEnded is closed when the latest checkpoint has ended.
-	checkpointEnded chan struct{}
+	// commitEnded is closed when the latest table commit has ended.
+	commitEnded chan struct{}
 }
 
 // enqueue submits entry, unless it returns an error.
@@ -85,7 +86,7 @@ func (j *journal) waitForBulkShare(ctx context.Context) error {
 	case <-resumed:
 		return nil
 	case <-time.After(bulkTimeout):
-		return fmt.Errorf("checkpoint has not ended after %v: %w", bulkTimeout, ErrStorageFailed)
+		return fmt.Errorf("table commit has not ended after %v: %w", bulkTimeout, ErrStorageFailed)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -110,12 +111,20 @@ func (j *journal) getError() error {
 	return j.err
 }
 
+// requestCommit starts a table commit before the segment is full.
+func (j *journal) requestCommit() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.isCommitRequested = true
+	workqueue.Notify(j.wake)
+}
+
 // run commits entries until the journal stops. All entries have completed when it returns.
 func (j *journal) run() error {
 	for {
 		<-j.wake
 		j.mu.Lock()
-		entries, err := j.queue, j.err
+		entries, err, isCommitRequested := j.queue, j.err, j.isCommitRequested
 		j.queue = nil
 		j.mu.Unlock()
 
@@ -126,15 +135,37 @@ func (j *journal) run() error {
 				err = j.getError()
 			}
 		}
+		j.completions.Add(len(entries))
 		for _, entry := range entries {
-			j.completions.Go(func() { entry.complete(err) })
+			entry.complete(err, j.completions)
 		}
 		if isStopped {
 			j.completions.Wait()
-			<-j.checkpointEnded
-			return errors.Join(err, j.files[0].Close(), j.files[1].Close())
+			<-j.commitEnded
+			return errors.Join(err, j.closeFiles())
+		}
+		if isCommitRequested && isClosed(j.commitEnded) {
+			j.stop(j.startNextSegment())
 		}
 	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+func (j *journal) closeFiles() (err error) {
+	for _, file := range j.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
 }
 
 func (j *journal) writeEntries(entries []journalEntry) error {
@@ -145,53 +176,58 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 	}
 	frameBytes := 0
 	for _, entry := range entries {
-		frameBytes += frameHeaderSize + len(entry.payload)
+		frameBytes += frameHeaderSize + len(entry.header) + len(entry.body)
 	}
-	buffer := slices.Grow(j.buffer[:0], frameBytes)
+	buffer, segment, syncedCount := slices.Grow(j.buffer[:0], frameBytes), j.position.Segment, j.position.FrameCount
 	for _, entry := range entries {
-		buffer = appendFrame(buffer, entry.payload, j.salt+j.segment)
+		header := frame{fileID: entry.fileID, number: j.position.FrameCount, syncedCount: syncedCount, payload: entry.header}
+		buffer = appendFrame(buffer, j.position.Salt+segment, header, entry.body)
+		j.position.FrameCount++
 	}
 	end := j.offset + int64(len(buffer))
-	if length := &j.lengths[j.segment%2]; end > *length {
+	if length := &j.lengths[segment%2]; end > *length {
 		// A sync that extends the file also commits file system metadata, which is several times
 		// slower. The padding spares the following syncs that cost.
 		buffer = append(buffer, make([]byte, j.segmentBytes/paddingDivisor)...)
 		*length = j.offset + int64(len(buffer))
 	}
+	// A write that ends inside an uncached page would wait for a read of that page.
+	buffer = append(buffer, make([]byte, -(j.offset+int64(len(buffer)))&(BlockSize-1))...)
 	if cap(buffer) <= maxRetainedBufferSize {
 		j.buffer = buffer
 	}
-	file := j.files[j.segment%2]
-	if _, err := file.WriteAt(buffer, j.offset); err != nil {
-		return fmt.Errorf("write journal segment %d at offset %d: %w", j.segment, j.offset, err)
+	file := j.files[segment%2]
+	if err := file.writeRange(buffer, j.offset); err != nil {
+		return err
 	}
 	j.offset = end
 	j.mu.Lock()
 	if j.bulkResumed = nil; end >= j.segmentBytes/bulkShareDivisor {
-		j.bulkResumed = j.checkpointEnded
+		j.bulkResumed = j.commitEnded
 	}
 	j.mu.Unlock()
-	if err := file.SyncData(); err != nil {
-		return fmt.Errorf("sync journal segment %d: %w", j.segment, err)
-	}
-	return nil
+	return file.syncWrites()
 }
 
-// startNextSegment reuses the other file once the checkpoint that released it has succeeded.
+// startNextSegment reuses the other file once the table commit that released it has succeeded.
 func (j *journal) startNextSegment() error {
-	<-j.checkpointEnded
+	<-j.commitEnded
 	if err := j.getError(); err != nil {
 		return err
 	}
-	j.segment++
+	j.mu.Lock()
+	j.isCommitRequested = false
+	j.mu.Unlock()
+	j.position.Segment++
 	j.offset = 0
-	segment, completions, ended := j.segment, j.completions, make(chan struct{})
-	j.completions, j.checkpointEnded = new(sync.WaitGroup), ended
+	start, completions, ended := j.position, j.completions, make(chan struct{})
+	j.completions, j.commitEnded = new(sync.WaitGroup), ended
 	go func() {
+		defer workqueue.Notify(j.wake)
 		defer close(ended)
 		completions.Wait()
 		if j.getError() == nil {
-			j.stop(j.writeCheckpoint(segment))
+			j.stop(j.commitTables(start))
 		}
 	}()
 	return nil

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestRebuildDoesNotStallWritesDuringSlowCheckpoints(t *testing.T) {
+func TestRebuildDoesNotStallWritesDuringSlowTableCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const installCount = 100
 		delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -27,14 +27,17 @@ func TestRebuildDoesNotStallWritesDuringSlowCheckpoints(t *testing.T) {
 		requireNoError(t, err)
 		rebuilding, err := engine.CreateReplica(t.Context(), 2, testSizeBytes, State{Rebuilding: true})
 		requireNoError(t, err)
-		requireNoError(t, rebuilding.WriteBatch(t.Context(), testVersion, makeBatch(10, 0), false))
-		status, _ := rebuilding.GetStatus()
+		writeBatches(t, rebuilding, makeBatch(10, 0))
+		inventory, err := rebuilding.InspectExtent(0, makeStamp(0))
+		requireNoError(t, err)
+		staged, err := rebuilding.StageExtent(inventory, makeBatch(4, 1, 2, 3, 4).Blocks, makeStamp(10), AcceptNoLoss)
+		requireNoError(t, err)
 
 		var rebuild sync.WaitGroup
 		defer rebuild.Wait()
 		rebuild.Go(func() {
 			for range installCount {
-				if err := rebuilding.InstallBlocks(t.Context(), status.Generation, makeBatch(4, 1, 2, 3, 4).Blocks); err != nil {
+				if err := rebuilding.CommitExtents(t.Context(), []StagedExtent{staged}); err != nil {
 					t.Errorf("rebuild failed: %v", err)
 					return
 				}

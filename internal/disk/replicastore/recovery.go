@@ -6,198 +6,202 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
 )
 
-// recoverState replays the journal, writes a checkpoint and installs new replicas and a journal.
-func (e *Engine) recoverState() (err error) {
-	replicas := make(map[uint64]*Replica)
-	next := &journal{
-		salt:            ids.New[uint64](),
-		segmentBytes:    e.config.SegmentBytes,
-		syncs:           &e.syncs,
-		wake:            make(chan struct{}, 1),
-		completions:     new(sync.WaitGroup),
-		checkpointEnded: make(chan struct{}),
-	}
-	close(next.checkpointEnded)
-	next.writeCheckpoint = func(segment uint64) error { return e.writeCheckpoint(e.ListReplicas(), next.salt, segment) }
-	defer func() {
-		if err == nil {
-			return
-		}
-		for _, replica := range replicas {
-			replica.closeFile(err)
-		}
-		for _, file := range next.files {
-			if file != nil {
-				err = errors.Join(err, file.Close())
-			}
-		}
-	}()
+// recovery builds the replicas and the journal that succeed a start or an I/O error. Content that
+// fails validation becomes damaged blocks or an Orphan. An I/O error fails the recovery.
+type recovery struct {
+	*Engine
+	next     *journal
+	replicas map[fileID]*Replica
+}
 
-	stored, err := e.readManifest()
+// recoverState replays the journal, commits the tables and installs new replicas and a journal.
+func (e *Engine) recoverState() error {
+	next := &journal{
+		position: journalPosition{Salt: ids.New[uint64]()}, segmentBytes: e.config.SegmentBytes, syncs: &e.syncs,
+		wake: make(chan struct{}, 1), completions: new(sync.WaitGroup), commitEnded: make(chan struct{}),
+		commitTables: func(start journalPosition) error { return e.commitTables(e.ListReplicas(), manifest{Start: start}) },
+	}
+	close(next.commitEnded)
+	r := &recovery{Engine: e, next: next, replicas: make(map[fileID]*Replica)}
+	var orphans []Orphan
+	err := r.recoverReplicas()
+	if err == nil {
+		orphans, err = e.directory.findOrphans(r.replicas)
+	}
 	if err != nil {
-		return err
-	}
-	for index := range next.files {
-		if next.files[index], err = e.directory.openFile(getJournalName(uint64(index))); err != nil {
-			return err
+		for _, replica := range r.replicas {
+			replica.closeFiles(err)
 		}
-		// A killed process leaves unsynced records, which must be durable before they are applied.
-		if err := next.files[index].SyncData(); err != nil {
-			return err
-		}
+		return errors.Join(err, next.closeFiles())
 	}
-	for _, description := range stored.Replicas {
-		if err := e.loadReplica(replicas, next, description); err != nil {
-			return err
-		}
-	}
-	for _, segment := range []uint64{stored.Segment, stored.Segment + 1} {
-		length, err := e.replaySegment(replicas, next, segment, stored.Salt)
-		if err != nil {
-			return fmt.Errorf("replay journal segment %d: %w", segment, err)
-		}
-		// Only a full segment has a successor. After a damaged frame, later records would give a
-		// replica a progress that its blocks do not have; without them it is merely behind its peers.
-		if length < stored.SegmentBytes {
-			break
-		}
-	}
-	if err := e.writeCheckpoint(slices.Collect(maps.Values(replicas)), next.salt, next.segment); err != nil {
-		return err
-	}
-	if err := e.removeUnreferencedFiles(replicas); err != nil {
-		return err
+	for _, orphan := range orphans {
+		e.config.Logger.Error("keeping replica files that the manifest does not name", "disk", orphan.Disk, "files", orphan.Names, "bytes", orphan.StoredBytes)
 	}
 
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.journal = next
-	e.replicas = make(map[ids.VMID]*Replica, len(replicas))
-	for _, replica := range replicas {
-		e.replicas[replica.disk] = replica
+	e.journal, e.orphans = next, orphans
+	e.replicas = make(map[ids.VMID]*Replica, len(r.replicas))
+	for _, replica := range r.replicas {
+		replica.submitted.State, replica.submittedNumber = replica.state, replica.recordNumber
+		e.replicas[replica.GetDisk()] = replica
+		if e.config.OnDamage != nil && replica.health.damagedCount.Load() > 0 {
+			e.config.OnDamage() // An earlier call came before the replica could be looked up.
+		}
 	}
 	return nil
 }
 
-// readManifest fails if replica files exist without a valid manifest. They cannot be used, but may be
-// the last copies, so only the operator removes them.
-func (e *Engine) readManifest() (stored manifest, err error) {
-	data, err := e.directory.readFile(manifestName)
+func (r *recovery) recoverReplicas() error {
+	// The manifest of a killed process may not be durable yet, and the next commit overwrites what its predecessor names.
+	if err := r.directory.syncEntries(); err != nil {
+		return err
+	}
+	version, encoded, err := r.readManifest()
+	if err != nil {
+		return err
+	}
+	for index := range r.next.files {
+		if r.next.files[index], err = r.directory.openStorageFile(getJournalName(uint64(index))); err != nil {
+			return err
+		}
+	}
+	stored := manifest{HasPlaintextJournal: version == 1}
+	switch version {
+	case 1:
+		err = r.migrateVersion1(encoded)
+	case formatVersion:
+		if stored, err = wire.Decode[manifest](encoded); err == nil {
+			err = r.loadReplicas(stored)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	replicas := slices.Collect(maps.Values(r.replicas))
+	if stored.HasPlaintextJournal {
+		if err := r.commitTables(replicas, manifest{Start: r.next.position, HasPlaintextJournal: true}); err != nil {
+			return err
+		}
+		if err := r.eraseVersion1Journal(); err != nil {
+			return err
+		}
+	}
+	return r.commitTables(replicas, manifest{Start: r.next.position})
+}
+
+// readManifest returns version 0 for a new directory. It fails if replica files exist without a valid manifest.
+func (r *recovery) readManifest() (version uint32, encoded []byte, err error) {
+	data, err := r.directory.readFile(manifestName)
 	switch {
 	case err == nil:
-		stored, err = decodeManifest(data)
+		version, encoded, err = unpackManifest(data)
 	case errors.Is(err, fs.ErrNotExist):
 		// The first manifest is durable before the first replica is created.
-		names, listErr := e.directory.fs.List(e.directory.path)
-		if listErr != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, replicaNamePrefix) }) {
-			return stored, listErr
+		if orphans, listErr := r.directory.findOrphans(nil); len(orphans) == 0 {
+			return 0, nil, listErr
 		}
 	default:
-		return stored, err
+		return 0, nil, err
 	}
 	if err != nil {
-		return stored, fmt.Errorf("%w; if the disks have copies on other hosts, remove this directory and restart", err)
+		err = fmt.Errorf("%w; the files are unchanged and may be the last copies of their disks, so keep them (see docs/runbook.md)", err)
 	}
-	return stored, nil
+	return version, encoded, err
 }
 
-// loadReplica opens a replica of the manifest, unless its file is missing or truncated.
-func (e *Engine) loadReplica(replicas map[uint64]*Replica, journal *journal, description manifestReplica) error {
-	name := getReplicaName(description.FileID)
-	info, err := e.directory.fs.Stat(e.directory.getPath(name))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil // The replica was deleted after the checkpoint.
-	case err != nil:
-		return err
-	case info.Size() < description.Length:
-		e.config.Logger.Error("discarding truncated replica file", "disk", description.Disk,
-			"length", info.Size(), "expected_length", description.Length)
-		return nil
-	}
-	file, err := e.directory.openFile(name)
+func (r *recovery) loadReplicas(stored manifest) error {
+	log, err := r.readJournal(stored.Start)
 	if err != nil {
 		return err
 	}
-	replica := e.newReplica(journal, description.FileID, description.Disk, description.SizeBytes)
-	replica.blocks = blockFile{file: file, allocated: description.Allocated, length: description.Length}
-	replica.status.State, replica.tail = description.State, description.Tail
-	replicas[description.FileID] = replica
-	return nil
-}
-
-// replaySegment returns the length of the valid frames.
-func (e *Engine) replaySegment(replicas map[uint64]*Replica, journal *journal, segment, salt uint64) (length int64, err error) {
-	data, err := e.directory.readFile(getJournalName(segment))
-	if err != nil {
-		return 0, err
-	}
-	for _, payload := range splitFrames(data, salt+segment) {
-		length += int64(frameHeaderSize + len(payload))
-		change, err := wire.Decode[mutation](payload)
+	for _, description := range stored.Replicas {
+		if log.deleted[description.Identity.FileID] != nil {
+			continue
+		}
+		replica, err := r.openReplica(description.Identity, description.State)
+		if err == nil {
+			err = replica.loadTable(description)
+		}
 		if err != nil {
-			return 0, err
-		}
-		replica := replicas[change.FileID]
-		if replica == nil {
-			if change.Kind != mutationCreate {
-				continue // A later record deletes the replica.
-			}
-			replica = e.newReplica(journal, change.FileID, change.Disk, change.SizeBytes)
-			replicas[change.FileID] = replica
-		}
-		if err := validateBlocks(change.Blocks, replica.sizeBytes); err != nil {
-			return 0, err
-		}
-		if err := replica.applyMutation(change, nil); err != nil {
-			return 0, err
-		}
-		if change.Kind == mutationDelete {
-			delete(replicas, change.FileID)
+			return fmt.Errorf("load replica of disk %s: %w", description.Identity.Disk, err)
 		}
 	}
-	return length, nil
+	return r.replayJournal(log)
 }
 
-// writeCheckpoint requires that every record before segment has been applied to replicas.
-func (e *Engine) writeCheckpoint(replicas []*Replica, salt, segment uint64) error {
-	content := manifest{Salt: salt, Segment: segment, SegmentBytes: e.config.SegmentBytes}
-	for _, replica := range replicas {
-		description, exists, err := replica.syncFile()
+func (r *recovery) openReplica(identity replicaIdentity, state State) (*Replica, error) {
+	if err := identity.validateIdentity(); err != nil {
+		return nil, err
+	}
+	replica := r.newReplica(r.next, identity, state)
+	r.replicas[identity.FileID] = replica
+	return replica, replica.openFiles()
+}
+
+// loadTable makes all extents of a chunk damaged if it does not have the digest in the manifest.
+func (r *Replica) loadTable(description manifestReplica) error {
+	r.recordNumber = description.RecordNumber
+	lostRow, content := newUniformRow(entry{Stamp: r.state.Progress, State: stateDamaged}), new(page)
+	_ = r.files.index.Prefetch(0, (1+2*r.files.chunkCount)*BlockSize) // It only merges the reads.
+	for _, reference := range description.Chunks {
+		if !isRangeValid(reference.Index, 1, r.files.chunkCount) {
+			return fmt.Errorf("table chunk %d is not from 0 up to %d: %w", reference.Index, r.files.chunkCount, ErrInvalidArgument)
+		}
+		if err := r.files.index.readRange(content[:], getChunkOffset(reference)); err != nil {
+			return fmt.Errorf("read table chunk %d: %w", reference.Index, err)
+		}
+		isLost := computeDigest(content) != reference.Digest
+		for extent := reference.Index * chunkRowCount; extent < min((reference.Index+1)*chunkRowCount, r.GetExtentCount()); extent++ {
+			if isLost {
+				r.table.setRow(extent, lostRow)
+			} else {
+				r.table.setRow(extent, decodeRow(content, extent))
+			}
+		}
+		// A lost chunk keeps its reference until it changes, so it is valid again if the file is restored.
+		r.table.chunks[reference.Index].reference, r.table.chunks[reference.Index].isDirty = reference, false
+	}
+	return r.inspectTable(description.FileLengths)
+}
+
+// inspectTable reserves the used slots, and reports the extents that are damaged or reach beyond the
+// end of a file that is shorter than its element of expectedLengths.
+func (r *Replica) inspectTable(expectedLengths []int64) error {
+	lengths, isTruncated := make(map[*storageFile]int64), make(map[*storageFile]bool)
+	for number, file := range r.files.all {
+		length, err := file.getLength()
 		if err != nil {
-			return fmt.Errorf("sync replica of disk %s: %w", replica.disk, err)
+			return err
 		}
-		if exists {
-			content.Replicas = append(content.Replicas, description)
+		lengths[file], isTruncated[file] = length, number < len(expectedLengths) && length < expectedLengths[number]
+	}
+	hasUnknownSlots := false
+	for extent, value := range r.table.iterateRows(0, r.GetExtentCount()) {
+		isDamaged := value.State == stateDamaged
+		if value.Slot == noSlot {
+			hasUnknownSlots = hasUnknownSlots || isDamaged
+		} else {
+			r.slots.reserveSlot(value.Slot)
+			dataFile, slotOffset := r.files.locateSlot(value.Slot)
+			pageFile, pageOffset := r.files.locatePage(value)
+			isDamaged = isDamaged || isTruncated[dataFile] && slotOffset+slotBytes > lengths[dataFile] ||
+				isTruncated[pageFile] && pageOffset+BlockSize > lengths[pageFile]
+		}
+		if isDamaged {
+			r.reportDamage(extent)
 		}
 	}
-	if err := e.directory.replaceFile(manifestName, encodeManifest(content)); err != nil {
-		return fmt.Errorf("write manifest: %w", err)
-	}
-	return nil
-}
-
-func (e *Engine) removeUnreferencedFiles(replicas map[uint64]*Replica) error {
-	names, err := e.directory.fs.List(e.directory.path)
-	if err != nil {
-		return err
-	}
-	isReferenced := make(map[string]bool, len(replicas))
-	for fileID := range replicas {
-		isReferenced[getReplicaName(fileID)] = true
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, replicaNamePrefix) && !isReferenced[name] {
-			if err := e.directory.removeFile(name); err != nil {
-				return err
-			}
+	// The blocks of a lost chunk are somewhere in the files, and may be the last copy.
+	for number, file := range r.files.data {
+		for position := uint(0); hasUnknownSlots && int64(position)*slotBytes < lengths[file]; position++ {
+			r.slots.reserveSlot(newSlotID(number, position, len(r.files.data)))
 		}
 	}
 	return nil

@@ -14,8 +14,12 @@ const (
 	BlockSize = driver.BlockSize
 	// ExtentBlockCount is the number of blocks in the unit of allocation and digests.
 	ExtentBlockCount = 128
-	// MaxBlockCount bounds the blocks of one read or write.
-	MaxBlockCount = 1024
+	// ExtentBytes is the size of an extent.
+	ExtentBytes = ExtentBlockCount * BlockSize
+	// MaxBlockCount bounds the blocks of one read or batch.
+	MaxBlockCount = 3072
+	// MaxRangeCount bounds the ranges of one batch.
+	MaxRangeCount = 1 << 16
 	// MaxSizeBytes bounds the size of a disk.
 	MaxSizeBytes = 8 << 40
 	// WriterShift is the position of the attach count in Stamp.Sequence.
@@ -28,59 +32,102 @@ var (
 	ErrNotFound        = wire.NewError("blockstore.replica_not_found", "replica not found")
 	ErrStaleSetVersion = wire.NewError("blockstore.stale_set_version", "stale replica set version")
 	ErrDiverged        = wire.NewError("blockstore.diverged", "replica is not at the expected progress")
+	ErrOutOfOrder      = wire.NewError("blockstore.out_of_order", "preceding batch has not arrived")
 	ErrChanged         = wire.NewError("blockstore.generation_changed", "replica generation changed")
+	ErrIncomplete      = wire.NewError("blockstore.incomplete", "replica lacks a verified copy of some blocks")
 	ErrStorageFailed   = wire.NewError("blockstore.storage_failed", "local storage failed or stalled")
 	ErrInvalidArgument = wire.NewError("blockstore.invalid_argument", "invalid argument")
 )
 
 // Block is the value of one block.
 type Block struct {
-	_     struct{} `cbor:",toarray"`
 	Index int64
+	// Stamp is that of the last write or discard. For a block that is not intact, it is an upper bound.
 	Stamp diskrecord.Stamp
-	// Data has BlockSize bytes, or none if the block is unwritten or corrupt.
+	// Data has BlockSize bytes, or none if the block is zero or not intact.
 	Data []byte
-	// Corrupt reports a checksum failure. A block that is stored with Corrupt set fails its
-	// checksum until it is overwritten or repaired.
+	// Corrupt reports that the replica has lost the value.
 	Corrupt bool
+	// Unavailable reports that the value may exist but was not supplied: the read failed, or the
+	// block is absent. It is never stored as a loss.
+	Unavailable bool
 }
 
-// Batch is one link of a disk's chain of writes.
+// IsIntact reports whether b has its value.
+func (b Block) IsIntact() bool { return !b.Corrupt && !b.Unavailable }
+
+// BlockRange makes Count blocks from First on zero, or corrupt if Corrupt is set.
+type BlockRange struct {
+	First   int64            `cbor:"1,keyasint,omitempty"`
+	Count   int64            `cbor:"2,keyasint,omitempty"`
+	Stamp   diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
+	Corrupt bool             `cbor:"4,keyasint,omitempty"`
+}
+
+// Batch is one link of a disk's chain of writes, or several merged links.
 type Batch struct {
-	Stamp diskrecord.Stamp
-	// Previous is the stamp of the preceding batch, which every recorded replica has stored.
-	Previous diskrecord.Stamp
-	// Blocks are in ascending order of index, and each has the stamp of the batch.
-	Blocks []Block
+	// Stamp is zero for a probe, which writes nothing and checks the fence and the progress.
+	Stamp    diskrecord.Stamp `cbor:"1,keyasint,omitzero"`
+	Previous diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// Acknowledged is the last batch that every recorded replica is known to have stored.
+	Acknowledged diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
+	// IsPipelined reports that earlier batches are in flight, so that Previous may arrive later.
+	IsPipelined bool `cbor:"4,keyasint,omitempty"`
+	// IsMerged reports that the batch is the combined effect of all batches after Previous up to
+	// Stamp. A replica at any of them can append it. Blocks and ranges keep their own stamps.
+	IsMerged bool `cbor:"5,keyasint,omitempty"`
+	// Ranges take effect before Blocks.
+	Ranges []BlockRange `cbor:"6,keyasint,omitempty"`
+	// Blocks are in ascending order of index. They are encoded by AppendBlocks.
+	Blocks []Block `cbor:"-"`
+}
+
+// IsProbe reports whether b only checks the fence and the progress.
+func (b Batch) IsProbe() bool { return b.Stamp.IsZero() && !b.IsMerged }
+
+// Continues reports whether the merged batch b brings a replica at progress to b.Stamp.
+func (b Batch) Continues(progress diskrecord.Stamp) bool {
+	return progress == b.Previous || IsSameWriter(progress, b.Stamp) && b.Previous.IsBefore(progress) && !b.Stamp.IsBefore(progress)
 }
 
 // State is the durable state of a replica apart from its blocks.
 type State struct {
 	// Fence is the highest record version seen. Writes with a lower version are rejected.
-	Fence diskrecord.Version
-	// Progress and Previous are the stamps of the last batch and of its predecessor.
-	Progress, Previous diskrecord.Stamp
+	Fence diskrecord.Version `cbor:"1,keyasint,omitzero"`
+	// Progress is the stamp of the last batch.
+	Progress diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// Acknowledged is the highest Batch.Acknowledged seen. All batches after it have the writer of Progress.
+	Acknowledged diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
 	// Rebuilding permits gaps in the chain.
-	Rebuilding bool
-	// First and Base are the stamps of the first batch after the last gap and of its
-	// predecessor. They are zero if no block is missing.
-	First, Base diskrecord.Stamp
+	Rebuilding bool `cbor:"4,keyasint,omitempty"`
+	// Base is the batch at which the last gap ends, and First is a lower bound on the stamps of the
+	// batches that the replica has appended since. They are zero if no block is missing.
+	First diskrecord.Stamp `cbor:"5,keyasint,omitzero"`
+	Base  diskrecord.Stamp `cbor:"6,keyasint,omitzero"`
+}
+
+// HasAncestor reports whether stamp is known to be on the chain that ends at s.Progress.
+func (s State) HasAncestor(stamp diskrecord.Stamp) bool {
+	return stamp == s.Acknowledged || IsSameWriter(stamp, s.Progress) && !s.Progress.IsBefore(stamp)
 }
 
 // Status is a State together with the properties that last until the journal is next replayed.
 type Status struct {
-	State
+	State `cbor:"1,keyasint,omitzero"`
 	// Generation changes whenever the replica stops being a continuation of its earlier chain.
-	Generation uint64
+	Generation uint64 `cbor:"2,keyasint,omitempty"`
 	// Verified reports that the files are known not to have been rolled back.
-	Verified bool
+	Verified bool `cbor:"3,keyasint,omitempty"`
+	// DamagedExtentCount counts the extents that are known to have a corrupt or unreadable block.
+	DamagedExtentCount int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// ExtentDigest is a hash of the stamps in an allocated extent.
-type ExtentDigest struct {
-	_      struct{} `cbor:",toarray"`
-	Extent int64
-	Digest uint64
+// ValidateGeneration returns ErrChanged unless the replica has the given generation.
+func (s Status) ValidateGeneration(generation uint64) error {
+	if s.Generation != generation {
+		return fmt.Errorf("generation is %x, expected %x: %w", s.Generation, generation, ErrChanged)
+	}
+	return nil
 }
 
 // ValidateSize returns ErrInvalidArgument unless sizeBytes is a valid size of a disk.
@@ -92,22 +139,17 @@ func ValidateSize(sizeBytes int64) error {
 	return nil
 }
 
-// validateBlocks checks the count, order, range and data length of blocks.
-func validateBlocks(blocks []Block, sizeBytes int64) error {
+// validateBlocks checks the count, order and data length of blocks, and that each index is from first up to end.
+func validateBlocks(blocks []Block, first, end int64) error {
 	if len(blocks) > MaxBlockCount {
 		return fmt.Errorf("block count %d exceeds %d: %w", len(blocks), MaxBlockCount, ErrInvalidArgument)
 	}
-	previousIndex := int64(-1)
 	for _, block := range blocks {
-		expectedLength := BlockSize
-		if block.Corrupt || block.Stamp.IsZero() {
-			expectedLength = 0
+		if block.Index < first || block.Index >= end || len(block.Data) != 0 && (len(block.Data) != BlockSize || !block.IsIntact()) {
+			return fmt.Errorf("block %d with %d bytes is invalid, expected an index from %d up to %d: %w",
+				block.Index, len(block.Data), first, end, ErrInvalidArgument)
 		}
-		if block.Index <= previousIndex || block.Index >= sizeBytes/BlockSize || len(block.Data) != expectedLength {
-			return fmt.Errorf("block %d with %d bytes after block %d is invalid for a disk of %d bytes: %w",
-				block.Index, len(block.Data), previousIndex, sizeBytes, ErrInvalidArgument)
-		}
-		previousIndex = block.Index
+		first = block.Index + 1
 	}
 	return nil
 }
@@ -115,4 +157,17 @@ func validateBlocks(blocks []Block, sizeBytes int64) error {
 // IsSameWriter reports whether one device issued both stamps, which puts them on one chain.
 func IsSameWriter(a, b diskrecord.Stamp) bool {
 	return a.Epoch == b.Epoch && a.Sequence>>WriterShift == b.Sequence>>WriterShift
+}
+
+// GetLaterStamp returns the greater of two stamps.
+func GetLaterStamp(a, b diskrecord.Stamp) diskrecord.Stamp {
+	if a.IsBefore(b) {
+		return b
+	}
+	return a
+}
+
+// GetNextStamp returns the stamp that the writer of stamp issues after it.
+func GetNextStamp(stamp diskrecord.Stamp) diskrecord.Stamp {
+	return diskrecord.Stamp{Epoch: stamp.Epoch, Sequence: stamp.Sequence + 1}
 }

@@ -59,7 +59,7 @@ func requireReplicaContent(t *testing.T, store *Store, disk ids.VMID, expected [
 	replica, err := store.engine.GetReplica(disk)
 	requireNoError(t, err)
 	for extent := range replica.GetExtentCount() {
-		blocks, err := replica.ReadExtent(extent)
+		blocks, _, err := replica.ReadBlocks(extent*extentBytes/blockSize, extentBytes/blockSize)
 		requireNoError(t, err)
 		for _, block := range blocks {
 			if !bytes.Equal(block.Data, expected[block.Index*blockSize:][:blockSize]) {

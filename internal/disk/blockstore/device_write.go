@@ -1,0 +1,143 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+// pendingWrite is a discard, or a write that crosses no multiple of minWindowBlockCount.
+type pendingWrite struct {
+	first, count int64
+	// data is the caller's buffer, or nil for a discard.
+	data []byte
+	// canceled is the Done channel of the caller's context.
+	canceled <-chan struct{}
+	done     chan struct{}
+}
+
+// getWeight returns the number of blocks of the window that w takes.
+func (w pendingWrite) getWeight() int { return max(len(w.data)/blockSize, 1) }
+
+// WriteAt returns nil when data is durable on every replica. It does not retain data.
+func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if err := d.validateRange(offset, int64(len(data))); err != nil {
+		return err
+	}
+	var writes []pendingWrite
+	for first := offset / blockSize; len(data) > 0; {
+		count := min(int64(len(data)/blockSize), minWindowBlockCount-first%minWindowBlockCount)
+		writes = append(writes, pendingWrite{first: first, count: count, data: data[:count*blockSize]})
+		first, data = first+count, data[count*blockSize:]
+	}
+	return d.submitWrites(ctx, writes...)
+}
+
+// DiscardRange returns nil when the range is durably zero on every replica. Its cost does not depend
+// on the data in the range, and whole extents return their space.
+func (d *Device) DiscardRange(ctx context.Context, offset, length int64) error {
+	if err := d.validateRange(offset, length); err != nil {
+		return err
+	}
+	return d.submitWrites(ctx, pendingWrite{first: offset / blockSize, count: length / blockSize})
+}
+
+func (d *Device) submitWrites(ctx context.Context, writes ...pendingWrite) error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	for index := range writes {
+		writes[index].canceled, writes[index].done = ctx.Done(), make(chan struct{})
+	}
+	d.mu.Lock()
+	d.writes = append(d.writes, writes...)
+	d.mu.Unlock()
+	d.submitted.Notify()
+	for _, write := range writes {
+		if err := waitUntilClosed(ctx, d.ctx, write.done); err != nil {
+			// The data may be being copied. A later batch sees the ended context.
+			d.encodeMu.Lock()
+			defer d.encodeMu.Unlock()
+			return err
+		}
+	}
+	return nil
+}
+
+// batchLimits describes the room for the next batch.
+type batchLimits struct {
+	blockCount int
+	// fitsExtent reports that a batch can hold a whole extent once the window is free.
+	fitsExtent bool
+	// isBusy reports that a batch is in flight, so that writes which are left in the queue get another turn.
+	isBusy bool
+}
+
+// countBatchWrites returns how many of the queued writes form the next batch. Replicas write a whole
+// extent once instead of twice, so the start of an extent waits for its rest where that delays nothing.
+func countBatchWrites(queue []pendingWrite, limits batchLimits) (count int, isFull bool) {
+	// The writes from runStart on cover the first runLength blocks of an extent.
+	runStart, runLength := 0, int64(0)
+	for room := limits.blockCount; count < len(queue) && queue[count].getWeight() <= room; count++ {
+		write := queue[count]
+		room -= write.getWeight()
+		switch {
+		case write.data != nil && write.first%replicastore.ExtentBlockCount == 0:
+			runStart, runLength = count, write.count
+		case write.data != nil && runLength > 0 && write.first == queue[runStart].first+runLength:
+			runLength = (runLength + write.count) % replicastore.ExtentBlockCount
+		default:
+			runLength = 0
+		}
+	}
+	isFull = count < len(queue)
+	if limits.fitsExtent && runLength >= minWindowBlockCount && (limits.isBusy || isFull && runStart > 0) {
+		count = runStart
+	}
+	return count, isFull
+}
+
+// takeRequests dequeues the writes of the next batch, and the pending round. The caller holds d.encodeMu.
+func (d *Device) takeRequests(limits batchLimits) (writes []pendingWrite, round chan struct{}, isFull bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for count := 1; count > 0 && len(writes) == 0 && d.ctx.Err() == nil; {
+		count, isFull = countBatchWrites(d.writes, limits)
+		for _, write := range d.writes[:count] {
+			select {
+			case <-write.canceled:
+			default:
+				writes = append(writes, write)
+			}
+		}
+		clear(d.writes[:count])
+		d.writes = d.writes[count:]
+	}
+	round, d.nextRound = d.nextRound, nil
+	return writes, round, isFull
+}
+
+// buildBatch returns the successor of previous, or a probe if there are no writes. The writes are
+// concurrent, so any order is valid: the last write of a block prevails, also over discards.
+func buildBatch(writes []pendingWrite, previous diskrecord.Stamp) (batch replicastore.Batch) {
+	if len(writes) == 0 {
+		return batch
+	}
+	batch.Stamp, batch.Previous = replicastore.GetNextStamp(previous), previous
+	for _, write := range slices.Backward(writes) {
+		if write.data == nil {
+			batch.Ranges = append(batch.Ranges, replicastore.BlockRange{First: write.first, Count: write.count, Stamp: batch.Stamp})
+		}
+		index := write.first
+		for data := range slices.Chunk(write.data, blockSize) {
+			batch.Blocks = append(batch.Blocks, replicastore.Block{Index: index, Stamp: batch.Stamp, Data: data})
+			index++
+		}
+	}
+	slices.SortStableFunc(batch.Blocks, func(a, b replicastore.Block) int { return cmp.Compare(a.Index, b.Index) })
+	batch.Blocks = slices.CompactFunc(batch.Blocks, func(a, b replicastore.Block) bool { return a.Index == b.Index })
+	return batch
+}

@@ -1,0 +1,155 @@
+package replicastore
+
+import "iter"
+
+// applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
+func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
+	r.state, r.recordNumber = c.State, c.Number
+	for _, change := range c.Ranges {
+		if err := r.applyRangeLocked(change); err != nil {
+			return nil, err
+		}
+	}
+	for _, change := range c.Rows {
+		if c.IsConditional && r.table.getRow(change.Extent).Digest != change.ExpectedDigest {
+			skippedRows = append(skippedRows, change)
+		} else {
+			r.replaceRowLocked(change.Extent, change.Row)
+		}
+	}
+	r.files.applyKeystream(c.data, c.Nonce)
+	data := c.data
+	for changes := range splitByExtent(c.Blocks, func(change blockChange) int64 { return change.Index }) {
+		err := r.modifyPageLocked(changes[0].Index/ExtentBlockCount, func(content *page, slot slotID) (err error) {
+			data, err = r.applyBlocksLocked(content, slot, changes, data, c.IsConditional)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return skippedRows, nil
+}
+
+// splitByExtent yields the maximal subslices of items whose blocks are in one extent.
+func splitByExtent[Item any](items []Item, getIndex func(Item) int64) iter.Seq[[]Item] {
+	return func(yield func([]Item) bool) {
+		for start, end := 0, 1; start < len(items); end++ {
+			if end == len(items) || getIndex(items[end])/ExtentBlockCount != getIndex(items[start])/ExtentBlockCount {
+				if !yield(items[start:end]) {
+					return
+				}
+				start = end
+			}
+		}
+	}
+}
+
+func (r *Replica) applyRangeLocked(change rangeChange) error {
+	uniform := newUniformRow(change.Entry)
+	for first, end := change.First, change.First+change.Count; first < end; {
+		extent := first / ExtentBlockCount
+		count := min(end, (extent+1)*ExtentBlockCount) - first
+		if count == ExtentBlockCount {
+			r.replaceRowLocked(extent, uniform)
+		} else if err := r.modifyPageLocked(extent, func(content *page, _ slotID) error {
+			for index := first; index < first+count; index++ {
+				content.setEntry(index, change.Entry)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		first += count
+	}
+	return nil
+}
+
+func (r *Replica) replaceRowLocked(extent int64, value row) {
+	if previous := (retiredSlot{r.table.getRow(extent).Slot, value.Slot == noSlot}); previous.slot != noSlot && !r.pin.retainSlot(extent, previous) {
+		r.retiredSlots = append(r.retiredSlots, previous)
+	}
+	delete(r.pages, extent)
+	r.table.setRow(extent, value)
+	if value.State == stateDamaged {
+		r.reportDamage(extent)
+	} else {
+		r.health.markIntact(extent)
+	}
+}
+
+// modifyPageLocked gives the extent a slot, calls modify and updates the row. The entries of a page
+// that fails its digest become damaged first, so no unverified entry ever gets a valid digest.
+func (r *Replica) modifyPageLocked(extent int64, modify func(content *page, slot slotID) error) error {
+	value, cached := r.table.getRow(extent), r.pages[extent]
+	if cached == nil {
+		view := r.getViewLocked(extent)
+		if _, err := r.loadPage(&view); err != nil {
+			return err
+		}
+		cached = &cachedPage{content: view.page}
+		r.pages[extent] = cached
+	}
+	r.pin.savePage(extent, value.Slot, cached.content)
+	if !cached.isDirty {
+		cached.content, cached.isDirty = cached.content.clonePage(), true
+	}
+	if value.Slot == noSlot {
+		// The table commit writes the page to the position that the row does not name.
+		value.Slot, value.IsAlternate = r.slots.allocateSlot(extent), true
+	}
+	err := modify(cached.content, value.Slot)
+	value = cached.content.summarizePage(value)
+	if r.table.setRow(extent, value); value.State == stateDamaged {
+		r.reportDamage(extent)
+	}
+	return err
+}
+
+// applyBlocksLocked writes changes of one extent in place, with one write per contiguous run. It
+// returns the data that belongs to later changes.
+func (r *Replica) applyBlocksLocked(content *page, slot slotID, changes []blockChange, data []byte, isConditional bool) ([]byte, error) {
+	file, slotOffset := r.files.locateSlot(slot)
+	var (
+		run       []byte
+		runOffset int64
+		isNew     bool
+	)
+	writeRun := func() error {
+		if len(run) == 0 {
+			return nil
+		}
+		// A long run is usually continued, so the file system allocates it best.
+		if isNew && len(run) < minDirectBlockCount*BlockSize {
+			file.allocateRange(runOffset, len(run))
+		}
+		defer func() { run, isNew = nil, false }()
+		return file.writeRange(run, runOffset)
+	}
+	for _, change := range changes {
+		previous, offset := content.getEntry(change.Index), slotOffset+getOffsetInSlot(change.Index)
+		isApplied := !isConditional || previous.Stamp == change.ExpectedStamp
+		if isApplied {
+			content.setEntry(change.Index, change.Entry)
+		}
+		if !change.Entry.hasData() {
+			continue
+		}
+		// The checksum fails if the journal key was lost. The block in place may still be right.
+		isWritten := isApplied && computeChecksum(change.Index, change.Entry.Stamp, data[:BlockSize]) == change.Entry.Checksum
+		if !isWritten || offset != runOffset+int64(len(run)) {
+			if err := writeRun(); err != nil {
+				return nil, err
+			}
+		}
+		if isWritten {
+			r.pin.saveBlock(change.Index, slot)
+			if run == nil {
+				run, runOffset = data[:0], offset
+			}
+			run, isNew = run[:len(run)+BlockSize], isNew || !previous.hasData()
+		}
+		data = data[BlockSize:]
+	}
+	return data, writeRun()
+}

@@ -1,0 +1,207 @@
+package replicastore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"evac/internal/base/removal"
+)
+
+var errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrStorageFailed)
+
+// change is a record on its way through the journal. Several changes of a replica can be in flight.
+// Each is validated against the status after its predecessors, and they are applied in order.
+type change struct {
+	record     record
+	generation uint64
+	// timeout is the time after which the caller stops waiting.
+	timeout time.Duration
+	// permit is that of a deletion.
+	permit removal.Permit
+	// isEnqueued is set once the record owns the slots that it names.
+	isEnqueued bool
+	applied    *sync.WaitGroup
+
+	// done is closed when the remaining fields are final.
+	done chan struct{}
+	err  error
+	// skippedRows are those whose condition did not hold. Their slots still belong to the caller.
+	skippedRows []rowChange
+}
+
+func newChange(content record) *change {
+	return &change{record: content, timeout: stallTimeout, done: make(chan struct{})}
+}
+
+// prepareFunc may modify status, and reports whether the change needs its record. After
+// ErrOutOfOrder it is called again with the next status.
+type prepareFunc func(status *Status) (needsRecord bool, err error)
+
+// commitChange returns when c, if it needs a record, and all earlier changes have been applied. The
+// change may still take effect after its timeout or the end of ctx.
+func (r *Replica) commitChange(ctx context.Context, c *change, prepare prepareFunc) error {
+	timer := time.NewTimer(c.timeout)
+	defer timer.Stop()
+	for {
+		last, nextSubmission, err := r.submitChange(c, prepare)
+		switch {
+		case err == nil:
+			return last.waitUntilApplied(ctx, timer.C)
+		case nextSubmission == nil:
+			return err
+		}
+		select {
+		case <-nextSubmission:
+		case <-timer.C:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// changeState is commitChange for a change without blocks.
+func (r *Replica) changeState(ctx context.Context, prepare prepareFunc) error {
+	return r.commitChange(ctx, newChange(record{}), prepare)
+}
+
+func (r *Replica) submitChange(c *change, prepare prepareFunc) (last *change, nextSubmission <-chan struct{}, err error) {
+	r.submitMu.Lock()
+	defer r.submitMu.Unlock()
+	if err := r.validateOpenLocked(); err != nil {
+		return nil, nil, err
+	}
+	status := r.submitted
+	needsRecord, err := prepare(&status)
+	switch {
+	case errors.Is(err, ErrOutOfOrder):
+		if r.nextSubmission == nil {
+			r.nextSubmission = make(chan struct{})
+		}
+		return nil, r.nextSubmission, err
+	case err == nil && needsRecord:
+		err = r.enqueueChangeLocked(c, status)
+	}
+	return r.lastChange, nil, err
+}
+
+// validateOpenLocked requires r.submitMu.
+func (r *Replica) validateOpenLocked() error {
+	if r.lastChange != nil && r.lastChange.record.Deleted != nil {
+		return fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotFound)
+	}
+	return r.getError()
+}
+
+// enqueueChangeLocked requires r.submitMu. status is the result of c.
+func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
+	c.record.Number, c.record.State, c.generation = r.submittedNumber+1, status.State, status.Generation
+	err := r.journal.enqueue(journalEntry{
+		fileID: r.identity.FileID, header: AppendHeader(nil, &c.record), body: c.record.data,
+		complete: func(err error, applied *sync.WaitGroup) {
+			c.err, c.applied = err, applied
+			r.queueMu.Lock()
+			defer r.queueMu.Unlock()
+			if r.durableChanges = append(r.durableChanges, c); len(r.durableChanges) == 1 {
+				go r.applyChanges(c)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	c.isEnqueued, r.submitted, r.submittedNumber, r.lastChange = true, status, r.submittedNumber+1, c
+	if r.nextSubmission != nil {
+		close(r.nextSubmission)
+		r.nextSubmission = nil
+	}
+	return nil
+}
+
+// waitUntilApplied accepts a nil change.
+func (c *change) waitUntilApplied(ctx context.Context, expired <-chan time.Time) error {
+	if c == nil {
+		return nil
+	}
+	select {
+	case <-c.done:
+		return c.err
+	case <-expired:
+		return errStalled
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// waitUntilCreated returns nil when r.files is set.
+func (r *Replica) waitUntilCreated(ctx context.Context) error {
+	switch {
+	case r.creation == nil:
+		return nil
+	case isClosed(r.creation.done):
+		return r.creation.err
+	}
+	return r.creation.waitUntilApplied(ctx, time.After(stallTimeout))
+}
+
+// applyChanges runs until r.durableChanges, whose first element is c, is empty.
+func (r *Replica) applyChanges(c *change) {
+	for c != nil {
+		if c.err = cmp.Or(c.err, r.getError()); c.err == nil {
+			c.err = r.describeStorageFailure(r.applyChange(c))
+		}
+		if c.err != nil {
+			r.journal.stop(c.err)
+			r.setError(c.err)
+		}
+		c.record.data, c.record.Blocks = nil, nil // r.lastChange may keep c for long.
+		close(c.done)
+		c.applied.Done()
+
+		r.queueMu.Lock()
+		r.durableChanges[0], r.durableChanges, c = nil, r.durableChanges[1:], nil
+		if len(r.durableChanges) > 0 {
+			c = r.durableChanges[0]
+		}
+		r.queueMu.Unlock()
+	}
+}
+
+func (r *Replica) applyChange(c *change) (err error) {
+	directory := r.engine.directory
+	switch {
+	case c.record.Deleted != nil:
+		r.closeFiles(fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotFound))
+		if err := directory.removeReplicaFiles(c.permit, r.identity.FileID, r.GetDisk()); err != nil {
+			return err
+		}
+		r.engine.unregisterReplica(r)
+		return nil
+	case c.record.Created != nil:
+		if err := r.openFiles(); err != nil {
+			return err
+		}
+		if err := directory.syncEntries(); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.generation = c.generation
+	if c.skippedRows, err = r.applyRecordLocked(&c.record); err != nil {
+		r.setError(r.describeStorageFailure(err)) // Readers must not see the partial change.
+		return err
+	}
+	if len(r.retiredSlots) >= r.getRetiredSlotLimit() || int64(len(r.pages))*BlockSize >= r.journal.segmentBytes {
+		r.journal.requestCommit()
+	}
+	return nil
+}
+
+// getRetiredSlotLimit returns the number of replaced slots that starts a table commit: a sixteenth
+// of the disk, and at most 256 MiB.
+func (r *Replica) getRetiredSlotLimit() int { return int(min(max(r.GetExtentCount()/16, 2), 512)) }

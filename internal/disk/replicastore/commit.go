@@ -1,0 +1,136 @@
+package replicastore
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/removal"
+)
+
+// commitConcurrency bounds the replicas that a table commit syncs at a time.
+const commitConcurrency = 2
+
+// tableSnapshot is the state of a replica after one record, and the writes that store it.
+type tableSnapshot struct {
+	description  manifestReplica
+	writes       []pageWrite
+	retiredSlots []retiredSlot
+}
+
+type pageWrite struct {
+	file    *storageFile
+	offset  int64
+	content *page
+}
+
+// commitTables stores replicas under content, whose start precedes every record that has not been
+// applied. Calls must not overlap.
+func (e *Engine) commitTables(replicas []*Replica, content manifest) error {
+	snapshots := make([]*tableSnapshot, len(replicas))
+	var commits errgroup.Group
+	commits.SetLimit(commitConcurrency)
+	for index, replica := range replicas {
+		commits.Go(func() (err error) {
+			if snapshots[index], err = replica.storeTable(); err != nil && !errors.Is(err, ErrNotFound) {
+				return fmt.Errorf("store table of disk %s: %w", replica.GetDisk(), err)
+			}
+			return nil
+		})
+	}
+	if err := commits.Wait(); err != nil {
+		return err
+	}
+	for _, snapshot := range snapshots {
+		if snapshot != nil {
+			content.Replicas = append(content.Replicas, snapshot.description)
+		}
+	}
+	if err := e.directory.replaceFile(manifestName, encodeManifest(content)); err != nil {
+		return fmt.Errorf("write manifest: %w", err)
+	}
+	for index, snapshot := range snapshots {
+		if snapshot != nil {
+			replicas[index].finishCommit(snapshot.retiredSlots)
+		}
+	}
+	return nil
+}
+
+// storeTable makes the applied changes durable outside the journal, without overwriting a page or a
+// chunk that the manifest refers to. It returns nil if the creation has not been applied.
+func (r *Replica) storeTable() (*tableSnapshot, error) {
+	if err := r.acquireFiles(); err != nil {
+		return nil, err
+	}
+	defer r.users.Done()
+	snapshot, err := r.takeSnapshot()
+	if snapshot == nil {
+		return nil, err
+	}
+	for _, write := range snapshot.writes {
+		write.file.allocateRange(write.offset, BlockSize)
+		if err := write.file.writeRange(write.content[:], write.offset); err != nil {
+			return nil, err
+		}
+	}
+	for _, file := range r.files.all {
+		length, err := file.getLength()
+		if err != nil {
+			return nil, err
+		}
+		snapshot.description.FileLengths = append(snapshot.description.FileLengths, length)
+	}
+	return snapshot, syncFiles(r.files.all)
+}
+
+func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.getError(); err != nil || r.recordNumber == 0 {
+		return nil, err
+	}
+	snapshot := &tableSnapshot{description: manifestReplica{Identity: r.identity, State: r.state, RecordNumber: r.recordNumber}, retiredSlots: r.retiredSlots}
+	r.retiredSlots = nil
+	for extent, cached := range r.pages {
+		if cached.isDirty {
+			value := r.table.getRow(extent)
+			cached.isDirty, value.IsAlternate = false, !value.IsAlternate
+			r.table.setRow(extent, value)
+			file, offset := r.files.locatePage(value)
+			snapshot.writes = append(snapshot.writes, pageWrite{file, offset, cached.content})
+		}
+	}
+	for _, c := range r.table.chunks {
+		if c == nil {
+			continue
+		}
+		if c.isDirty {
+			content := c.encodeRows()
+			c.isDirty, c.reference.IsAlternate, c.reference.Digest = false, !c.reference.IsAlternate, computeDigest(content)
+			snapshot.writes = append(snapshot.writes, pageWrite{r.files.index, getChunkOffset(c.reference), content})
+		}
+		snapshot.description.Chunks = append(snapshot.description.Chunks, c.reference)
+	}
+	return snapshot, nil
+}
+
+// finishCommit releases what only the previous manifest needed.
+func (r *Replica) finishCommit(retiredSlots []retiredSlot) {
+	if r.acquireFiles() != nil {
+		return
+	}
+	defer r.users.Done()
+	for _, retired := range retiredSlots {
+		if retired.isDiscarded {
+			file, offset := r.files.locateSlot(retired.slot)
+			_ = removal.ReleaseUnusedRange(file.File, offset, slotBytes) // The space is reused in any case.
+		}
+		r.slots.freeSlot(retired.slot)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.pages, func(_ int64, cached *cachedPage) bool { return !cached.isDirty })
+}

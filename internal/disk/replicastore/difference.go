@@ -1,0 +1,140 @@
+package replicastore
+
+import (
+	"fmt"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// Rebuilds and repairs copy an extent in the same four steps: InspectExtent on the target,
+// ReadDifference on a source, and StageExtent and CommitExtents on the target.
+//
+// The bound of a block is the greater of Inventory.Limit and the block's stamp on the target. The
+// target has every batch after the bound, and none of them wrote the block. A source that has
+// reached the bound, and whose stamp of the block does not exceed it, therefore has the right value.
+// That holds for each block by itself, so the extents of one rebuild can come from different sources.
+
+// Inventory describes what the target of a copy has of one extent.
+type Inventory struct {
+	Extent int64            `cbor:"1,keyasint,omitempty"`
+	Limit  diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// Blocks have no data, and omit the intact ones that were never written.
+	Blocks []Block `cbor:"-"`
+
+	generation uint64
+	// digest and stamps are the conditions under which the copy replaces the extent or a block.
+	digest uint64
+	stamps map[int64]diskrecord.Stamp
+	// hasGap reports that intact blocks up to Limit may be outdated or from a discarded batch.
+	hasGap bool
+}
+
+// LacksBlocks reports whether a block is known not to have its value.
+func (i *Inventory) LacksBlocks() bool {
+	return slices.ContainsFunc(i.Blocks, func(block Block) bool { return !block.IsIntact() })
+}
+
+// extentBlocks holds blocks by their position in the extent.
+type extentBlocks [ExtentBlockCount]*Block
+
+func indexBlocks(blocks []Block) (indexed extentBlocks) {
+	for position := range blocks {
+		indexed[blocks[position].Index%ExtentBlockCount] = &blocks[position]
+	}
+	return indexed
+}
+
+// getBlock returns a block that was never written unless isListed is set.
+func (b *extentBlocks) getBlock(index int64) (block Block, isListed bool) {
+	if listed := b[index%ExtentBlockCount]; listed != nil {
+		return *listed, true
+	}
+	return Block{Index: index}, false
+}
+
+// InspectExtent verifies every block of extent, and updates the list of damaged extents. limit is
+// a batch on the local chain; a replica with a gap uses the end of that gap instead.
+func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventory, error) {
+	if err := r.validateExtent(extent); err != nil {
+		return nil, err
+	}
+	buffer := acquireSlotBuffer()
+	defer buffer.releaseBuffer()
+	blocks, view, hasDamage, err := r.readExtent(extent, buffer, func(block Block) blockSelection {
+		return selectValueIf(!block.Stamp.IsZero() || !block.IsIntact())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !hasDamage {
+		r.health.markIntact(extent)
+	}
+	status := view.status
+	inventory := &Inventory{
+		Extent: extent, Limit: limit, Blocks: blocks, generation: status.Generation, digest: view.row.Digest,
+		stamps: make(map[int64]diskrecord.Stamp, len(blocks)), hasGap: !status.First.IsZero(),
+	}
+	if inventory.hasGap {
+		inventory.Limit = status.Base
+	}
+	for position := range blocks {
+		block := &blocks[position]
+		inventory.stamps[block.Index], block.Data = block.Stamp, nil
+		if status.Base.IsBefore(block.Stamp) && block.Stamp.IsBefore(status.First) {
+			*block = Block{Index: block.Index, Unavailable: true} // A takeover has discarded its batch.
+		}
+	}
+	return inventory, nil
+}
+
+// ReadDifference calls visit with the blocks that the owner of inventory lacks or has under another
+// stamp, and with the status at the time of the read. Blocks that it could not use have no data. The
+// data is valid only during the call.
+func (r *Replica) ReadDifference(inventory *Inventory, visit func([]Block, Status) error) error {
+	if err := r.validateExtent(inventory.Extent); err != nil {
+		return err
+	}
+	first, end := r.getExtentBounds(inventory.Extent)
+	if err := validateBlocks(inventory.Blocks, first, end); err != nil {
+		return err
+	}
+	buffer, targetBlocks := acquireSlotBuffer(), indexBlocks(inventory.Blocks)
+	defer buffer.releaseBuffer()
+	blocks, view, _, err := r.readExtent(inventory.Extent, buffer, func(block Block) blockSelection {
+		switch target, _ := targetBlocks.getBlock(block.Index); {
+		case target.IsIntact() && (inventory.Limit.IsBefore(target.Stamp) || block.IsIntact() && block.Stamp == target.Stamp):
+			return selectNothing
+		case GetLaterStamp(inventory.Limit, target.Stamp).IsBefore(block.Stamp):
+			return selectStamp
+		}
+		return selectValue
+	})
+	if err != nil {
+		return err
+	}
+	return visit(blocks, view.status)
+}
+
+// ListMismatches returns the extents whose digests differ from a complete peer's although neither
+// replica has written them after limit, which both have reached.
+func (r *Replica) ListMismatches(peer Summary) (mismatches []PendingExtent, limit diskrecord.Stamp, err error) {
+	if err := peer.ValidateRange(max(peer.First, 0), r.GetExtentCount()); err != nil {
+		return nil, limit, err
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if limit = r.state.Progress; r.state.Rebuilding || peer.Status.Rebuilding || !IsSameWriter(limit, peer.Status.Progress) {
+		return nil, limit, fmt.Errorf("disk %s: replicas at %s and %s are not complete and on one chain: %w", r.GetDisk(), limit, peer.Status.Progress, ErrDiverged)
+	}
+	if peer.Status.Progress.IsBefore(limit) {
+		limit = peer.Status.Progress
+	}
+	for remote := range peer.iterateExtents(peer.First, peer.End) {
+		local := r.table.getRow(remote.Extent)
+		if local.Digest != remote.Digest && local.State == statePresent && !remote.IsIncomplete && !limit.IsBefore(GetLaterStamp(local.Stamp, remote.Stamp)) {
+			mismatches = append(mismatches, PendingExtent{Extent: remote.Extent})
+		}
+	}
+	return mismatches, limit, r.getError()
+}

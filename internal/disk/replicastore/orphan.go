@@ -1,0 +1,72 @@
+package replicastore
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"syscall"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
+)
+
+// statBlockBytes is the unit of st_blocks.
+const statBlockBytes = 512
+
+// Orphan is the files of a replica that neither the manifest nor the journal names, as after a
+// rollback of the manifest. They are never served, but may hold the last copy of a block.
+type Orphan struct {
+	// Disk is 0 if the index file is missing.
+	Disk        ids.VMID
+	Names       []string
+	StoredBytes int64
+	fileID      fileID
+}
+
+// findOrphans returns the replica files that do not belong to one of replicas.
+func (d directory) findOrphans(replicas map[fileID]*Replica) ([]Orphan, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	orphans := make(map[fileID]Orphan)
+	for _, name := range names {
+		id, disk, ok := parseReplicaName(name)
+		if !ok || replicas[id] != nil {
+			continue
+		}
+		info, err := d.fs.Stat(d.getPath(name))
+		if err != nil {
+			return nil, err
+		}
+		storedBytes := info.Size()
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			storedBytes = stat.Blocks * statBlockBytes
+		}
+		orphan := orphans[id]
+		orphans[id] = Orphan{Disk: cmp.Or(orphan.Disk, disk), Names: append(orphan.Names, name), StoredBytes: orphan.StoredBytes + storedBytes, fileID: id}
+	}
+	return slices.SortedFunc(maps.Values(orphans), func(a, b Orphan) int { return cmp.Compare(a.fileID, b.fileID) }), nil
+}
+
+// ListOrphans returns the orphans that the last replay found and that have not been removed.
+func (e *Engine) ListOrphans() []Orphan {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.orphans)
+}
+
+// RemoveOrphan removes the files of orphan.
+func (e *Engine) RemoveOrphan(orphan Orphan, permit removal.Permit) error {
+	if err := permit.ValidateFor(removal.KindQuarantinedReplica, orphan.Disk.GetGroup(ids.KindDisk)); err != nil {
+		return err
+	}
+	if err := e.directory.removeReplicaFiles(permit, orphan.fileID, orphan.Disk); err != nil {
+		return err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.orphans = slices.DeleteFunc(e.orphans, func(other Orphan) bool { return other.fileID == orphan.fileID })
+	return nil
+}

@@ -1,0 +1,119 @@
+package replicastore
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// startRebuild returns a replica that has only the batch which it also appends to source.
+func startRebuild(t *testing.T, source *Replica, batch Batch) (target *Replica, generation uint64) {
+	target = createTestReplica(t, State{Rebuilding: true})
+	writeBatches(t, source, batch)
+	writeBatches(t, target, batch)
+	return target, getStatus(t, target).Generation
+}
+
+func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
+	source := createTestReplica(t, State{})
+	writeBatches(t, source, makeBatch(1, 0, 1, 2))
+	target, generation := startRebuild(t, source, makeBatch(2, 1))
+	// The target has not received this batch, which may be discarded.
+	writeBatches(t, source, makeBatch(3, 2))
+	copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptUnreadableBlocks)
+	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2}; !maps.Equal(actual, expected) {
+		t.Fatalf("blocks are %v, expected %v", actual, expected)
+	}
+	requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+	writeBatches(t, target, makeBatch(4, 1))
+	requireError(t, target.FinishRebuild(t.Context(), generation), ErrChanged)
+}
+
+func TestRebuildStoresNoReadErrorAndOnlyAcceptedCorruption(t *testing.T) {
+	var isUnreadable atomic.Bool
+	source := createReplica(t, openEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, replicaNamePrefix) {
+			return syscall.EIO
+		}
+		return nil
+	}))), State{})
+	writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
+	target, generation := startRebuild(t, source, makeBatch(2, 200))
+	corruptBlock(t, source, 3)
+	for _, step := range []struct {
+		isUnreadable         bool
+		policy               LossPolicy
+		expectedMissingCount int
+	}{{true, AcceptCorruptBlocks, ExtentBlockCount}, {false, AcceptNoLoss, 1}, {false, AcceptCorruptBlocks, 0}} {
+		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+		isUnreadable.Store(step.isUnreadable)
+		if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, step.policy); missingCount != step.expectedMissingCount {
+			t.Fatalf("%d blocks are missing after step %+v", missingCount, step)
+		}
+	}
+	requireNoError(t, target.FinishRebuild(t.Context(), generation))
+	if !slices.EqualFunc(readAllBlocks(t, target), readAllBlocks(t, source), isSameBlock) || getStatus(t, target).DamagedExtentCount != 1 {
+		t.Fatalf("the target has status %+v or differs from the source", getStatus(t, target))
+	}
+}
+
+func TestResyncVerifiesTheBlocksThatItKeeps(t *testing.T) {
+	source, target := createTestReplica(t, State{}), createTestReplica(t, State{})
+	writeBatches(t, source, makeBatch(1, 0, 200))
+	writeBatches(t, target, makeBatch(1, 0, 200))
+	corruptBlock(t, target, 200)
+	requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
+	generation := getStatus(t, target).Generation
+	pending, err := target.PlanRebuild(t.Context(), generation, summarizeReplica(t, source))
+	requireNoError(t, err)
+	for extent, expected := range []bool{true, false} {
+		if isIntact, err := target.VerifyExtent(generation, int64(extent)); err != nil || isIntact != expected || !pending[extent].IsEqual {
+			t.Fatalf("extent %+v is intact: %t, expected %t: %v", pending[extent], isIntact, expected, err)
+		}
+	}
+	requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+}
+
+func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
+	target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
+	writeBatches(t, target, makeBatch(1, 3, 4), makeBatch(2, 3, 4))
+	corruptBlock(t, target, 3)
+	corruptBlock(t, target, 4)
+	for _, step := range []struct {
+		batches              []Batch
+		expectedMissingCount int
+	}{{[]Batch{makeBatch(1, 3, 4)}, 2}, {[]Batch{makeBatch(2, 3, 4), makeBatch(3, 4)}, 1}} {
+		writeBatches(t, source, step.batches...)
+		if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptNoLoss); missingCount != step.expectedMissingCount {
+			t.Fatalf("%d blocks are missing, expected %d", missingCount, step.expectedMissingCount)
+		}
+	}
+	writeBatches(t, target, makeBatch(3, 4))
+	requireEqualReplicas(t, target, source)
+}
+
+func TestFetchFillsOnlyAbsentBlocks(t *testing.T) {
+	checkpoint, target := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
+	writeBatches(t, checkpoint, makeBatch(1, 0, 1, 2, 260))
+	writeBatches(t, target, makeBatch(1, 7)) // It belongs to another chain.
+	requireNoError(t, target.ResetToCheckpoint(t.Context(), testVersion, makeStamp(1)))
+	writeBatches(t, target, makeBatch(2, 1), makeDiscard(3, 2, 1))
+	target = reopenReplica(t, target)
+	for _, block := range readAllBlocks(t, target) {
+		if block.Corrupt || block.Unavailable == (block.Index == 1 || block.Index == 2) {
+			t.Fatalf("block %d is corrupt: %t, unavailable: %t", block.Index, block.Corrupt, block.Unavailable)
+		}
+	}
+	copyAllExtents(t, target, checkpoint, makeStamp(1), AcceptNoLoss)
+	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2, 260: 1}; !maps.Equal(actual, expected) || target.engine.GetDetectedDamageCount() > 0 {
+		t.Fatalf("blocks are %v, expected %v and no damage", actual, expected)
+	}
+}

@@ -1,0 +1,103 @@
+package replicastore
+
+import (
+	"crypto/aes"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// record is one change of one replica. A replay applies it to exactly the state that it was first
+// applied to, so its conditions have the same outcome.
+type record struct {
+	// Number is one more than that of the replica's previous record.
+	Number uint64 `cbor:"1,keyasint"`
+	State  State  `cbor:"2,keyasint,omitzero"`
+	// Created is set in the first record of a replica, and Deleted in the last.
+	Created *replicaIdentity `cbor:"3,keyasint,omitempty"`
+	Deleted *replicaIdentity `cbor:"4,keyasint,omitempty"`
+	// The changes take effect in the order of the fields.
+	Ranges []rangeChange `cbor:"5,keyasint,omitempty"`
+	Rows   []rowChange   `cbor:"6,keyasint,omitempty"`
+	Blocks []blockChange `cbor:"7,keyasint,omitempty"`
+	// IsConditional skips the rows and blocks whose expected digest or stamp is outdated.
+	IsConditional bool `cbor:"8,keyasint,omitempty"`
+	// Nonce is the initial AES-CTR counter of data.
+	Nonce []byte `cbor:"9,keyasint,omitempty"`
+
+	// data is the body of the record: the ciphertext of those Blocks that have data.
+	data []byte
+}
+
+// rangeChange gives one entry without data to Count blocks.
+type rangeChange struct {
+	_            struct{} `cbor:",toarray"`
+	First, Count int64
+	Entry        entry
+}
+
+// rowChange replaces an extent. The slot of Row, if any, is already durable.
+type rowChange struct {
+	_              struct{} `cbor:",toarray"`
+	Extent         int64
+	Row            row
+	ExpectedDigest uint64
+}
+
+type blockChange struct {
+	_             struct{} `cbor:",toarray"`
+	Index         int64
+	Entry         entry
+	ExpectedStamp diskrecord.Stamp
+}
+
+// addBlock copies the data of block.
+func (c *record) addBlock(block Block, expectedStamp diskrecord.Stamp) {
+	c.Blocks = append(c.Blocks, blockChange{Index: block.Index, Entry: newEntry(block), ExpectedStamp: expectedStamp})
+	c.data = append(c.data, block.Data...)
+}
+
+// encryptData follows the last addBlock.
+func (c *record) encryptData(files *replicaFiles) {
+	if len(c.data) > 0 {
+		c.Nonce = make([]byte, aes.BlockSize)
+		rand.Read(c.Nonce)
+		files.applyKeystream(c.data, c.Nonce)
+	}
+}
+
+func decodeRecord(payload []byte) (*record, error) {
+	decoded, data, err := splitMessage[record](payload)
+	decoded.data = data
+	return &decoded, err
+}
+
+// validateRecord checks that c can be applied to a disk of blockCount blocks.
+func (c *record) validateRecord(blockCount int64) error {
+	dataBytes := 0
+	for _, change := range c.Blocks {
+		if change.Entry.hasData() {
+			dataBytes += BlockSize
+		}
+	}
+	if dataBytes != len(c.data) || dataBytes > 0 && len(c.Nonce) != aes.BlockSize {
+		return fmt.Errorf("record %d has %d bytes of data and a nonce of %d, expected %d bytes of data: %w",
+			c.Number, len(c.data), len(c.Nonce), dataBytes, ErrInvalidArgument)
+	}
+	if slices.ContainsFunc(c.Ranges, func(change rangeChange) bool { return !isRangeValid(change.First, change.Count, blockCount) }) ||
+		slices.ContainsFunc(c.Rows, func(change rowChange) bool { return !isRangeValid(change.Extent, 1, countExtents(blockCount)) }) ||
+		slices.ContainsFunc(c.Blocks, func(change blockChange) bool { return !isRangeValid(change.Index, 1, blockCount) }) {
+		return fmt.Errorf("record %d changes blocks outside a disk of %d blocks: %w", c.Number, blockCount, ErrInvalidArgument)
+	}
+	return nil
+}
+
+func isRangeValid(first, count, limit int64) bool {
+	return first >= 0 && count >= 0 && first <= limit-count
+}
+
+func countExtents(blockCount int64) int64 {
+	return (blockCount + ExtentBlockCount - 1) / ExtentBlockCount
+}

@@ -1,0 +1,141 @@
+package replicastore
+
+import (
+	"fmt"
+
+	"evac/internal/base/ids"
+)
+
+// journalLog is the content of the journal from the start that the manifest names.
+type journalLog struct {
+	start   journalPosition
+	records map[fileID][]*record
+	deleted map[fileID]*replicaIdentity
+	// lastCreated has the latest replica that the journal creates for each disk.
+	lastCreated map[ids.VMID]fileID
+	// hasLostFrames reports that a frame which had been synced is missing.
+	hasLostFrames bool
+	// hasInvalidFrame has the replicas that a frame with a wrong checksum appears to name.
+	hasInvalidFrame map[fileID]bool
+	// files has the content of the two segments.
+	files [2][]byte
+}
+
+func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
+	log := &journalLog{
+		start: start, records: map[fileID][]*record{}, deleted: map[fileID]*replicaIdentity{},
+		lastCreated: map[ids.VMID]fileID{}, hasInvalidFrame: map[fileID]bool{},
+	}
+	var frames []frame
+	for index := range uint64(len(log.files)) {
+		var err error
+		if log.files[index], err = r.directory.readFile(getJournalName(start.Segment + index)); err != nil {
+			return nil, err
+		}
+		frames = append(frames, splitFrames(log.files[index], start.Salt+start.Segment+index)...)
+	}
+	log.hasLostFrames = hasLostFrames(frames, start.FrameCount)
+	for _, f := range frames {
+		if f.isInvalid {
+			log.hasInvalidFrame[f.fileID] = true
+			continue
+		}
+		decoded, err := decodeRecord(f.payload)
+		if err != nil {
+			return nil, fmt.Errorf("journal frame %d: %w", f.number, err)
+		}
+		log.records[f.fileID] = append(log.records[f.fileID], decoded)
+		if decoded.Deleted != nil {
+			log.deleted[f.fileID] = decoded.Deleted
+		} else if decoded.Created != nil {
+			log.lastCreated[decoded.Created.Disk] = f.fileID
+		}
+	}
+	return log, nil
+}
+
+// replayJournal applies the records of each replica up to the first missing one, so a damaged frame
+// affects only the replica that it belongs to.
+func (r *recovery) replayJournal(log *journalLog) error {
+	if log.hasLostFrames {
+		if err := r.preserveJournal(log); err != nil {
+			return err
+		}
+	}
+	for id, records := range log.records {
+		var err error
+		switch deleted := log.deleted[id]; {
+		case deleted != nil:
+			err = r.directory.resumeDeletion(id, deleted.Disk)
+		case r.replicas[id] == nil && records[0].Created != nil:
+			_, err = r.openReplica(*records[0].Created, records[0].State)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for id, replica := range r.replicas {
+		hasGap, err := replica.replayRecords(log.records[id])
+		if err != nil {
+			return fmt.Errorf("replay journal of disk %s: %w", replica.GetDisk(), err)
+		}
+		if log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]) {
+			// The replica may lack acknowledged writes, so it must not serve before a resync.
+			r.config.Logger.Error("replica has lost journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
+			replica.state.Rebuilding = true
+		}
+	}
+	r.dropSupersededReplicas(log)
+	return nil
+}
+
+// dropSupersededReplicas makes a replica an orphan if the journal has lost its deletion but has the
+// creation of a successor.
+func (r *recovery) dropSupersededReplicas(log *journalLog) {
+	for id, replica := range r.replicas {
+		if successor, exists := log.lastCreated[replica.GetDisk()]; exists && successor != id {
+			replica.closeFiles(ErrNotFound)
+			delete(r.replicas, id)
+		}
+	}
+}
+
+// preserveJournal copies a damaged journal, because the records after the damage are about to be overwritten.
+func (r *recovery) preserveJournal(log *journalLog) error {
+	for index, content := range log.files {
+		name := fmt.Sprintf("%s.damaged-%016x", getJournalName(log.start.Segment+uint64(index)), log.start.Salt)
+		r.config.Logger.Error("journal is damaged; keeping a copy", "file", r.directory.getPath(name))
+		if err := r.directory.replaceFile(name, content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Replica) replayRecords(records []*record) (hasGap bool, err error) {
+	// A replayed small write must not get a slot that holds the extent of a later record.
+	for _, replayed := range records {
+		for _, change := range replayed.Rows {
+			if replayed.Number > r.recordNumber {
+				r.slots.reserveSlot(change.Row.Slot)
+			}
+		}
+	}
+	for _, replayed := range records {
+		switch {
+		case replayed.Number <= r.recordNumber:
+			continue
+		case replayed.Number > r.recordNumber+1:
+			return true, nil
+		}
+		if err := replayed.validateRecord(r.getBlockCount()); err != nil {
+			return false, err
+		}
+		skippedRows, err := r.applyRecordLocked(replayed) // No other goroutine has the replica.
+		if err != nil {
+			return false, err
+		}
+		r.retireSlots(skippedRows)
+	}
+	return false, nil
+}

@@ -1,0 +1,114 @@
+package replicastore
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+// A stored row is
+//
+//	epoch (8) | sequence (8) | digest (8) | slot (4) | data block count (1) | state (1) | is alternate (1) | zero (1)
+const (
+	rowSize       = 32
+	chunkRowCount = BlockSize / rowSize
+)
+
+// row describes one extent. The zero row is an extent that was never written.
+type row struct {
+	_ struct{} `cbor:",toarray"`
+	// Stamp and State are the highest of the entries. Without a slot, every entry has them and no data.
+	Stamp diskrecord.Stamp
+	// Digest is that of the entry page. It is equal on replicas with equal blocks and stamps.
+	Digest         uint64
+	Slot           slotID
+	DataBlockCount uint8
+	State          blockState
+	// IsAlternate reports that the last stored entry page is in the index file, not in the slot.
+	IsAlternate bool
+}
+
+func newUniformRow(value entry) row {
+	return newFilledPage(value, ExtentBlockCount).summarizePage(row{})
+}
+
+// chunk is the unit in which the table is stored.
+type chunk struct {
+	rows [chunkRowCount]row
+	// reference locates the last stored content.
+	reference chunkReference
+	isDirty   bool
+}
+
+type chunkReference struct {
+	_           struct{} `cbor:",toarray"`
+	Index       int64
+	Digest      uint64
+	IsAlternate bool
+}
+
+// table has the rows of one replica. A nil chunk has only zero rows.
+type table struct {
+	chunks         []*chunk
+	extentCount    int64
+	dataBlockCount int64
+}
+
+func newTable(extentCount int64) table {
+	return table{chunks: make([]*chunk, (extentCount+chunkRowCount-1)/chunkRowCount), extentCount: extentCount}
+}
+
+func (t *table) getRow(extent int64) row {
+	if c := t.chunks[extent/chunkRowCount]; c != nil {
+		return c.rows[extent%chunkRowCount]
+	}
+	return row{}
+}
+
+func (t *table) setRow(extent int64, value row) {
+	index := extent / chunkRowCount
+	if t.chunks[index] == nil {
+		t.chunks[index] = &chunk{reference: chunkReference{Index: index}}
+	}
+	c := t.chunks[index]
+	t.dataBlockCount += int64(value.DataBlockCount) - int64(c.rows[extent%chunkRowCount].DataBlockCount)
+	c.rows[extent%chunkRowCount], c.isDirty = value, true
+}
+
+// iterateRows yields the rows other than zero ones from extent first up to end.
+func (t *table) iterateRows(first, end int64) iter.Seq2[int64, row] {
+	return func(yield func(int64, row) bool) {
+		for extent := first; extent < min(end, t.extentCount); extent++ {
+			c := t.chunks[extent/chunkRowCount]
+			if c == nil {
+				extent |= chunkRowCount - 1
+			} else if value := &c.rows[extent%chunkRowCount]; (value.Digest != 0 || value.Slot != noSlot) && !yield(extent, *value) {
+				return
+			}
+		}
+	}
+}
+
+func (c *chunk) encodeRows() *page {
+	content := new(page)
+	encoded := content[:0]
+	for _, value := range c.rows {
+		encoded = binary.LittleEndian.AppendUint64(appendStamp(encoded, value.Stamp), value.Digest)
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(value.Slot))
+		position := byte(0)
+		if value.IsAlternate {
+			position = 1
+		}
+		encoded = append(encoded, value.DataBlockCount, byte(value.State), position, 0)
+	}
+	return content
+}
+
+func decodeRow(content *page, extent int64) row {
+	encoded := content[extent%chunkRowCount*rowSize:]
+	return row{
+		Stamp: decodeStamp(encoded), Digest: binary.LittleEndian.Uint64(encoded[16:]), Slot: slotID(binary.LittleEndian.Uint32(encoded[24:])),
+		DataBlockCount: encoded[28], State: blockState(encoded[29]), IsAlternate: encoded[30] != 0,
+	}
+}
