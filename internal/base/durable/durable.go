@@ -30,8 +30,15 @@ func SyncDirectory(files vfs.FS, path string) error {
 // CreateDirectory creates path and its parents, unless they exist.
 func CreateDirectory(files vfs.FS, path string) error {
 	parent := files.PathDir(path)
-	if _, err := files.Stat(path); err == nil || parent == path {
+	if parent == path {
 		return nil
+	}
+	if _, err := files.Stat(path); err == nil {
+		// An earlier call may have ended before its sync. A parent that it could not have written to needs none.
+		if err = SyncDirectory(files, parent); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			return nil
+		}
+		return err
 	}
 	if err := CreateDirectory(files, parent); err != nil {
 		return err
