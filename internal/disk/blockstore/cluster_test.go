@@ -73,9 +73,10 @@ type testCluster struct {
 type testHost struct {
 	id ids.HostID
 	// The file systems are separate so that a rollback of replicas is invisible to Raft.
-	groupFS, diskFS   *vfs.MemFS
-	isStalled, isFull atomic.Bool
-	failpoints        failpoint.Set
+	groupFS, diskFS                 *vfs.MemFS
+	isStalled, isFull, isUnreadable atomic.Bool
+	damageReportCount               atomic.Int64
+	failpoints                      failpoint.Set
 
 	store     *Store
 	groups    *multiraft.Node
@@ -187,6 +188,7 @@ func (c *testCluster) startHost(number hostNumber) {
 		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
 		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints,
+		ReportDamage: func(context.Context, ids.VMID, int64) { host.damageReportCount.Add(1) },
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 			return subtractHosts(rankHosts(directory, request.Keep), request.Excluded...)
 		},
@@ -232,6 +234,9 @@ func (h *testHost) injectFault(operation errorfs.Op) error {
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && h.isFull.Load() {
 		return syscall.ENOSPC
+	}
+	if operation.Kind == errorfs.OpFileReadAt && h.isUnreadable.Load() {
+		return syscall.EIO
 	}
 	return nil
 }
@@ -285,6 +290,7 @@ func (c *testCluster) crashHost(number hostNumber) {
 	host.diskFS = host.diskFS.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
 	host.isStalled.Store(false)
 	host.isFull.Store(false)
+	host.isUnreadable.Store(false)
 	host.stop()
 	host.stop = nil
 }
@@ -394,15 +400,24 @@ func (c *testCluster) requireIdenticalReplicas(device *Device) {
 	}
 }
 
-// corruptBlock overwrites a part of a block of the first extent in the only replica file of host.
+// corruptBlock overwrites a part of a written block in the only replica of host. It finds the slot by
+// trial, and reads through a pin, which does not report the damage.
 func (c *testCluster) corruptBlock(host hostNumber, index int64) {
 	c.t.Helper()
-	fileSystem := c.hosts[host].diskFS
-	names, err := fileSystem.List("/disks")
+	replica, err := c.hosts[host].store.engine.GetReplica(testDisk)
 	requireNoError(c.t, err)
-	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "replica-") })]
-	file, err := fileSystem.OpenReadWrite("/disks/"+name, vfs.WriteCategoryUnspecified)
+	pin, err := replica.PinChanges(diskrecord.Stamp{})
 	requireNoError(c.t, err)
-	_, err = file.WriteAt([]byte("corrupt"), (1+index)*blockSize+9)
-	requireNoError(c.t, errors.Join(err, file.Sync(), file.Close()))
+	defer pin.Release()
+	path, content := c.readFile(host, "replica-")
+	for offset := (1 + index%replicastore.ExtentBlockCount) * blockSize; offset < int64(len(content)); offset += blockSize + extentBytes {
+		c.overwriteFile(host, path, []byte{^content[offset]}, offset)
+		blocks, err := pin.ReadExtent(index / replicastore.ExtentBlockCount)
+		requireNoError(c.t, err)
+		if slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return block.Index == index && block.Corrupt }) {
+			return
+		}
+		c.overwriteFile(host, path, content[offset:offset+1], offset)
+	}
+	c.t.Fatalf("block %d is not in %s", index, path)
 }

@@ -23,6 +23,7 @@ func TestNoticeDelaysRepairOnlyOfSmallDiskWithTwoSafeReplicas(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{hostCount: 5, linkRate: scenario.linkRate}, func(t *testing.T, c *testCluster) {
+				c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
 				time.Sleep(time.Second)
 				version := c.readRecord().SetVersion
 				revokeHost(c, 1)

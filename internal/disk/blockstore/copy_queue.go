@@ -17,7 +17,7 @@ type copyTask struct {
 	// tried has the sources that have supplied what they can. On those in corrupt, every block that
 	// is still missing is corrupt.
 	tried, corrupt sourceSet
-	// isUnreadable reports that a source has a missing block but failed to read it.
+	// isUnreadable reports that a source may have a missing block but has not supplied it.
 	isUnreadable bool
 	// holders has the sources with a request in flight, of which the last was made at claimTime.
 	holders   sourceSet

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/network/linksched"
 )
 
 // In turn or with one source each, three copies need two turns on two uplinks, instead of one and a half.
@@ -67,4 +68,45 @@ func requireReplicaContent(t *testing.T, store *Store, disk ids.VMID, expected [
 			}
 		}
 	}
+}
+
+func TestStreamsAndWindowFollowLinkRateAndRoundTrip(t *testing.T) {
+	const slowRate, fastRate, diskBytes = 3e6 / 8, 25e9 / 8, 100 << 30
+	if count, window := computeStreamCount(slowRate, diskBytes, 3), computeRequestWindow(slowRate, 2*time.Millisecond, 3); count != 1 || window > extentBytes {
+		t.Errorf("a slow link has %d streams per source with %d bytes each, expected one with one extent", count, window)
+	}
+	if count := computeStreamCount(fastRate, 1<<20, 1); count != 1 {
+		t.Errorf("a small copy has %d streams, expected 1", count)
+	}
+	for _, roundTrip := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 30 * time.Millisecond} {
+		count := 2 * computeStreamCount(fastRate, diskBytes, 2)
+		window := min(computeRequestWindow(fastRate, roundTrip, count), maxRequestCount*extentBytes)
+		if minBytes := int64(fastRate*roundTrip.Seconds()) + int64(count)*extentBytes; fastRate*8/count > 5e9 || int64(count)*window < minBytes {
+			t.Errorf("%d streams request %d bytes each at a round trip of %v, expected %d in all and under 5 Gbit/s each", count, window, roundTrip, minBytes)
+		}
+	}
+}
+
+func TestRebuildDoesNotWaitForStalledSource(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, linkRate: 1 << 20, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(3, 1), 1)
+		// A flow of a higher class takes the uplink of host 2.
+		ctx, flow := c.newContext(time.Minute), c.hosts[2].store.config.Transport.GetScheduler().NewFlow(linksched.Egress, 0, linksched.ClassMigration)
+		go func() {
+			for {
+				select {
+				case <-flow.RequestBytes(flow.GetLimits().QuantumBytes):
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+		c.crashHost(1)
+		c.waitUntil("the rebuild has begun", func() bool { return c.readRecord().HasReplica(4) })
+		start := time.Now()
+		c.waitUntilReplicasAre(2, 3, 4)
+		if elapsed := time.Since(start); elapsed > relocationDelay {
+			t.Errorf("1.5 MiB took %v of simulated time at 1 MiB/s", elapsed)
+		}
+	})
 }

@@ -71,13 +71,13 @@ func TestLastCopyExcludesCopiesThatCanWait(t *testing.T) {
 		limiter         *copyLimiter
 		minExcludedRank int
 	}{"receiver": {new(newIncomingLimiter()), 1}, "sender": {new(newOutgoingLimiter()), 2}} {
-		running, _, _ := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false)
-		_, release, _ := test.limiter.tryAcquire(t.Context(), 0, false)
-		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false); ok || running.Err() == nil {
+		running, _, _ := test.limiter.tryAcquire(t.Context(), test.minExcludedRank)
+		_, release, _ := test.limiter.tryAcquire(t.Context(), 0)
+		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank); ok || running.Err() == nil {
 			t.Errorf("%s: beside a last copy, a new copy is admitted: %t, and a running one has error %v", name, ok, running.Err())
 		}
 		release()
-		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank, false); !ok {
+		if _, _, ok := test.limiter.tryAcquire(t.Context(), test.minExcludedRank); !ok {
 			t.Errorf("%s: a copy of rank %d was refused after the last copy had ended", name, test.minExcludedRank)
 		}
 	}

@@ -34,6 +34,7 @@ type rebuildAttempt struct {
 	mergeSource ids.HostID
 	// hasSilentReplica reports that a complete replica did not answer the survey.
 	hasSilentReplica bool
+	passIndex        int
 }
 
 // run copies from the sources, and promotes the replica if every block is then verified.
@@ -41,7 +42,7 @@ func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) (err
 	if a.selectSources(ctx, record); len(a.sources) == 0 {
 		return fmt.Errorf("no trusted replica on hosts %v", record.ListCompleteHosts())
 	}
-	for range maxPassCount {
+	for a.passIndex = range maxPassCount {
 		var generation uint64
 		if generation, err = a.runPass(ctx); err == nil {
 			err = a.promoteReplica(ctx, generation)
@@ -86,7 +87,7 @@ func (a *rebuildAttempt) getLossPolicy() replicastore.LossPolicy {
 		return deadline.IsZero() || time.Until(deadline) > salvageTime
 	})
 	switch {
-	case !hasTime:
+	case !hasTime && a.passIndex > 0:
 		return replicastore.AcceptUnreadableBlocks
 	case !a.hasSilentReplica || a.mergeSource != 0:
 		return replicastore.AcceptCorruptBlocks

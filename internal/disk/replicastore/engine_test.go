@@ -73,7 +73,7 @@ func TestEngineRecoversAfterFullDisk(t *testing.T) {
 			replica, err = engine.GetReplica(1)
 			requireNoError(t, err)
 			status, _ := replica.GetStatus()
-			if actual := readSequences(t, replica); uint64(len(actual)) < sequence-1 || status.Verified {
+			if actual := readSequences(t, replica); uint64(len(actual)) < sequence-1 || !status.Verified {
 				t.Fatalf("%s: blocks are %v with status %+v after %d acknowledged batches", prefix, actual, status, sequence-1)
 			}
 		})

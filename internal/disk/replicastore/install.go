@@ -16,7 +16,7 @@ type LossPolicy uint8
 const (
 	AcceptNoLoss LossPolicy = iota
 	AcceptCorruptBlocks
-	// AcceptUnreadableBlocks also gives up the blocks that the source failed to read.
+	// AcceptUnreadableBlocks also gives up the blocks that the source has not supplied.
 	AcceptUnreadableBlocks
 )
 
@@ -25,7 +25,7 @@ type StagedExtent struct {
 	Extent int64
 	// Missing lists the blocks that still need another source or a later batch, with their bounds as
 	// stamps. Block.Corrupt reports that this source has lost the value, and Block.Unavailable that it
-	// failed to read it.
+	// may have it but has not supplied it.
 	Missing []Block
 	// LostCount counts the blocks that the policy gave up.
 	LostCount int
@@ -63,14 +63,13 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 			if !isInGap {
 				staged.RepairedCount++
 			}
-		case isCurrent && (isInGap || local.Corrupt) &&
-			(block.Corrupt && policy >= AcceptCorruptBlocks || isWithinBound && policy >= AcceptUnreadableBlocks):
+		case isCurrent && (isInGap || local.Corrupt) && (block.Corrupt && policy >= AcceptCorruptBlocks || policy >= AcceptUnreadableBlocks):
 			if staged.LostCount++; isInGap {
 				accepted = append(accepted, Block{Index: index, Stamp: bound, Corrupt: true})
 			}
 		default:
 			staged.Missing = append(staged.Missing, Block{
-				Index: index, Stamp: bound, Corrupt: isCurrent && block.Corrupt, Unavailable: isCurrent && isWithinBound && block.Unavailable,
+				Index: index, Stamp: bound, Corrupt: isCurrent && block.Corrupt, Unavailable: isCurrent && block.Unavailable,
 			})
 		}
 	}

@@ -28,7 +28,7 @@ func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
 	target, generation := startRebuild(t, source, makeBatch(2, 1))
 	// The target has not received this batch, which may be discarded.
 	writeBatches(t, source, makeBatch(3, 2))
-	copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptUnreadableBlocks)
+	copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptCorruptBlocks)
 	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2}; !maps.Equal(actual, expected) {
 		t.Fatalf("blocks are %v, expected %v", actual, expected)
 	}

@@ -43,6 +43,13 @@ func (e *Engine) recoverState() error {
 	for _, orphan := range orphans {
 		e.config.Logger.Error("keeping replica files that the manifest does not name", "disk", orphan.Disk, "files", orphan.Names, "bytes", orphan.StoredBytes)
 	}
+	for _, previous := range e.ListReplicas() {
+		// The state in memory proves that the files have not been rolled back.
+		status, _ := previous.GetStatus() // The error is the one that caused the replay.
+		if replica := r.replicas[previous.identity.FileID]; replica != nil && status.Verified {
+			replica.isVerified.Store(!replica.state.Progress.IsBefore(status.Progress) && replica.state.Fence.Compare(status.Fence) >= 0)
+		}
+	}
 
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -111,7 +111,7 @@ func (s State) HasAncestor(stamp diskrecord.Stamp) bool {
 	return stamp == s.Acknowledged || IsSameWriter(stamp, s.Progress) && !s.Progress.IsBefore(stamp)
 }
 
-// Status is a State together with the properties that last until the journal is next replayed.
+// Status is a State together with the properties that are not stored.
 type Status struct {
 	State `cbor:"1,keyasint,omitzero"`
 	// Generation changes whenever the replica stops being a continuation of its earlier chain.
