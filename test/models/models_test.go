@@ -58,6 +58,21 @@ var configurations = []configuration{
 		weakenings: []string{"NO_EMPTY_BATCH", "NO_VERIFICATION", "NO_WRITER_VALIDATION"},
 	},
 	{
+		name:       "detach",
+		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "DETACH", "WRITE_COUNT=2"}, memoryMiB: 300},
+		weakenings: []string{"NO_DETACH_RESET", "NO_FINAL_STAMP"},
+	},
+	{
+		name:       "merge",
+		search:     search{model: "replicaset.pml", defines: []string{"MERGE", "WRITE_COUNT=2"}, memoryMiB: 300},
+		weakenings: []string{"NO_MERGE_CHAIN_CHECK", "NO_MERGE_GAP_CHECK", "NO_MERGE_RECHECK", "NO_MERGE_TAIL_BASE"},
+	},
+	{
+		name:       "copy-floor",
+		search:     search{model: "replicaset.pml", defines: []string{"COPY_FLOOR", "WRITER_COUNT=1", "MAX_SET_VERSION=5"}, memoryMiB: 300},
+		weakenings: []string{"NO_COPY_FLOOR", "NO_SOURCE_RETENTION", "NO_TAIL_RETENTION"},
+	},
+	{
 		name:   "handoff",
 		search: search{model: "handoff.pml", memoryMiB: 300},
 		weakenings: []string{

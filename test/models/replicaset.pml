@@ -7,7 +7,10 @@
  *
  * By default hosts 0 and 1 start with complete replicas, and replicas are added and removed
  * arbitrarily. With ROLLBACK all hosts start with one, only writers remove replicas, and one host
- * restarts with the files that it had in the initial state.
+ * restarts with the files that it had in the initial state. DETACH adds the final stamp to that.
+ *
+ * With MERGE, host 1 is removed and host 2 copies only from it. With COPY_FLOOR, every removal obeys
+ * diskrecord.RemoveReplicas, and the disk must survive the loss of any one host.
  */
 #define HOST_COUNT 3
 #ifndef WRITER_COUNT
@@ -40,6 +43,9 @@
 
 /* diskrecord.Record. version is 16 * Epoch + SetVersion. */
 byte version = INITIAL_VERSION, members = INITIAL_HOSTS, complete = INITIAL_HOSTS, recordedStamp;
+/* Replica.HoldsTail, whether Replica.TailBase is set, and Record.Detached. */
+byte tailHolders;
+bool hasTailBase, isDetached;
 #define CAN_CHANGE_SET ((version & 15) < MAX_SET_VERSION)
 
 /* replicastore.Status. Previous is previousOf[progress], and Base is previousOf[first]. */
@@ -123,7 +129,8 @@ inline beginRebuild(host) {
 inline removeReplica(host) {
 	version++;
 	members = members & ~BIT(host);
-	complete = complete & ~BIT(host)
+	complete = complete & ~BIT(host);
+	tailHolders = tailHolders & ~BIT(host)
 }
 
 #define device devices[w]
@@ -221,9 +228,21 @@ proctype Writer(byte w) {
 	do
 	:: d_step { device.phase == detached && EPOCH_OF(version) == w ->
 		version = version + 16;
+#ifndef NO_DETACH_RESET
+		isDetached = false;
+#endif
 		adoptRecord();
 		device.phase = surveying }
 	:: d_step { device.phase != detached && IS_CURRENT_WRITER -> adoptRecord() }
+#ifdef DETACH
+	/* recordFinalStamp. The device never runs again, because its epoch has passed. */
+	:: d_step { IS_READY && IS_CURRENT_WRITER ->
+		isDetached = true;
+#ifndef NO_FINAL_STAMP
+		recordedStamp = MAX(recordedStamp, device.acknowledged);
+#endif
+		startRound(detached, 0) }
+#endif
 	:: SURVEY(1) :: SURVEY(2) :: SURVEY(3) :: SURVEY(4) :: SURVEY(5) :: SURVEY(6) :: SURVEY(7)
 	:: d_step { device.phase == reconciling && IS_DELIVERED ->
 		previousOf[2 * w + 1] = device.batch;
@@ -268,6 +287,18 @@ proctype Connection(byte w; byte host) {
 		assert((discarded & blocks[host]) == 0);
 		durable = durable | blocks[host];
 		discarded = discarded | (STAMPS_BEFORE(2 * w + 1) & ~blocks[host]) }
+#if defined(MERGE) || defined(COPY_FLOOR)
+	/* removeFailedReplicas of the second-last complete replica. */
+	:: d_step { IS_IN_ROUND && device.version == version && CAN_CHANGE_SET && host == 1 && COUNT(complete) == 2 &&
+#ifndef NO_COPY_FLOOR
+		members != complete &&
+#endif
+		HAS(complete & ~device.delivered, host) && (device.delivered & complete) != 0 ->
+		removeReplica(host);
+		tailHolders = members & ~complete;
+		hasTailBase = (device.acknowledged != 0);
+		recordedStamp = MAX(recordedStamp, device.acknowledged) }
+#endif
 #ifdef ROLLBACK
 	/* A probe verifies a replica. */
 	:: d_step { device.phase == idle && HAS(device.members, host) && ACCEPTS_REQUEST(host) && progress[host] == device.acknowledged ->
@@ -302,8 +333,55 @@ inline startAttempt(from) {
 /* Hosts 0 and 1 are interchangeable, so host 1 is the first of them to be removed. */
 #define IS_SYMMETRIC_REMOVAL(host) (host == 0 && HAS(members, 1) && prepareVersion[1] == 0)
 
+/* replicaTail.canMergeWith, for a replica that was prepared empty. */
+#define SURVIVES(stamp, survivor) (survivor != 0 && WRITER_OF(stamp) == WRITER_OF(survivor) && stamp <= survivor)
+#ifdef NO_MERGE_CHAIN_CHECK
+#define IS_MERGEABLE_HEAD(host, stamp) true
+#else
+#define IS_MERGEABLE_HEAD(host, stamp) (WRITER_OF(stamp) == WRITER_OF(progress[host]) || \
+	SURVIVES(stamp, previousOf[first[host]]) || SURVIVES(stamp, recordedStamp))
+#endif
+#ifdef NO_MERGE_TAIL_BASE
+#define HAS_TAIL_BASE(host) true
+#else
+#define HAS_TAIL_BASE(host) (HAS(tailHolders, host) && hasTailBase)
+#endif
+#ifdef NO_MERGE_GAP_CHECK
+#define COVERS_GAP(host, stamp) true
+#else
+#define COVERS_GAP(host, stamp) (stamp >= previousOf[first[host]])
+#endif
+#define CAN_MERGE(host, stamp) (progress[host] == 0 && HAS_TAIL_BASE(host) && stamp >= recordedStamp || \
+	progress[host] != 0 && progress[host] >= recordedStamp && COVERS_GAP(host, stamp) && IS_MERGEABLE_HEAD(host, stamp))
+
+#if defined(MERGE)
+#define MAY_ADD(host) (host == 2)
+#define MAY_REMOVE(host) (host == 1)
+#elif defined(COPY_FLOOR)
+/* prepareHost keeps the files of the merge source. */
+#ifdef NO_SOURCE_RETENTION
+#define MAY_ADD(host) true
+#else
+#define MAY_ADD(host) (tailHolders == 0)
+#endif
+#ifdef NO_TAIL_RETENTION
+#define MAY_REMOVE(host) (COUNT(complete & ~BIT(host)) >= 2 || !HAS(complete, host))
+#else
+#define MAY_REMOVE(host) (COUNT(complete & ~BIT(host)) >= 2)
+#endif
+#else
+#define MAY_ADD(host) true
+#define MAY_REMOVE(host) true
+#endif
+
 proctype Host(byte host) {
 	do
+#ifdef DETACH
+	/* inspectReplicas trusts a single replica that has reached the final stamp. */
+	:: d_step { isDetached && HAS(complete, host) && progress[host] >= recordedStamp ->
+		assert(IS_SUBSET(durable, blocks[host]));
+		unverified = unverified & ~BIT(host) }
+#endif
 #ifdef ROLLBACK
 	/* The hosts are interchangeable, so the rollback is on host 0. */
 	:: d_step { !hasRolledBack && host == 0 && COUNT(members) >= 2 ->
@@ -314,7 +392,7 @@ proctype Host(byte host) {
 		blocks[host] = BIT(1) }
 #else
 	/* addHosts. A former host keeps its files. */
-	:: d_step { !HAS(members, host) && CAN_CHANGE_SET ->
+	:: d_step { !HAS(members, host) && CAN_CHANGE_SET && MAY_ADD(host) ->
 		prepareVersion[host] = version;
 		beginRebuild(host);
 		version++;
@@ -328,8 +406,17 @@ proctype Host(byte host) {
 		fi }
 	:: d_step { prepareVersion[host] != 0 && PASSES_PREPARE_FENCE(host) -> beginRebuild(host) }
 	/* This covers the removals of writers, controllers and workers, whatever their evidence. */
-	:: d_step { HAS(members, host) && (complete & ~BIT(host)) != 0 && CAN_CHANGE_SET && !IS_SYMMETRIC_REMOVAL(host) -> removeReplica(host) }
+	:: d_step { HAS(members, host) && (complete & ~BIT(host)) != 0 && CAN_CHANGE_SET && !IS_SYMMETRIC_REMOVAL(host) && MAY_REMOVE(host) ->
+		removeReplica(host) }
+#ifdef MERGE
+	/* findMergeSource seals nothing, and host 0 may only be cut off from this host. */
+	:: d_step { step == none && HAS(members & ~complete, host) && !HAS(members, 1) && CAN_MERGE(host, progress[1]) ->
+		step = fetching;
+		target = host;
+		source = 1 }
+#else
 	:: START_ATTEMPT(0) :: START_ATTEMPT(1) :: START_ATTEMPT(2)
+#endif
 #endif
 	od
 }
@@ -345,6 +432,22 @@ inline catchUp() {
 #define IS_ON_CHAIN (sourceProgress == previousOf[progress[target]] || \
 	WRITER_OF(sourceProgress) == WRITER_OF(progress[target]) && progress[target] >= sourceProgress)
 
+#ifdef MERGE
+#define IS_SOURCE_RECORDED true
+#else
+#define IS_SOURCE_RECORDED HAS(complete, source)
+#endif
+#ifndef MERGE
+#define CAN_COPY COVERS_GAP(target, sourceProgress)
+#define CAN_FINISH (CAN_COPY && IS_ON_CHAIN)
+#elif defined(NO_MERGE_RECHECK)
+#define CAN_COPY COVERS_GAP(target, sourceProgress)
+#define CAN_FINISH CAN_COPY
+#else
+#define CAN_COPY CAN_MERGE(target, sourceProgress)
+#define CAN_FINISH CAN_COPY
+#endif
+
 proctype Rebuild() {
 	do
 	:: d_step { step != none -> endAttempt() }
@@ -352,7 +455,7 @@ proctype Rebuild() {
 	:: d_step { step == appending ->
 		catchUp();
 		if
-		:: isAccepted && sourceProgress >= previousOf[first[target]] -> step = copying; sourceProgress = 0
+		:: isAccepted && CAN_COPY -> step = copying; sourceProgress = 0
 		:: else -> endAttempt()
 		fi }
 	/* InstallBlocks */
@@ -364,14 +467,14 @@ proctype Rebuild() {
 		blocks[target] = blocks[target] & ~head | blocks[source] & head;
 		step = reading }
 	/* promoteReplica */
-	:: d_step { step == reading && HAS(members & ~complete, target) && HAS(complete, source) ->
+	:: d_step { step == reading && HAS(members & ~complete, target) && IS_SOURCE_RECORDED ->
 		attemptVersion = version;
 		step = refetching }
 	:: d_step { step == refetching -> sourceProgress = progress[source]; step = finishing }
 	:: d_step { step == finishing ->
 		catchUp();
 		if
-		:: step == finishing && isAccepted && IS_ON_CHAIN && sourceProgress >= previousOf[first[target]] ->
+		:: step == finishing && isAccepted && CAN_FINISH ->
 			fence[target] = MAX(fence[target], attemptVersion);
 			rebuilding = rebuilding & ~BIT(target);
 			first[target] = 0;
@@ -387,6 +490,8 @@ proctype Rebuild() {
 #endif
 		version++;
 		complete = complete | BIT(target);
+		tailHolders = 0;
+		hasTailBase = false;
 		endAttempt() }
 	od
 }
@@ -394,8 +499,14 @@ proctype Rebuild() {
 /* Every complete replica can serve as the last copy. After a rollback only reads are checked. */
 #define IS_INTACT(host) (!HAS(complete, host) || !HAS(rebuilding, host) && IS_SUBSET(durable, blocks[host]))
 
+#define IS_MERGE_PAIR(removed, holder) (!HAS(members | rebuilding, removed) && progress[removed] != 0 && \
+	HAS(tailHolders, holder) && IS_SUBSET(durable, blocks[removed] | blocks[holder]))
+
 proctype Monitor() {
 	do
+#ifdef COPY_FLOOR
+	:: d_step { assert(COUNT(complete) >= 2 || IS_MERGE_PAIR(1, 0) || IS_MERGE_PAIR(1, 2)) }
+#endif
 	:: d_step { !hasRolledBack -> assert(IS_INTACT(0) && IS_INTACT(1) && IS_INTACT(2)) }
 	od
 }
