@@ -44,8 +44,8 @@ type prepareRequest struct {
 	GroupHosts []ids.HostID       `cbor:"4,keyasint,omitempty"`
 	// IsUrgent is set for one of the first two replicas on stable hosts. It may displace third copies.
 	IsUrgent bool `cbor:"5,keyasint,omitempty"`
-	// HasTrustedSource permits the resync of a whole copy. Without it, the result is errHoldsCopy.
-	HasTrustedSource bool `cbor:"6,keyasint,omitempty"`
+	// MayOverwrite permits the resync of a whole copy. Without it, the result is errHoldsCopy.
+	MayOverwrite bool `cbor:"6,keyasint,omitempty"`
 }
 
 // admission holds the state by which a host accepts replicas. The zero value is ready for use.
@@ -216,7 +216,7 @@ func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (dis
 	if err != nil {
 		return status.Progress, err
 	}
-	if isWholeCopy(status) && !request.HasTrustedSource {
+	if isWholeCopy(status) && !request.MayOverwrite {
 		return status.Progress, errHoldsCopy
 	}
 	s.config.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)

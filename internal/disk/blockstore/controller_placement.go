@@ -108,7 +108,7 @@ func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, k
 	return findHost(func(b backoff) bool { return time.Until(b.until) > b.delay-minAdditionBackoff })
 }
 
-// prepareHost lets host overwrite a whole copy only while another replica can be its source.
+// prepareHost lets host overwrite a whole copy only if mayOverwriteCopy permits it.
 func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) error {
 	sendRequest := func() error {
 		ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
@@ -117,8 +117,8 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 		return err
 	}
 	err := sendRequest()
-	if errors.Is(err, errHoldsCopy) && len(s.surveyReplicas(ctx, request.Disk, record, diskrecord.Version{}).trusted) > 0 {
-		request.HasTrustedSource = true
+	if errors.Is(err, errHoldsCopy) && s.mayOverwriteCopy(ctx, request.Disk, record, host) {
+		request.MayOverwrite = true
 		err = sendRequest()
 	}
 	return err

@@ -285,3 +285,17 @@ func TestReplicaIsFreedOnHostThatMissedItsRemoval(t *testing.T) {
 		c.waitUntil("the removed replica is freed", func() bool { return c.hosts[3].store.GetUsage().UsedBytes == 0 })
 	})
 }
+
+func TestMergeSourceIsNotOverwrittenBeforeItsReplacementIsComplete(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 2)
+		c.startHost(2)
+		c.waitUntil("host 2 is in the set again", func() bool { return c.readRecord().HasReplica(2) })
+		if record := c.readRecord(); !slices.Contains(record.ListCompleteHosts(), 4) {
+			t.Fatalf("record is %+v, expected host 4 to be complete before the resync of host 2", record)
+		}
+	})
+}

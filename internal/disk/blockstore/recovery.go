@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,10 @@ func (s *Store) fetchStatuses(ctx context.Context, disk ids.VMID, hosts []ids.Ho
 func (s *Store) findMergeSource(ctx context.Context, disk ids.VMID, record diskrecord.Record, local replicastore.Status,
 ) (host ids.HostID, status replicastore.Status, ok bool) {
 	worker := s.getWorker(disk)
-	member, isMember := record.GetReplica(s.host)
-	if worker == nil || !isMember {
+	if worker == nil || !record.HasReplica(s.host) {
 		return 0, status, false
 	}
-	worker.mu.Lock()
-	tail := replicaTail{record: record, member: member, status: local, preparedProgress: worker.preparedProgress}
-	worker.mu.Unlock()
+	tail := worker.getTail(record, local)
 	for candidate, candidateStatus := range s.fetchStatuses(ctx, disk, record.FormerHosts) {
 		if tail.canMergeWith(candidateStatus) && (!ok || status.Progress.IsBefore(candidateStatus.Progress)) {
 			host, status, ok = candidate, candidateStatus, true
@@ -57,6 +55,13 @@ type replicaTail struct {
 	status replicastore.Status
 	// preparedProgress is nil if the host has restarted since the replica was added.
 	preparedProgress *diskrecord.Stamp
+}
+
+func (w *replicaWorker) getTail(record diskrecord.Record, status replicastore.Status) replicaTail {
+	member, _ := record.GetReplica(w.store.host)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return replicaTail{record: record, member: member, status: status, preparedProgress: w.preparedProgress}
 }
 
 func (t replicaTail) canMergeWith(source replicastore.Status) bool {
@@ -78,6 +83,26 @@ func (t replicaTail) canMergeWith(source replicastore.Status) bool {
 		slices.ContainsFunc([]diskrecord.Stamp{local.Base, local.First, acknowledged}, func(survivor diskrecord.Stamp) bool {
 			return replicastore.IsSameWriter(source.Progress, survivor) && !survivor.IsBefore(source.Progress)
 		})
+}
+
+// mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
+// needs a trusted source, and host must not be the one with which a tail holder would be merged.
+func (s *Store) mayOverwriteCopy(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
+	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
+	hasTailHolder := slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		_, hasAnswered := result.statuses[replica.Host]
+		return replica.HoldsTail && hasAnswered && s.isStable(replica.Host)
+	})
+	if len(result.trusted) == 0 || !hasTailHolder {
+		return len(result.trusted) > 0
+	}
+	statuses := s.fetchStatuses(ctx, disk, subtractHosts(record.FormerHosts, filterHosts(record.FormerHosts, s.isSuspect)...))
+	for other, status := range statuses {
+		if isWholeCopy(status) && cmp.Or(status.Progress.Compare(statuses[host].Progress), cmp.Compare(other, host)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Store) handleMerge(ctx context.Context, _ ids.HostID, disk ids.VMID) (bool, error) {

@@ -2,6 +2,7 @@ package linksched
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -75,6 +76,46 @@ func TestShortWriteBypassesQueueAndCloseReleasesWaiters(t *testing.T) {
 		scheduler.Close()
 		if len(granted) != 1 {
 			t.Error("Close did not grant the request")
+		}
+	})
+}
+
+func TestAvailableRateExcludesOnlyHigherClasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, guestRate = 1_000_000, 300_000
+		s := New(linkRate)
+		defer s.Close()
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			s.RecordReceived(ClassGuestIO, guestRate/10)
+		}
+		for class, expected := range map[Class]float64{ClassGuestIO: linkRate * targetUtilization, ClassUrgentRepair: linkRate*targetUtilization - guestRate} {
+			if rate := float64(s.GetAvailableRate(Ingress, class)); math.Abs(rate-expected) > 0.01*linkRate {
+				t.Errorf("class %v has %.0f bytes per second, expected %.0f", class, rate, expected)
+			}
+		}
+	})
+}
+
+func TestLowerClassesKeepOnePercentOfSlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, secondCount = 600_000, 30
+		s := New(linkRate)
+		defer s.Close()
+		var senders sync.WaitGroup
+		end := time.Now().Add(secondCount * time.Second)
+		for class := ClassUrgentRepair; class < ClassCount; class++ {
+			senders.Go(func() {
+				for flow := s.NewFlow(Egress, 1, class); time.Now().Before(end); flow.RecordTransfer(minQuantumBytes, minQuantumBytes) {
+					<-flow.RequestBytes(minQuantumBytes)
+				}
+			})
+		}
+		senders.Wait()
+		for class := ClassMigration; class < ClassCount; class++ {
+			if share := float64(s.GetSentBytes(class)) / (linkRate * secondCount); share < 0.005 || share > 0.015 {
+				t.Errorf("class %v had %.3f of the link beside urgent repair, expected about 0.01", class, share)
+			}
 		}
 	})
 }
