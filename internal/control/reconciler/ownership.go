@@ -113,7 +113,7 @@ func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Recor
 // receives the result of releaseAddress.
 func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceTimes <-chan time.Time) error {
 	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
-		const reason = "every current copy of the disk is gone; bring back a host that held one"
+		const reason = "every current copy of the disk is gone; bring back a host that held one, and run evac vm recover if the VM stays down"
 		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
 	}
 	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
