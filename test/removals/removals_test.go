@@ -21,6 +21,7 @@ var destructivePattern = regexp.MustCompile(`^(` + strings.Join([]string{
 	`vfs\.(Remove|RemoveAll|Rename|Create|ReuseForWrite|Clone|\w*Copy\w*)`,
 	`pebble\.(DeleteRange\w*|Excise|IngestAndExcise)`,
 	`durable\.(ReplaceFile|RenameFile)`,
+	`removal\.ReleaseUnusedRange|replicastore\.replaceFile`,
 	`multiraft\.(deleteReplica|replaceReplica)`,
 }, "|") + `)$`)
 
