@@ -21,7 +21,7 @@ import (
 
 const waitTimeout = 90 * time.Second
 
-func TestMain(m *testing.M) { sandboxtest.RunMain(m, 2) }
+func TestMain(m *testing.M) { sandboxtest.RunMain(m, 3) }
 
 // cluster runs the current binaries on the data directories of an archive, with the names and addresses
 // that testdata/record-cluster used.

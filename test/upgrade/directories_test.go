@@ -252,6 +252,13 @@ func TestStoppedClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	})
 }
 
+func TestRecoveredClusterOfVersion1OpensWithAllContents(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		c := extractCluster(t, "recovered.tar.zst")
+		c.checkUpgrade(c.readContents())
+	})
+}
+
 func TestKilledClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
 		c := extractCluster(t, "killed.tar.zst")
