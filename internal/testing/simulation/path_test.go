@@ -60,7 +60,7 @@ func TestPostcopyIsRelayedWhileOnlyItsTwoHostsAreCut(t *testing.T) {
 }
 
 func TestNoMigrationTimesOutAtThreeMegabitsPerSecond(t *testing.T) {
-	runParallelCluster(t, Options{LinkBytesPerSecond: 3e6 / 8, MemoryBytes: 32 << 20, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5, LinkBytesPerSecond: 3e6 / 8, MemoryBytes: 32 << 20, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {
 		source, targets := c.ListHosts()[0], c.ListHosts()[1:3]
 		results := make(chan error, len(targets))
 		for index := range targets {

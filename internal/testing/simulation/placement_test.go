@@ -47,7 +47,7 @@ func waitUntilOnlyGuestIsOn(c *Cluster, name string, timeout time.Duration, expe
 }
 
 func TestStandbyCopiesDoNotLetLowPriorityTakeLastCapacity(t *testing.T) {
-	runParallelCluster(t, Options{MemoryBytes: 4 * DefaultMemoryBytes, DiskBytes: 8 << 20}, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5, MemoryBytes: 4 * DefaultMemoryBytes, DiskBytes: 8 << 20}, func(_ *testing.T, c *Cluster) {
 		source, target := c.ListHosts()[0], c.ListHosts()[1]
 		createVMsOn(c, target, &evacv1.VMSpec{Name: "resident", MemoryBytes: 2 * DefaultMemoryBytes})
 		createVMsOn(c, source, &evacv1.VMSpec{Name: "batch-0"}, &evacv1.VMSpec{Name: "batch-1"})
@@ -63,7 +63,7 @@ func TestStandbyCopiesDoNotLetLowPriorityTakeLastCapacity(t *testing.T) {
 }
 
 func TestRunningMigrationYieldsLastCapacityToHigherPriority(t *testing.T) {
-	runParallelCluster(t, Options{MemoryBytes: 3 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5, MemoryBytes: 3 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
 		source, target := c.ListHosts()[0], c.ListHosts()[1]
 		createVMsOn(c, target, &evacv1.VMSpec{Name: "resident", MemoryBytes: 2 * DefaultMemoryBytes})
 		createVMsOn(c, source, &evacv1.VMSpec{Name: "first", Priority: 1}, &evacv1.VMSpec{Name: "second"})
@@ -78,7 +78,7 @@ func TestRunningMigrationYieldsLastCapacityToHigherPriority(t *testing.T) {
 
 // Every host had a rebalance recommendation (https://github.com/aws/aws-node-termination-handler/issues/321).
 func TestHostWithRebalanceRecommendationIsLastResort(t *testing.T) {
-	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
 		source, preferred, advised := c.ListHosts()[0], c.ListHosts()[1], c.ListHosts()[2:]
 		createVMsOn(c, preferred, &evacv1.VMSpec{Name: "resident"})
 		createVMsOn(c, source, &evacv1.VMSpec{Name: subjectVM})
@@ -99,7 +99,7 @@ func TestHostWithRebalanceRecommendationIsLastResort(t *testing.T) {
 
 func TestWaveKeepsAntiAffinityWithoutFurtherMoves(t *testing.T) {
 	const groupCount, memberBytes = 8, DefaultMemoryBytes
-	runParallelCluster(t, Options{MemoryBytes: 64 << 20, DiskBytes: 8 << 20, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5, MemoryBytes: 64 << 20, DiskBytes: 8 << 20, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {
 		sources, targets := c.ListHosts()[:3], c.ListHosts()[3:]
 		var names []string
 		for index, source := range sources {
@@ -140,7 +140,7 @@ func TestWaveKeepsAntiAffinityWithoutFurtherMoves(t *testing.T) {
 }
 
 func TestAntiAffinityViolationIsReportedAndRepairedWhenAHostOpens(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 		owner, other := c.ListHosts()[0], c.ListHosts()[1]
 		createVMsOn(c, owner, &evacv1.VMSpec{Name: "first", Priority: 1, AntiAffinityGroup: "chat"}, &evacv1.VMSpec{Name: "second"})
 		updateVMSpec(c, "second", func(spec *evacv1.VMSpec) { spec.AntiAffinityGroup = "chat" })
