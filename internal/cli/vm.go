@@ -193,7 +193,7 @@ func newVMUpdateCommand() *cobra.Command {
 	var removedLabels []string
 	command := &cobra.Command{
 		Use: "update NAME", Short: "Change the labels, priority or anti-affinity group of a VM",
-		Long: "Change the settings that the flags name. The VM keeps running where it is; a new anti-affinity group\napplies to its next move.",
+		Long: "Change the settings that the flags name. The VM keeps running. If its host then has two VMs of one\nanti-affinity group, one of them is moved.",
 	}
 	flags := command.Flags()
 	addPlacementFlags(command, changes)
