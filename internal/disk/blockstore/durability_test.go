@@ -1,13 +1,17 @@
 package blockstore
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/disk/replicastore"
 )
@@ -55,6 +59,45 @@ func TestFailingReplicasDoNotWithdrawToOneCopy(t *testing.T) {
 		c.hosts[3].isFull.Store(false)
 		c.requireBlock(c.attachDisk(2, 2), testBlockCount-1, 1)
 	})
+}
+
+func TestIntermittentlyFullStorageAndOneCrashLoseNoWrite(t *testing.T) {
+	const hostCount = 6
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, clusterOptions{seed: seed, hostCount: hostCount, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+				device, acknowledged := c.attachDisk(controlHosts[0], 1), uint64(1)
+				c.fillDisk(device, acknowledged)
+				ctx, cancel := context.WithCancel(t.Context())
+				var writer sync.WaitGroup
+				writer.Go(func() {
+					// Even and odd values have their own blocks, so the interrupted write hides no loss.
+					for workqueue.Sleep(ctx, 200*time.Millisecond) == nil && device.WriteAt(ctx, makeBlock(acknowledged+1), int64(acknowledged+1)%2*blockSize) == nil {
+						acknowledged++
+					}
+				})
+				for step := 0; step < 20 && len(c.readRecord().ListCompleteHosts()) > 1; step++ {
+					for number := range hostNumber(hostCount) {
+						c.hosts[number+1].isFull.Store(c.random.IntN(2) == 0)
+					}
+					time.Sleep(time.Duration(c.random.Int64N(int64(20 * time.Second))))
+				}
+				c.crashHost(c.readRecord().ListCompleteHosts()[0])
+				cancel()
+				writer.Wait()
+				device.Close()
+				for number := range hostNumber(hostCount) {
+					c.hosts[number+1].isFull.Store(false)
+				}
+				time.Sleep(time.Minute)
+				c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+				device = c.attachDisk(controlHosts[1], 2)
+				c.requireBlock(device, int64(acknowledged%2), acknowledged)
+				c.requireBlock(device, testBlockCount-1, 1)
+			})
+		})
+	}
 }
 
 // loseLastCompleteReplica removes hosts 2 and 3, writes value 2 to block 0 on hosts 1 and 4, and crashes
@@ -247,7 +290,8 @@ func TestSingleReturningHolderRevivesLostDiskUnlessOld(t *testing.T) {
 				oldFiles := c.copyDiskFiles(1)
 				c.writeBlock(device, 0, 2)
 				c.crashHosts(1, 2, 3)
-				requireError(t, device.WriteAt(c.newContext(2*time.Minute), makeBlock(3), blockSize), ErrDiskLost)
+				c.waitUntil("the idle device fails", func() bool { return device.Err() != nil })
+				requireError(t, device.Err(), ErrDiskLost)
 				c.startHostWithFiles(5, oldFiles)
 				time.Sleep(time.Minute)
 				if record := c.readRecord(); !record.Lost {

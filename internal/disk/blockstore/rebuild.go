@@ -160,7 +160,12 @@ func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySourc
 	if status, err = a.replica.Seal(ctx, version); err != nil {
 		return status, err
 	}
-	if progress := sourceStatus.Progress; progress.IsBefore(status.Base) || source.host != a.mergeSource && !status.HasAncestor(progress) {
+	isOnChain := status.HasAncestor(sourceStatus.Progress)
+	if source.host == a.mergeSource {
+		// A takeover since the choice of the source may have discarded its last batches.
+		isOnChain = a.worker.getTail(a.worker.getRecord(), status).canMergeWith(sourceStatus)
+	}
+	if progress := sourceStatus.Progress; progress.IsBefore(status.Base) || !isOnChain {
 		return status, fmt.Errorf("source %s at %s is not on the chain from %s to %s: %w", source.host, progress, status.Base, status.Progress, replicastore.ErrDiverged)
 	}
 	return status, nil

@@ -239,6 +239,9 @@ func (s *Store) distributeRecord(disk ids.VMID, record diskrecord.Record) {
 	for device := range s.devices {
 		if device.disk == disk {
 			device.adoptRecord(record)
+			if record.Lost {
+				device.requestRound() // An idle device would neither fail nor record its final stamp.
+			}
 		}
 	}
 	if worker := s.workers[disk]; worker != nil {

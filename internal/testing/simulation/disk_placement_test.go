@@ -108,6 +108,7 @@ func TestLargeDisksDoNotShareAllThreeHosts(t *testing.T) {
 				t.Fatalf("disks %v are both on hosts %v", names, hostSets[0])
 			}
 			c.RequireNoError(errors.Join(getAPIHost(c).DeleteVM(names[0]), getAPIHost(c).DeleteVM(names[1])))
+			time.Sleep(15 * time.Second) // The announcements of abandoned choices expire.
 		}
 	})
 }
