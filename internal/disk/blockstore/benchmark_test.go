@@ -3,8 +3,10 @@ package blockstore
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/liveness"
@@ -22,25 +25,54 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/network/transport/simnet"
+	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
 )
 
-const benchmarkSizeBytes = 100 << 30
+// The benchmarks run three stores in one process, joined by TLS over loopback TCP. Their files are
+// under TMPDIR, so all of them share one device. docs/performance.md has the commands.
 
-// startBenchmarkStores returns three stores on the real file system, joined by an in-memory
-// network without latency, that hold testDisk.
-func startBenchmarkStores(b *testing.B) []*Store {
-	network, members, directory := simnet.New(1), membership.NewStatic(), b.TempDir()
-	network.SetLatency(0, 0)
-	b.Cleanup(network.Close)
-	var hosts []ids.HostID
-	var stores []*Store
+const (
+	benchmarkSizeBytes = 100 << 30
+	// randomWriteBytes is the part of the disk that random writes go to.
+	randomWriteBytes = 1 << 30
+)
+
+var (
+	rebuildGibibytes = flag.Int64("rebuild-gib", 1, "data in the disk of the rebuild benchmarks, in GiB")
+	linkGigabits     = flag.Float64("link-gbit", 0, "link rate of the benchmarks in Gbit/s, or 0 for no pacing")
+)
+
+type benchmarkCluster struct {
+	b      *testing.B
+	hosts  []ids.HostID
+	stores []*Store
+	// allowsRebuilds lets the controllers add replicas.
+	allowsRebuilds atomic.Bool
+}
+
+func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
+	c, members, directory := &benchmarkCluster{b: b}, membership.NewStatic(), b.TempDir()
+	authority, err := pki.CreateAuthority(pki.Settings{})
+	requireNoError(b, err)
+	var addresses sync.Map
 	for _, name := range []string{"a", "b", "c"} {
 		host, err := multiraft.LoadHostID(vfs.Default, filepath.Join(directory, name, "groups"))
 		requireNoError(b, err)
-		hosts = append(hosts, host)
-		endpoint, err := network.NewTransport(host)
+		scheduler := linksched.New(int64(*linkGigabits * 1e9 / 8))
+		b.Cleanup(scheduler.Close)
+		endpoint, err := transport.New(transport.Config{
+			Host: host, Address: netip.MustParseAddrPort("127.0.0.1:0"), Authority: authority, Scheduler: scheduler,
+			Resolve: func(peer ids.HostID) (netip.AddrPort, bool) {
+				stored, _ := addresses.Load(peer)
+				address, ok := stored.(netip.AddrPort)
+				return address, ok
+			},
+		})
 		requireNoError(b, err)
+		b.Cleanup(func() { endpoint.Close() })
+		addresses.Store(host, endpoint.GetAddress())
 		monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
 		b.Cleanup(monitor.Close)
 		groups, err := multiraft.Open(multiraft.Config{
@@ -49,16 +81,68 @@ func startBenchmarkStores(b *testing.B) []*Store {
 		})
 		requireNoError(b, err)
 		store, err := Open(Config{
-			FS: vfs.Default, Directory: filepath.Join(directory, name, "disks"), CapacityBytes: benchmarkSizeBytes,
+			FS: vfs.Default, Directory: filepath.Join(directory, name, "disks"), CapacityBytes: 4 * benchmarkSizeBytes, Logger: newTestLogger(host),
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
-			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID { return hosts },
+			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID {
+				if c.allowsRebuilds.Load() {
+					return c.hosts
+				}
+				return nil
+			},
 		})
 		requireNoError(b, err)
 		b.Cleanup(func() { requireNoError(b, errors.Join(store.Close(), groups.Close())) })
-		stores = append(stores, store)
+		c.hosts, c.stores = append(c.hosts, host), append(c.stores, store)
 	}
-	requireNoError(b, stores[0].CreateDisk(b.Context(), testDisk, benchmarkSizeBytes, hosts))
-	return stores
+	return c
+}
+
+// createDisk returns a device on the first host for a new disk whose first dataBytes are written.
+func (c *benchmarkCluster) createDisk(disk ids.VMID, replicaCount int, dataBytes int64) *Device {
+	requireNoError(c.b, c.stores[0].CreateDisk(c.b.Context(), disk, benchmarkSizeBytes, c.hosts[:replicaCount]))
+	device, data := c.stores[0].Attach(disk, benchmarkSizeBytes, 1), makeRandomData(1<<20)
+	requireNoError(c.b, device.WaitUntilReady(c.b.Context()))
+	var writes errgroup.Group
+	writes.SetLimit(16)
+	for offset := int64(0); offset < dataBytes; offset += int64(len(data)) {
+		writes.Go(func() error { return device.WriteAt(c.b.Context(), data, offset) })
+	}
+	requireNoError(c.b, writes.Wait())
+	return device
+}
+
+func makeRandomData(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
+	return data
+}
+
+// rebuildThirdReplica returns the time from the addition of a replica to the disk of device until its promotion.
+func (c *benchmarkCluster) rebuildThirdReplica(device *Device, onStart func()) time.Duration {
+	c.allowsRebuilds.Store(true)
+	defer c.allowsRebuilds.Store(false)
+	var start time.Time
+	for ; ; time.Sleep(time.Millisecond) {
+		record, _ := device.getState()
+		if len(record.Replicas) == len(c.hosts) && start.IsZero() {
+			start = time.Now()
+			onStart()
+		}
+		if len(record.ListCompleteHosts()) == len(c.hosts) {
+			return time.Since(start)
+		}
+	}
+}
+
+func getProcessorSeconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+func getPercentile(latencies []time.Duration, percent int) float64 {
+	slices.Sort(latencies)
+	return float64(latencies[len(latencies)*percent/100].Microseconds())
 }
 
 // measureOperations runs b.N operations on concurrency goroutines and reports rate and latency.
@@ -81,10 +165,9 @@ func measureOperations(b *testing.B, concurrency int, operation func(iteration i
 	}
 	workers.Wait()
 	b.StopTimer()
-	slices.Sort(latencies)
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
-	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
-	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
+	b.ReportMetric(getPercentile(latencies, 50), "p50-µs")
+	b.ReportMetric(getPercentile(latencies, 99), "p99-µs")
 }
 
 // BenchmarkLocalSync is the lower bound of a write: one block overwritten in place and synced.
@@ -100,21 +183,103 @@ func BenchmarkLocalSync(b *testing.B) {
 }
 
 func BenchmarkRandomWrite(b *testing.B) {
-	device, data := startBenchmarkStores(b)[0].Attach(testDisk, benchmarkSizeBytes, 1), makeBlock(1)
-	requireNoError(b, device.WaitUntilReady(b.Context()))
-	for _, concurrency := range []int{1, 32, 256} {
-		b.Run(fmt.Sprint("concurrency=", concurrency), func(b *testing.B) {
-			measureOperations(b, concurrency, func(int64) error {
-				return device.WriteAt(b.Context(), data, rand.Int64N(1<<16)*blockSize)
+	device, data := startBenchmarkCluster(b).createDisk(testDisk, 3, randomWriteBytes), makeRandomData(blockSize)
+	for _, depth := range []int{1, 32, 256} {
+		b.Run(fmt.Sprint("depth=", depth), func(b *testing.B) {
+			measureOperations(b, depth, func(int64) error {
+				return device.WriteAt(b.Context(), data, rand.Int64N(randomWriteBytes/blockSize)*blockSize)
 			})
 		})
 	}
 }
 
+// BenchmarkSequentialWrite writes blocks that were never written, with 16 requests in flight like QEMU.
+func BenchmarkSequentialWrite(b *testing.B) {
+	for _, requestBytes := range []int64{128 << 10, 1 << 20} {
+		b.Run(fmt.Sprintf("request=%dKiB", requestBytes>>10), func(b *testing.B) {
+			device, data := startBenchmarkCluster(b).createDisk(testDisk, 3, 0), makeRandomData(int(requestBytes))
+			b.SetBytes(requestBytes)
+			measureOperations(b, 16, func(iteration int64) error {
+				return device.WriteAt(b.Context(), data, (iteration-1)*requestBytes%benchmarkSizeBytes)
+			})
+		})
+	}
+}
+
+// BenchmarkRebuild counts the processor time of both sources and of the target.
+func BenchmarkRebuild(b *testing.B) {
+	c, dataBytes := startBenchmarkCluster(b), *rebuildGibibytes<<30
+	var duration time.Duration
+	processorSeconds := 0.0
+	for disk := range ids.VMID(b.N) {
+		device := c.createDisk(disk+1, 2, dataBytes)
+		duration += c.rebuildThirdReplica(device, func() { processorSeconds -= getProcessorSeconds(b) })
+		processorSeconds += getProcessorSeconds(b)
+		device.Close()
+		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
+	}
+	gigabytes := float64(int64(b.N)*dataBytes) / 1e9
+	b.ReportMetric(float64(duration)/float64(b.N), "ns/op")
+	b.ReportMetric(gigabytes/duration.Seconds(), "GB/s")
+	b.ReportMetric(processorSeconds/gigabytes, "CPU-s/GB")
+}
+
+// startPacedWrites starts a random write every millisecond, whatever the latency of the others.
+func startPacedWrites(b *testing.B, device *Device) (stopWrites func() []time.Duration) {
+	var (
+		mu        sync.Mutex
+		latencies []time.Duration
+		writes    errgroup.Group
+		isStopped atomic.Bool
+	)
+	data := makeRandomData(blockSize)
+	writes.Go(func() error {
+		for ticks := time.Tick(time.Millisecond); !isStopped.Load(); <-ticks {
+			start := time.Now()
+			writes.Go(func() error {
+				err := device.WriteAt(b.Context(), data, rand.Int64N(randomWriteBytes/blockSize)*blockSize)
+				mu.Lock()
+				defer mu.Unlock()
+				latencies = append(latencies, time.Since(start))
+				return err
+			})
+		}
+		return nil
+	})
+	return func() []time.Duration {
+		isStopped.Store(true)
+		requireNoError(b, writes.Wait())
+		return latencies
+	}
+}
+
+// BenchmarkWriteDuringRebuild writes to a disk that has replicas on the sources and on the target of another disk's rebuild.
+func BenchmarkWriteDuringRebuild(b *testing.B) {
+	c, dataBytes := startBenchmarkCluster(b), *rebuildGibibytes<<30
+	written := c.createDisk(testDisk, 3, randomWriteBytes)
+	var quiet, loaded []time.Duration
+	var duration time.Duration
+	for disk := range ids.VMID(b.N) {
+		rebuilt := c.createDisk(disk+1, 2, dataBytes)
+		stopWrites := startPacedWrites(b, written)
+		time.Sleep(3 * time.Second)
+		quiet = append(quiet, stopWrites()...)
+		duration += c.rebuildThirdReplica(rebuilt, func() { stopWrites = startPacedWrites(b, written) })
+		loaded = append(loaded, stopWrites()...)
+		rebuilt.Close()
+		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
+	}
+	b.ReportMetric(float64(duration)/float64(b.N), "ns/op")
+	b.ReportMetric(float64(int64(b.N)*dataBytes)/1e9/duration.Seconds(), "GB/s")
+	b.ReportMetric(getPercentile(quiet, 99), "quiet-p99-µs")
+	b.ReportMetric(getPercentile(loaded, 99), "p99-µs")
+}
+
 func BenchmarkAttach(b *testing.B) {
-	stores := startBenchmarkStores(b)
+	c := startBenchmarkCluster(b)
+	c.createDisk(testDisk, 3, 0).Close()
 	measureOperations(b, 1, func(iteration int64) error {
-		device := stores[iteration%3].Attach(testDisk, benchmarkSizeBytes, ids.Epoch(iteration))
+		device := c.stores[iteration%3].Attach(testDisk, benchmarkSizeBytes, ids.Epoch(1+iteration))
 		defer device.Close()
 		return device.WaitUntilReady(b.Context())
 	})
