@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -69,6 +70,9 @@ func (c *extentCopy) copyExtents(ctx context.Context, extents []replicastore.Pen
 	if len(extents) == 0 {
 		return nil
 	}
+	if len(c.sources) == 0 {
+		return errors.New("no other replica is current")
+	}
 	c.starvation = c.worker.store.newStarvationTimer(ctx)
 	defer c.starvation.stop()
 	streamCtx, cancel := context.WithCancel(c.starvation.expired)
@@ -83,7 +87,8 @@ func (c *extentCopy) copyExtents(ctx context.Context, extents []replicastore.Pen
 	for index := range c.sources {
 		streams.Go(func() {
 			for streamCtx.Err() == nil {
-				if err := c.copyFromSource(streamCtx, index, streamCount); streamCtx.Err() == nil {
+				err := c.copyFromSource(streamCtx, index, streamCount)
+				if streamCtx.Err() == nil || !errors.Is(err, context.Canceled) && !errors.Is(err, net.ErrClosed) {
 					errs[index] = err
 				}
 				c.queue.setSourceActive(1<<index, false)

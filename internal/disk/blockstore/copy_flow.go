@@ -29,6 +29,8 @@ type copyFlow struct {
 	sourceIndex, streamCount int
 	frames                   frameStream
 	roundTrip                time.Duration
+	// The requests that other streams have had since lateCutoff are late.
+	lateCutoff time.Time
 	// claims are the requests in flight, in order, and inventories are their arguments.
 	claims         []taskClaim
 	inventories    []*replicastore.Inventory
@@ -101,11 +103,14 @@ func (f *copyFlow) sendRequests(ctx context.Context) error {
 		if !isClaimed && len(f.claims) > 0 {
 			return nil
 		}
+		if !isClaimed {
+			claim, isClaimed = f.queue.claimLateTask(source, f.lateCutoff)
+		}
 		if idleTime := time.Now(); !isClaimed {
 			// The other streams get the time that they need if their sources fill the link.
 			select {
 			case <-time.After(lateRequestDelay + 2*f.roundTrip + s.estimateLinkTime(f.queue.sumRequestedBytes())):
-				claim, isClaimed = f.queue.claimLateTask(source, idleTime)
+				f.lateCutoff = idleTime
 			case <-returned:
 			case <-ctx.Done():
 			}

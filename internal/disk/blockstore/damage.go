@@ -121,6 +121,12 @@ func (w *replicaWorker) repairExtents(ctx context.Context, replica *replicastore
 	var extents []replicastore.PendingExtent
 	for _, extent := range replica.ListDamagedExtents() {
 		extents = append(extents, replicastore.PendingExtent{Extent: extent})
+		if len(sources) == 0 && ctx.Err() == nil {
+			// The guest may have overwritten the damage. A copy would inspect the extent too.
+			if _, err := replica.InspectExtent(extent, diskrecord.Stamp{}); err != nil {
+				return false, err
+			}
+		}
 	}
 	copier := &extentCopy{worker: w, replica: replica, sources: sources, rank: repairRank}
 	err = copier.copyExtents(ctx, extents)

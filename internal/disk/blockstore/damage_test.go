@@ -172,6 +172,21 @@ func TestBlockWithoutIntactCopyDoesNotKeepDiskFromMoving(t *testing.T) {
 	})
 }
 
+func TestDamageOfOnlyReplicaIsReportedUntilItIsOverwritten(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 1}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.writeBlock(device, 6, 1)
+		c.corruptBlock(1, 6)
+		requireError(t, device.ReadAt(t.Context(), makeBlock(0), 6*blockSize), ErrCorrupt)
+		time.Sleep(time.Minute)
+		if usage := c.hosts[1].store.GetUsage(); usage.DamagedExtents != 1 {
+			t.Fatalf("usage is %+v, expected one damaged extent", usage)
+		}
+		c.writeBlock(device, 6, 2)
+		c.waitUntil("no damage is reported", func() bool { return c.hosts[1].store.GetUsage().DamagedExtents == 0 })
+	})
+}
+
 func TestRemovedReplicaRepairsTheOthersBeforeItIsDeleted(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[0], 1)

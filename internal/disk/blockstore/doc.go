@@ -3,19 +3,19 @@
 //
 // # Writes and reads
 //
-// A Device groups concurrent writes into a batch and has one batch in flight. It acknowledges a
-// batch when every replica in the disk's record has synced it, and at least two of them are on
-// hosts that are not leaving (while the cluster has two such hosts). To continue without a
-// replica, it first commits that replica's removal. Replicas therefore differ by at most one
-// batch. Each block is a linearizable register; a write of several blocks is not atomic.
+// A Device groups concurrent writes and discards into batches, and has up to four in flight. It
+// acknowledges them in order, each when every replica in the disk's record has synced it, and at least
+// two of them are on hosts that are not leaving (while the cluster has two such hosts). To continue
+// without a replica, it first commits that replica's removal. Replicas therefore differ only by the
+// batches in flight. Each block is a linearizable register; a write of several blocks is not atomic.
 //
 // A read goes to one complete replica. It returns after all replicas have confirmed that the
 // device is not fenced, and never before the value that it returns has been acknowledged.
 //
 // # Attachment
 //
-// Attach commits the epoch, fences the replicas, copies the most advanced last batch to the
-// replicas that lack it, removes those that do not answer, and appends an empty batch. That
+// Attach commits the epoch, fences the replicas, brings them to the most advanced one with one merged
+// batch, removes those that do not answer, and appends an empty batch. That
 // takes one Raft commit and two syncs, whatever the size of the disk. A batch that survived
 // only on a removed replica is then off the chain, and a resync discards it.
 //
@@ -23,7 +23,7 @@
 //
 // The files of a host may have been rolled back while it was down. A restarted replica is
 // unverified until a writer, or a comparison with another complete replica, confirms its
-// progress. It is not trusted alone, unless the record names no other complete replica. Without
+// progress. It is not trusted alone, unless every other replica has answered and none is ahead. Without
 // a trusted replica the disk is unavailable or lost; old data is never served.
 //
 // # Repair
@@ -31,17 +31,17 @@
 // The leader of a disk's group adds and removes replicas. An added replica receives all later
 // batches and pulls the older blocks itself, so a rebuild needs no owner and survives
 // migrations. It seals the other replicas at the new set version, which forces the writer to
-// include it, copies the extents whose digests differ, and commits its own promotion.
+// include it, copies or verifies every extent, and commits its own promotion.
 //
 // A copy's rank is the number of copies that precede it: complete replicas on hosts that are not
 // leaving, and earlier rebuilding ones. A host receives two copies and serves eight at a time, and
 // a lower rank preempts a higher one.
 //
-// A long copy reads from all its sources at once, and then compares the result with one of them.
+// A copy reads from all its sources at once, over as many streams as the link needs; see extentCopy.
 // Copies that share a link are ordered by selectCopyPriority. Rank 0 outranks guest memory, and so
 // does rank 1 when it would otherwise miss the deadline. A rebuild that waits for its turn moves to
 // a host with a shorter queue.
 //
-// A block that fails its checksum is read from another replica and repaired in the background.
-// A slow scrub finds such blocks among those that no guest reads.
+// A damaged block is read from another replica, and repaired by the same kind of copy. The scrub
+// finds such blocks among those that no guest reads.
 package blockstore

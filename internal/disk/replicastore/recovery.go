@@ -118,7 +118,7 @@ func (r *recovery) readManifest() (version uint32, encoded []byte, err error) {
 		return 0, nil, err
 	}
 	if err != nil {
-		err = fmt.Errorf("%w; the files are unchanged and may be the last copies of their disks, so keep them (see docs/runbook.md)", err)
+		err = fmt.Errorf("%w; the files are unchanged and may be the last copies of their disks, so keep them (see docs/disks.md)", err)
 	}
 	return version, encoded, err
 }
