@@ -181,7 +181,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: datadir.Disks.GetPath(config.FS, config.DataDirectory), CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
-		ReserveFraction: config.ReserveFraction, Removals: config.Removals,
+		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {

@@ -66,6 +66,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} disks are short of copies. Check the free disk space in evac host list."
+      - alert: EvacDiskDamaged
+        expr: evac_disk_damaged_extents > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged extents that no other replica has repaired."
       - alert: EvacVMsRestarted
         expr: sum by (cause) (evac_vms_recently_restarted) > 0
         labels: {severity: warning}

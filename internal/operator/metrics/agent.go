@@ -112,6 +112,8 @@ func (a Agent) collectCounters(samples chan<- prometheus.Metric) {
 		sendCounter(samples, "evac_link_received_bytes_total", "Wire bytes received.", link.GetReceivedBytes(class), "class", class.String())
 	}
 	sendStaleRejections(samples, "disk_write", usage.StaleWritesRejected)
+	sendGauge(samples, "evac_disk_damaged_extents", "Extents of local replicas that wait for a repair.", usage.DamagedExtents)
+	sendCounter(samples, "evac_disk_damaged_extents_found_total", "Extents of local replicas in which damage was found.", usage.DamagedExtentsFound)
 	sendCounter(samples, "evac_disk_corrupt_blocks_repaired_total", "Blocks that failed their checksum and were restored.", usage.CorruptBlocksRepaired)
 	if a.Overlay != nil {
 		stats := a.Overlay.GetStats()

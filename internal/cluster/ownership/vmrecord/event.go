@@ -27,6 +27,7 @@ const (
 	EventDeleted          EventType = "deleted"
 	EventCapacityNeeded   EventType = "capacity_needed"
 	EventDiskLost         EventType = "disk_lost"
+	EventDiskDamaged      EventType = "disk_damaged"
 	EventRecovered        EventType = "recovered"
 	EventHostRevoked      EventType = "host_revoked"
 	EventHostDraining     EventType = "host_draining"
@@ -36,7 +37,7 @@ const (
 // EventTypes lists every EventType.
 var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
-	EventCapacityNeeded, EventDiskLost, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
+	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.
