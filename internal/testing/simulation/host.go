@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,9 +54,9 @@ type process struct {
 	node       *agent.Node
 	failpoints failpoint.Set
 	// ctx ends at the crash. The node then shuts down without any effect on the cluster.
-	ctx                              context.Context
-	crash                            context.CancelFunc
-	isLogStalled, areReplicasStalled atomic.Bool
+	ctx                                               context.Context
+	crash                                             context.CancelFunc
+	isLogStalled, areReplicasStalled, areReplicasFull atomic.Bool
 	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
 	lastStepTime, simultaneousStepCount atomic.Int64
 	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
@@ -151,7 +152,9 @@ func (h *Host) SetDiskStalled(isStalled bool) {
 // SetReplicasStalled is SetDiskStalled for the disk replicas alone.
 func (h *Host) SetReplicasStalled(isStalled bool) {
 	h.cluster.Logf("disk replicas of %s stalled: %t", h.Name, isStalled)
-	h.process.Load().areReplicasStalled.Store(isStalled)
+	if p := h.process.Load(); p != nil {
+		p.areReplicasStalled.Store(isStalled)
+	}
 }
 
 func (h *Host) crashLocked() {
@@ -269,7 +272,7 @@ func (p *process) waitUntilStopped() {
 	h.crashLocked()
 }
 
-// observeFileOperation reports the steps of a host's storage and stalls its syncs.
+// observeFileOperation reports the steps of a host's storage and injects its faults.
 func (p *process) observeFileOperation(operation errorfs.Op) error {
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 	isRaft := strings.HasPrefix(operation.Path, dataDirectory+"/raft/")
@@ -284,6 +287,9 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 	isReplicaSync := !isRaft && operation.Kind == errorfs.OpFileSyncData
 	for p.ctx.Err() == nil && (isSync && isRaftLog && p.isLogStalled.Load() || isReplicaSync && p.areReplicasStalled.Load()) {
 		time.Sleep(50 * time.Millisecond)
+	}
+	if operation.Kind == errorfs.OpFileWriteAt && p.areReplicasFull.Load() && strings.HasPrefix(operation.Path, dataDirectory+"/disks/") {
+		return syscall.ENOSPC
 	}
 	return nil
 }

@@ -65,9 +65,12 @@ func (e *episode) runEpisode() {
 			e.backups[host] = host.CopyData()
 		}
 	}
-	hostFaults := []func(){e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, func() {}}
+	hostFaults := []func(){e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, e.planSilentDamage, func() {}}
 	hostFaults[e.random.IntN(len(hostFaults))]()
-	others := []func(){e.planNetworkFault, e.planNetworkFault, e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planCreates, e.planDelete}
+	others := []func(){
+		e.planNetworkFault, e.planNetworkFault, e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planCreates, e.planDelete,
+		e.planStorageFaults, e.planCordons,
+	}
 	for range 1 + e.random.IntN(5) {
 		others[e.random.IntN(len(others))]()
 	}
@@ -82,6 +85,10 @@ func (e *episode) runEpisode() {
 		})
 	}
 	running.Wait()
+	for _, host := range e.ListHosts() {
+		host.Start()
+	}
+	setCordoned(e.Cluster, false, e.ListHosts()...) // A host that was down has kept its cordon.
 	restoreCluster(e.Cluster)
 }
 
