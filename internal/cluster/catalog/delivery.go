@@ -21,10 +21,10 @@ type Demand struct {
 // Batch holds consecutive events of one shard, from its delivery cursor on.
 type Batch struct {
 	// FirstIndex is the index of Events[0].
-	FirstIndex uint64
-	Events     []Event
+	FirstIndex uint64  `cbor:"1,keyasint"`
+	Events     []Event `cbor:"2,keyasint"`
 	// DroppedCount is the number of undelivered events before FirstIndex that retention removed.
-	DroppedCount uint64
+	DroppedCount uint64 `cbor:"3,keyasint"`
 }
 
 // CountUndeliveredEvents reads the local replica. It returns zero unless this host leads the shard.

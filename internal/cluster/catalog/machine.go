@@ -62,22 +62,22 @@ type stateCommand struct {
 
 // query has exactly one operation field set.
 type query struct {
-	Name        string      `cbor:",omitempty"`
-	ListEntries bool        `cbor:",omitempty"`
-	Events      *eventQuery `cbor:",omitempty"`
+	Name        string      `cbor:"1,keyasint,omitempty"`
+	ListEntries bool        `cbor:"2,keyasint,omitempty"`
+	Events      *eventQuery `cbor:"3,keyasint,omitempty"`
 	// UndeliveredCount is the maximum length of the Batch to return.
-	UndeliveredCount uint64 `cbor:",omitempty"`
-	Settings         bool   `cbor:",omitempty"`
+	UndeliveredCount uint64 `cbor:"4,keyasint,omitempty"`
+	Settings         bool   `cbor:"5,keyasint,omitempty"`
 }
 
 type eventQuery struct {
-	VM         string
-	FirstIndex uint64
+	VM         string `cbor:"1,keyasint"`
+	FirstIndex uint64 `cbor:"2,keyasint"`
 }
 
 type eventPage struct {
-	Events    []Event
-	NextIndex uint64
+	Events    []Event `cbor:"1,keyasint"`
+	NextIndex uint64  `cbor:"2,keyasint"`
 }
 
 // Machine is the state machine of every shard.
