@@ -41,3 +41,17 @@ The guess that datagrams dominate was half wrong: a process with one peer alread
 size the budget has no slack on this machine. The slower gossip tick gains about 0.2 points but
 delays every metadata change, so it was not adopted. Not tried: sendmmsg for the tick, and unaligned
 ticks, so the gain of the alignment by itself is unknown.
+
+## Silence that a voter has not witnessed
+
+All switch ports were down for 20 s, and one zone's came up 2.5 s after the others. A third of the VMs restarted: the voters had counted their
+own isolation, and the leader waited only 1.5 s after it regained a quorum.
+
+| Option | Verdict |
+|---|---|
+| The leader waits 4 s after its first quorum check | That check follows the election, so every ordinary failover would take about 2 s longer. |
+| Stop the clock while no peer at all answers | Zones that stay connected internally defeat it. |
+| Each voter counts only while it is in contact with a majority of the group | Chosen. After a crash the other voters have been in contact all along, so nothing changes. |
+
+The count restarts with each loss of that majority. Adding up the intervals would charge the owner for the half second before the outage,
+which is most of the margin in this case.

@@ -1,5 +1,7 @@
 # Detecting a rolled-back data directory
 
+This rule was replaced; see [voter-restart.md](voter-restart.md).
+
 ## Problem
 
 A voter that restarts from an old disk image can elect a stale leader, which overwrites a committed

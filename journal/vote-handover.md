@@ -1,0 +1,34 @@
+# When a leaving host gives up its votes
+
+## Problem
+
+With notices for two of three hosts, every group shrank to one voter at once, and both hosts reported `released`. A crash of the third
+20 s later lost the catalog and every disk group, although two voters had 100 s left and replacements arrived after 30 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep each vote until it is replaced one for one | One of four or five hosts could never be drained. |
+| Keep every leaving voter while fewer than three stay | With two staying and three leaving, a broken notice ends the group. |
+| Keep just enough leaving voters for a group of three, latest deadlines first | Chosen. With no staying host, all are kept. |
+
+They go 5 s before the deadline. The reconciler's backoff and its wait for disk repair take up to 2.5 s of that.
+
+A drain has no deadline, so one of three hosts would keep its votes for good. Giving them up repeats the fault: a crash of a second host
+ends the groups while two hosts run. Never releasing it breaks the documented way to remove a host. It now keeps its votes and counts as
+released while the other two are healthy. A shutdown moves its deadline to the present once only votes remain, so the group shrinks by
+consensus before the exit. Exiting with the votes was considered for rolling restarts, but the next host could then leave before the
+previous one was verified.
+
+## Deriving `released`
+
+It used to mean "no local files and no local Raft replicas", which is also true of a recorded holder whose files are missing.
+
+| Option | Verdict |
+|---|---|
+| Recorded holders stay voters | Puts the handover of votes after the longest copy. |
+| Search the catalog for the host | Summaries are postponed by up to 7.5 s during a notice. |
+| Remember the disks whose local record named the host, and read those records until they do not | Chosen. |
+
+The list is in memory. A host that loses its files, then its votes, and then restarts, reports `released` too early.
