@@ -27,6 +27,8 @@ still need everybody, so five became the default, with `evac cluster set` for ex
 - A verified voter can still lack committed entries. It must not vouch for a route until its own log qualifies.
 - A host without a replica cannot store a term, so its report cannot count. In a group of three, a voter that missed the creation
   then blocked a power loss for good. The unverified voter now seeds it.
+- For the same reason, 6 of 450 random histories ended without a leader. A learner had replaced an unverified voter on the same host,
+  and was removed again while that voter was still a member. Such a learner now stays until the voter is removed too.
 - Raising the term deposes the leader. The ranked campaign starts after 200 ms at the earliest, so the deposed leader campaigns at once.
   `TestMassWakeUpHasBoundedTraffic` keeps its limits of 10 ms per proposal and 60 messages per group and restart.
 

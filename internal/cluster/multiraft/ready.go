@@ -218,7 +218,7 @@ func (r *replica) applyConfigurationEntry(entry *pb.Entry) {
 		return
 	}
 	next.Position = getEntryPosition(entry)
-	if next.hasRemoved(r.id) {
+	if r.isReleasedBy(next) {
 		r.removeFormerMember(next)
 		return
 	}

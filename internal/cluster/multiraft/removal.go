@@ -14,6 +14,12 @@ func (r *replica) removeDestroyed() {
 	r.removeReplica(removal.Deletion{Group: r.group}, tombstone{Config: r.storage.Config, Destroyed: true})
 }
 
+// isReleasedBy reports whether config has removed r and every earlier replica of its host. A removed
+// learner that has replaced a voter on the same host is all that can still report for that voter.
+func (r *replica) isReleasedBy(config configuration) bool {
+	return config.hasRemoved(r.id) && !slices.ContainsFunc(config.Members, func(m member) bool { return m.Host == r.node.host && m.ID < r.id })
+}
+
 // removeFormerMember removes r because the committed configuration config has removed it.
 func (r *replica) removeFormerMember(config configuration) {
 	evidence := removal.MemberRemoval{Group: r.group, ReplicaID: r.id, NextReplicaID: config.NextReplicaID}

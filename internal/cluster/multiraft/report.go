@@ -129,7 +129,7 @@ func (r *replica) handleReport(from ids.HostID, received *report) {
 	case received.Destroyed:
 		r.removeDestroyed()
 		return
-	case isNewer && config.hasRemoved(r.id):
+	case isNewer && r.isReleasedBy(*config):
 		r.removeFormerMember(*config)
 		return
 	case isNewer:

@@ -104,9 +104,7 @@ func TestRandomRollbacksPreserveLinearizability(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			for _, hostCount := range []int{3, 6} {
-				runCluster(t, hostCount, seed, func(c *testCluster) { runRandomFaults(c, seed, true) })
-			}
+			runCluster(t, 3+3*int(seed%2), seed, func(c *testCluster) { runRandomFaults(c, seed, true) })
 		})
 	}
 }

@@ -297,6 +297,29 @@ func TestUnverifiableMemberGetsNewReplica(t *testing.T) {
 	})
 }
 
+// Host 2 gets a learner in place of its lost voter. Another target removes the learner, but cannot remove the voter.
+func TestAbandonedReplacementStillReportsForItsVoter(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, 1, func(c *testCluster) {
+		empty := c.copyDisk(2)
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		c.crashHost(3)
+		c.rollBackHost(2, empty)
+		c.waitUntil(requestTimeout, "host 2 is listed", func() bool { return slices.Equal(c.getInfo(0).Unverified, c.getIDs(2)) })
+		for _, target := range [][]int{{0, 1, 2, 3}, {0, 1, 3}} {
+			err := c.getNode(0).SetMembers(c.newContext(5*time.Second), testGroup, c.getIDs(target...))
+			if info := c.getInfo(0); err == nil || len(info.Learners) != len(target)-3 {
+				c.t.Fatalf("SetMembers of %v returned %v and left %+v", target, err, info)
+			}
+		}
+		c.replaceDisks(c.copyDisk(0), c.copyDisk(1), c.copyDisk(2))
+		c.incrementRegister(0, 0)
+		c.setMembers(0, 0, 1)
+		c.waitUntil(requestTimeout, "host 2 has no replica", func() bool { return !c.hasReplica(2) })
+	})
+}
+
 // The learner has an entry that the leader sent but did not sync, and the joint configuration that
 // promotes it is not committed. The voters must not wait for a candidate with that entry.
 func TestLearnerWithLongestLogDoesNotBlockElection(t *testing.T) {
