@@ -30,6 +30,9 @@ type MigrationRequest struct {
 
 // MigrationResult describes a completed migration.
 type MigrationResult struct {
+	// Owner runs the VM under Epoch.
+	Owner     vmrecord.Owner
+	Epoch     ids.Epoch
 	Duration  time.Duration
 	Pause     time.Duration
 	SentBytes int64

@@ -233,6 +233,7 @@ func (o *outgoingMigration) reportOutcomeLocked(err error) {
 		return
 	}
 	progress := o.sender.GetProgress()
+	o.result.Owner, o.result.Epoch = o.request.Target, o.targetKey.Epoch
 	o.result.Duration, o.result.SentBytes, o.result.Postcopy = time.Since(o.startTime), progress.SentBytes, progress.Postcopy
 	o.logger.Info("migrated", "target", target, "duration", o.result.Duration, "pause", o.result.Pause, "sent_bytes", progress.SentBytes, "postcopy", progress.Postcopy)
 }

@@ -298,13 +298,20 @@ func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest
 	if err != nil {
 		return nil, err
 	}
-	if entry, err = s.readVM(ctx, request.Name); err != nil {
-		return nil, err
-	}
 	return &evacv1.MigrateVMResponse{
-		Vm: s.convertAndPublish(ctx, entry), Duration: durationpb.New(result.Duration),
+		Vm: s.describeMigratedVM(ctx, entry, result.Owner, result.Epoch), Duration: durationpb.New(result.Duration),
 		Pause: durationpb.New(result.Pause), SentBytes: result.SentBytes,
 	}, nil
+}
+
+// describeMigratedVM falls back to the entry from before the move, so that a completed migration is not
+// reported as a failure by an agent that cannot reach the group's leader.
+func (s *Server) describeMigratedVM(ctx context.Context, entry catalog.Entry, owner vmrecord.Owner, epoch ids.Epoch) *evacv1.VM {
+	if current, err := s.refreshEntry(ctx, entry); err == nil {
+		return s.convertAndPublish(ctx, current)
+	}
+	entry.Record.Owner, entry.Record.Epoch = owner, epoch
+	return s.convertVM(entry.Summary)
 }
 
 // CancelMigration implements the API call of the same name.
