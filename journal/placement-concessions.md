@@ -15,6 +15,9 @@ empty hosts.
 | Add the preferences to the score as weights | A large enough load difference would outweigh any of them. |
 | **An ordered set of concessions, which the request names and the ledger enforces** | Chosen. The same wave now leaves 0 of 40 groups on a shared host. |
 
+A downlink that an urgent disk copy takes first ranked as worse than colocation. Copies of 20 ms then sent whole groups to the one free
+host, and 24 VMs needed 29 to 36 moves in the simulation. A busy link now outranks colocation only if waiting would endanger the deadline.
+
 Reserving in order of priority fixes one host at one instant. It does not help a VM whose notice comes later than another host's,
 or whose target fails. So a ledger also lets a higher priority take reservations, and a source cancels its own lower migrations. One
 case is left: memory that another source's migration has already acquired is not taken back.

@@ -37,6 +37,9 @@ type Demand struct {
 	AllowsColocation bool `cbor:",omitempty"`
 	// AllowsPreemption lets the VM take the memory of reservations with a lower priority.
 	AllowsPreemption bool `cbor:",omitempty"`
+	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
+	// searching host uses it.
+	LinkDeadline time.Time `cbor:"-"`
 }
 
 type reservation struct {

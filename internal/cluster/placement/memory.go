@@ -35,9 +35,11 @@ type concessions uint8
 const (
 	// concedeLastResort uses a host with an advisory cordon.
 	concedeLastResort concessions = 1 << iota
-	concedeColocation
 	// concedeBusyLink uses a host whose downlink an urgent disk copy takes.
 	concedeBusyLink
+	concedeColocation
+	// concedeLinkDeadline uses a host whose downlink stays busy beyond Demand.LinkDeadline.
+	concedeLinkDeadline
 	concedePreemption
 	// concedeFailedHost uses a host that has failed to start the VM.
 	concedeFailedHost
@@ -47,7 +49,7 @@ const (
 // makes a concession only after every host has been asked. Only a displaced VM may share a host with
 // its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	allowed := concedeLastResort | concedeBusyLink | concedeFailedHost
+	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeFailedHost
 	if demand.Displaced {
 		allowed |= concedeColocation | concedePreemption
 	} else if err := p.waitForEvacuees(ctx); err != nil {
@@ -67,7 +69,7 @@ func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current 
 }
 
 func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concessions, excluded []ids.HostID) (vmrecord.Owner, error) {
-	search := memorySearch{placer: p, demand: demand, noticeZones: p.getNoticeZones()}
+	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones()}
 	for pass := 1; pass <= maxReservationPasses; pass++ {
 		search.asked, search.contended = nil, false
 		hosts := p.listShuffledHosts(demand.VM, excluded)
@@ -162,6 +164,7 @@ func (p *Placer) waitForEvacuees(ctx context.Context) error {
 type memorySearch struct {
 	placer      *Placer
 	demand      Demand
+	startTime   time.Time
 	noticeZones map[string]bool
 	// asked holds the hosts that answered in this pass.
 	asked []Candidate
@@ -175,8 +178,11 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if candidate.LastResort {
 		needed |= concedeLastResort
 	}
-	if candidate.Load.UrgentCopyTime > 0 {
+	if copyTime := candidate.Load.UrgentCopyTime; copyTime > 0 {
 		needed |= concedeBusyLink
+		if deadline := s.demand.LinkDeadline; !deadline.IsZero() && s.startTime.Add(copyTime).After(deadline) {
+			needed |= concedeLinkDeadline
+		}
 	}
 	if load.hasGroupConflict(s.demand) {
 		needed |= concedeColocation

@@ -64,6 +64,8 @@ type Evacuator struct {
 	mu       sync.Mutex
 	leaving  bool
 	deadline time.Time
+	// linkDeadline is the placement.Demand.LinkDeadline of the latest plan.
+	linkDeadline time.Time
 	// started holds the instances whose migration this evacuator is running.
 	started   map[migration.Key]bool
 	shortages map[migration.Key]string
@@ -196,6 +198,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	instances := e.Supervisor.ListInstances()
 	plan := e.ProjectEvacuation(instances, timeToDeadline)
+	e.updateLinkDeadline(plan)
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)
@@ -208,6 +211,24 @@ func (e *Evacuator) advanceEvacuation() bool {
 		e.startNext(instances, atRisk, deadline, plan)
 	}
 	return len(instances) > 0
+}
+
+// updateLinkDeadline lets a busy target use up half of the plan's slack, because both times are estimates.
+func (e *Evacuator) updateLinkDeadline(plan Plan) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.linkDeadline = (time.Time{}); !e.deadline.IsZero() {
+		e.linkDeadline = time.Now().Add((time.Until(e.deadline) - StopMargin - plan.Duration) / 2)
+	}
+}
+
+// getSearchDemand returns the demand with which to search a target for record's VM.
+func (e *Evacuator) getSearchDemand(record vmrecord.Record) placement.Demand {
+	demand := supervisor.GetDemand(record, true)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	demand.LinkDeadline = e.linkDeadline
+	return demand
 }
 
 // selectWaiting returns the instances of transfers that could start now, in order.

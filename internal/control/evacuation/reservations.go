@@ -222,7 +222,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	if !r.needsReservation(record.ID) {
 		return
 	}
-	demand, avoided := supervisor.GetDemand(record, true), r.listExcluded(record, true)
+	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
 	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
 	if excluded := r.listExcluded(record, false); err != nil && len(excluded) < len(avoided) {
 		target, err = r.evacuator.Placer.ReserveMemory(ctx, demand, excluded...)

@@ -150,7 +150,7 @@ func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, reason err
 		return
 	}
 	record, target := instance.Record, instance.Outgoing.Target
-	replacement, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, true), append(e.reservations.listExcluded(record, false), target.Host)...)
+	replacement, err := e.Placer.ReserveMemory(e.ctx, e.getSearchDemand(record), append(e.reservations.listExcluded(record, false), target.Host)...)
 	if err != nil {
 		return
 	}

@@ -1,0 +1,30 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+func TestConcessionsAreMadeInTheDocumentedOrder(t *testing.T) {
+	now := time.Now()
+	search := memorySearch{startTime: now, demand: Demand{VM: 1, MemoryBytes: 10, AntiAffinityGroup: "chat", Displaced: true, LinkDeadline: now.Add(time.Minute)}}
+	var previous concessions
+	for index, impair := range []func(*Candidate){
+		func(c *Candidate) { c.LastResort = true },
+		func(c *Candidate) { c.Load.UrgentCopyTime = time.Minute },
+		func(c *Candidate) { c.Load.Memory.AntiAffinityGroups = map[string][]ids.VMID{"chat": {2}} },
+		func(c *Candidate) { c.Load.UrgentCopyTime = time.Minute + 1 },
+		func(c *Candidate) { c.Load.Memory.UsedBytes = 1 },
+		func(c *Candidate) { c.Load.Memory.FailedVMs = []ids.VMID{1} },
+	} {
+		candidate := Candidate{Load: Load{Memory: MemoryLoad{CapacityBytes: 10}}}
+		impair(&candidate)
+		needed := search.getConcessions(candidate)
+		if needed <= previous {
+			t.Errorf("impairment %d needs the concessions %b, expected more than %b", index, needed, previous)
+		}
+		previous = needed
+	}
+}
