@@ -105,3 +105,11 @@ func classifyError(err error) (status int, advice string) {
 	}
 	return class.status, class.advice
 }
+
+// newIncompleteListError returns nil if unavailableShards is empty.
+func newIncompleteListError(unavailableShards []int32) error {
+	if len(unavailableShards) == 0 {
+		return nil
+	}
+	return newExitError(exitUnavailable, "the list is incomplete, because catalog shards %v are unavailable; see evac status", unavailableShards)
+}

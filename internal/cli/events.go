@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
@@ -69,40 +71,46 @@ func (s *session) printEvents(ctx context.Context, options eventOptions) error {
 			return newExitError(exitUsage, "--type: %v", err)
 		}
 	}
-	response, err := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: options.vm})
+	response, err := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: options.vm, AllowPartial: true})
 	if err != nil {
 		return err
 	}
-	response.Events = options.filterEvents(response.Events)
+	incompleteErr, seen := newIncompleteListError(response.UnavailableCatalogShards), &seenEvents{}
+	response.Events = options.filterEvents(seen.selectNew(response.Events))
 	if omittedCount := len(response.Events) - options.limit; options.limit > 0 && omittedCount > 0 {
 		printLine(s.messages, "%d earlier events are omitted; --limit 0 lists all.", omittedCount)
 		response.Events = response.Events[omittedCount:]
 	}
 	if s.isJSON() && !options.isFollowing {
-		return writeJSON(s.output, response, "  ")
+		return cmp.Or(writeJSON(s.output, response, "  "), incompleteErr)
 	}
 	table := &eventTable{printer: s.printer}
 	if options.isFollowing {
 		table.columnWidths = [eventColumnCount]int{len(eventTimeLayout), len("migration_aborted"), 10, 10, 10}
 	}
 	if err := table.printEvents(response.Events); err != nil || !options.isFollowing {
-		return err
+		return cmp.Or(err, incompleteErr)
 	}
-	if err := s.followEvents(ctx, options, response.NextCursor, table); ctx.Err() == nil {
+	if err := s.followEvents(ctx, options, response.NextCursor, seen, table); ctx.Err() == nil {
 		return err
 	}
 	return nil // A signal or --timeout is the normal end.
 }
 
-func (s *session) followEvents(ctx context.Context, options eventOptions, cursor string, table *eventTable) error {
+func (s *session) followEvents(ctx context.Context, options eventOptions, cursor string, seen *seenEvents, table *eventTable) error {
 	for isFailing := false; workqueue.Sleep(ctx, followInterval) == nil; {
-		response, err := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: options.vm, Cursor: cursor})
-		switch code := connect.CodeOf(err); {
-		case err == nil:
-			if err := table.printEvents(options.filterEvents(response.Events)); err != nil {
+		response, err := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: options.vm, Cursor: cursor, AllowPartial: true})
+		if err == nil {
+			if response.ExpiredEventCount > 0 {
+				printLine(s.messages, "evac: %d events expired before they could be read", response.ExpiredEventCount)
+			}
+			if err := table.printEvents(options.filterEvents(seen.selectNew(response.Events))); err != nil {
 				return err
 			}
-			cursor = response.NextCursor
+			cursor, err = response.NextCursor, newIncompleteListError(response.UnavailableCatalogShards)
+		}
+		switch code := connect.CodeOf(err); {
+		case err == nil:
 		case ctx.Err() != nil || code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
 			return err
 		case !isFailing:
@@ -111,6 +119,21 @@ func (s *session) followEvents(ctx context.Context, options eventOptions, cursor
 		isFailing = err != nil
 	}
 	return ctx.Err()
+}
+
+// seenEvents holds the IDs of at least as many events as the catalog retains, which repeats events after
+// a recovery.
+type seenEvents struct{ current, previous map[string]bool }
+
+func (s *seenEvents) selectNew(events []*evacv1.Event) []*evacv1.Event {
+	return slices.DeleteFunc(events, func(event *evacv1.Event) bool {
+		isSeen := s.current[event.Id] || s.previous[event.Id]
+		if s.current == nil || len(s.current) >= catalog.ShardCount*catalog.EventRetentionCount {
+			s.previous, s.current = s.current, map[string]bool{}
+		}
+		s.current[event.Id] = event.Id != ""
+		return isSeen
+	})
 }
 
 const eventColumnCount = 6

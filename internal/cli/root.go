@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newHostCommand(), newEventsCommand(), newDashboardCommand(), newClusterCommand(), newCatalogCommand())
+	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newHostCommand(), newEventsCommand(), newDashboardCommand(), newClusterCommand(), newRecoverAllCommand(), newCatalogCommand())
 	addGroup("Run on a node:", newDoctorCommand(), newInitCommand(), newAgentCommand(), newGatewayCommand(), newTokenCommand(), newCredentialsCommand())
 	addGroup("Try and test:", drillcmd.NewCommands()...)
 	root.AddCommand(newVersionCommand())

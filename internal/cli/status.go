@@ -65,7 +65,10 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 		}
 	}
 	addProblem(status.CatalogShardCount-status.AvailableCatalogShardCount,
-		"catalog shards without a majority, or whose restarted voters wait for a missing one: %d, so the VM figures are incomplete; restart their hosts, or see evac catalog recover --help")
+		"catalog shards without a majority, being rebuilt, or whose restarted voters wait for a missing one: %d, so the VM figures are incomplete; restart their hosts, or see evac recover --help")
+	if len(status.ConflictedVms) > 0 {
+		problems = append(problems, fmt.Sprintf("VMs that were stopped because another VM has their name or address: %s; their disks are kept; see evac vm show", formatCountedNames(status.ConflictedVms)))
+	}
 	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one, and run evac vm recover if the VM stays down; see evac vm list --state disk_lost")
 	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")

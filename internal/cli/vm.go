@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -123,18 +124,18 @@ func (s *session) printVMs(response any, vms ...*evacv1.VM) error {
 }
 
 func newVMListCommand() *cobra.Command {
-	request := &evacv1.ListVMsRequest{}
+	request := &evacv1.ListVMsRequest{AllowPartial: true}
 	var state string
 	command := newClientCommand(&cobra.Command{
 		Use: "list", Aliases: []string{"ls"}, Short: "List VMs", Args: cobra.NoArgs,
-		Long: "List the VMs that match all filters. The list can lag by about a second; evac vm show is current.",
+		Long: "List the VMs that match all filters. The list can lag by about a second; evac vm show is current.\nWhile catalog shards are unavailable, it lists the VMs of the others and exits with status 6.",
 	}, func(ctx context.Context, s *session, _ []string) error {
 		request.State = evacv1.VMState(evacv1.VMState_value["VM_STATE_"+strings.ToUpper(state)])
 		response, err := s.ListVMs(ctx, request)
 		if err != nil {
 			return err
 		}
-		return s.printVMs(response, response.Vms...)
+		return cmp.Or(s.printVMs(response, response.Vms...), newIncompleteListError(response.UnavailableCatalogShards))
 	})
 	command.Flags().StringVar(&request.Host, "host", "", "only VMs on this `host`")
 	command.Flags().StringToStringVarP(&request.Labels, "label", "l", nil, "only VMs with this `key=value`; repeatable")

@@ -1268,8 +1268,8 @@ type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
-	// deleted, capacity_needed, disk_lost, recovered. Host events: host_revoked, host_draining,
-	// host_released.
+	// deleted, capacity_needed, disk_lost, recovered, conflict. Host events: host_revoked,
+	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down. Others: catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Vm   string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host that the VM runs on after the event, or the subject of a host event.
@@ -1277,10 +1277,14 @@ type Event struct {
 	PreviousHost string `protobuf:"bytes,5,opt,name=previous_host,json=previousHost,proto3" json:"previous_host,omitempty"`
 	// For evicted and restarted: host_failure, agent_restart, missed_deadline, guest_exit,
 	// postcopy_failure, start_failure or recovery.
-	Cause         string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
-	Message       string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
-	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	BootId        string `protobuf:"bytes,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Cause   string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
+	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	Epoch   uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	BootId  string `protobuf:"bytes,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Equal wherever and however often the event is delivered.
+	Id string `protobuf:"bytes,30,opt,name=id,proto3" json:"id,omitempty"`
+	// Tells apart the VMs that have had the name.
+	VmId          string `protobuf:"bytes,31,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1378,20 @@ func (x *Event) GetEpoch() uint64 {
 func (x *Event) GetBootId() string {
 	if x != nil {
 		return x.BootId
+	}
+	return ""
+}
+
+func (x *Event) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Event) GetVmId() string {
+	if x != nil {
+		return x.VmId
 	}
 	return ""
 }
@@ -1589,7 +1607,9 @@ type ListVMsRequest struct {
 	Labels map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	State  VMState           `protobuf:"varint,3,opt,name=state,proto3,enum=evac.v1.VMState" json:"state,omitempty"`
 	// With a name, the call needs only the catalog shard of that name.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Returns what the available catalog shards hold, instead of UNAVAILABLE.
+	AllowPartial  bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,11 +1672,20 @@ func (x *ListVMsRequest) GetName() string {
 	return ""
 }
 
+func (x *ListVMsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type ListVMsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// The shards whose part is missing. It is empty without allow_partial.
+	UnavailableCatalogShards []int32 `protobuf:"varint,30,rep,packed,name=unavailable_catalog_shards,json=unavailableCatalogShards,proto3" json:"unavailable_catalog_shards,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ListVMsResponse) Reset() {
@@ -1692,6 +1721,13 @@ func (*ListVMsResponse) Descriptor() ([]byte, []int) {
 func (x *ListVMsResponse) GetVms() []*VM {
 	if x != nil {
 		return x.Vms
+	}
+	return nil
+}
+
+func (x *ListVMsResponse) GetUnavailableCatalogShards() []int32 {
+	if x != nil {
+		return x.UnavailableCatalogShards
 	}
 	return nil
 }
@@ -2480,8 +2516,10 @@ func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
 type RecoverGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The VM whose groups to rebuild. Empty selects the catalog shards.
-	Vm            string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Vm   string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	VmId string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// Selects the catalog and every VM that needs a recovery.
+	All           bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2530,11 +2568,21 @@ func (x *RecoverGroupsRequest) GetVmId() string {
 	return ""
 }
 
+func (x *RecoverGroupsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type RecoverGroupsResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RecoveredGroups []string               `protobuf:"bytes,1,rep,name=recovered_groups,json=recoveredGroups,proto3" json:"recovered_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These two are set only for all. Each failure names the catalog or a VM that is not recovered.
+	RecoveredVms  []string `protobuf:"bytes,30,rep,name=recovered_vms,json=recoveredVms,proto3" json:"recovered_vms,omitempty"`
+	Failures      []string `protobuf:"bytes,31,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsResponse) Reset() {
@@ -2570,6 +2618,20 @@ func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
 	if x != nil {
 		return x.RecoveredGroups
+	}
+	return nil
+}
+
+func (x *RecoverGroupsResponse) GetRecoveredVms() []string {
+	if x != nil {
+		return x.RecoveredVms
+	}
+	return nil
+}
+
+func (x *RecoverGroupsResponse) GetFailures() []string {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -4022,6 +4084,8 @@ type GetStatusResponse struct {
 	CatalogShardCount          int32 `protobuf:"varint,13,opt,name=catalog_shard_count,json=catalogShardCount,proto3" json:"catalog_shard_count,omitempty"`
 	// Catalog shards with fewer voters on usable hosts than the fleet allows.
 	DegradedCatalogShardCount int32 `protobuf:"varint,14,opt,name=degraded_catalog_shard_count,json=degradedCatalogShardCount,proto3" json:"degraded_catalog_shard_count,omitempty"`
+	// VMs that have had a conflict event, and have not been started since.
+	ConflictedVms []string `protobuf:"bytes,30,rep,name=conflicted_vms,json=conflictedVms,proto3" json:"conflicted_vms,omitempty"`
 	// Anti-affinity groups that have two VMs on one host.
 	ColocatedAntiAffinityGroups []string       `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
 	Versions                    *VersionStatus `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
@@ -4171,6 +4235,13 @@ func (x *GetStatusResponse) GetDegradedCatalogShardCount() int32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetConflictedVms() []string {
+	if x != nil {
+		return x.ConflictedVms
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetColocatedAntiAffinityGroups() []string {
 	if x != nil {
 		return x.ColocatedAntiAffinityGroups
@@ -4278,7 +4349,9 @@ type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The next_cursor of an earlier response. Empty starts at the oldest retained event.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Returns what the available catalog shards hold, instead of UNAVAILABLE.
+	AllowPartial  bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4327,13 +4400,24 @@ func (x *ListEventsRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ListEventsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ordered by time.
-	Events        []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	NextCursor    string   `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Ordered by time, except that the events of one VM or host always keep their order.
+	Events     []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	NextCursor string   `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The shards whose part is missing. It is empty without allow_partial.
+	UnavailableCatalogShards []int32 `protobuf:"varint,30,rep,packed,name=unavailable_catalog_shards,json=unavailableCatalogShards,proto3" json:"unavailable_catalog_shards,omitempty"`
+	// The number of events after the cursor that are no longer retained.
+	ExpiredEventCount uint64 `protobuf:"varint,31,opt,name=expired_event_count,json=expiredEventCount,proto3" json:"expired_event_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
@@ -4378,6 +4462,20 @@ func (x *ListEventsResponse) GetNextCursor() string {
 		return x.NextCursor
 	}
 	return ""
+}
+
+func (x *ListEventsResponse) GetUnavailableCatalogShards() []int32 {
+	if x != nil {
+		return x.UnavailableCatalogShards
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetExpiredEventCount() uint64 {
+	if x != nil {
+		return x.ExpiredEventCount
+	}
+	return 0
 }
 
 type SetFailpointRequest struct {
@@ -4609,7 +4707,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x18\n" +
-	"\arunning\x18\x05 \x01(\bR\arunning\"\xf3\x01\n" +
+	"\arunning\x18\x05 \x01(\bR\arunning\"\x98\x02\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -4619,7 +4717,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x17\n" +
-	"\aboot_id\x18\t \x01(\tR\x06bootId\"u\n" +
+	"\aboot_id\x18\t \x01(\tR\x06bootId\x12\x0e\n" +
+	"\x02id\x18\x1e \x01(\tR\x02id\x12\x13\n" +
+	"\x05vm_id\x18\x1f \x01(\tR\x04vmId\"u\n" +
 	"\x0fCreateVMRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12#\n" +
@@ -4630,17 +4730,19 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\fGetVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
 	"\rGetVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xd8\x01\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"\xfd\x01\n" +
 	"\x0eListVMsRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12;\n" +
 	"\x06labels\x18\x02 \x03(\v2#.evac.v1.ListVMsRequest.LabelsEntryR\x06labels\x12&\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x10.evac.v1.VMStateR\x05state\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\x1a9\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
 	"\x0fListVMsResponse\x12\x1d\n" +
-	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\"g\n" +
+	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12<\n" +
+	"\x1aunavailable_catalog_shards\x18\x1e \x03(\x05R\x18unavailableCatalogShards\"g\n" +
 	"\x0fUpdateVMRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
@@ -4690,12 +4792,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\x19\n" +
-	"\x17CancelMigrationResponse\";\n" +
+	"\x17CancelMigrationResponse\"M\n" +
 	"\x14RecoverGroupsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x13\n" +
-	"\x05vm_id\x18\r \x01(\tR\x04vmId\"B\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x10\n" +
+	"\x03all\x18\x1e \x01(\bR\x03all\"\x83\x01\n" +
 	"\x15RecoverGroupsResponse\x12)\n" +
-	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\"\xaa\x01\n" +
+	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\x12#\n" +
+	"\rrecovered_vms\x18\x1e \x03(\tR\frecoveredVms\x12\x1a\n" +
+	"\bfailures\x18\x1f \x03(\tR\bfailures\"\xaa\x01\n" +
 	"\x11ImportDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -4784,7 +4889,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11_accept_disk_risk\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\t\n" +
+	"\x10GetStatusRequest\"\xbb\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -4805,7 +4910,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x1aquarantined_replica_counts\x18\x1a \x03(\v28.evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntryR\x18quarantinedReplicaCounts\x12A\n" +
 	"\x1davailable_catalog_shard_count\x18\f \x01(\x05R\x1aavailableCatalogShardCount\x12.\n" +
 	"\x13catalog_shard_count\x18\r \x01(\x05R\x11catalogShardCount\x12?\n" +
-	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12C\n" +
+	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12%\n" +
+	"\x0econflicted_vms\x18\x1e \x03(\tR\rconflictedVms\x12C\n" +
 	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x122\n" +
 	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x1a=\n" +
 	"\x0fHostCountsEntry\x12\x10\n" +
@@ -4824,14 +4930,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"raise_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\traiseTime\x12%\n" +
 	"\x0eoutdated_hosts\x18\x04 \x03(\tR\routdatedHosts\x12#\n" +
 	"\rrefused_hosts\x18\x05 \x03(\tR\frefusedHosts\x12!\n" +
-	"\fhalted_hosts\x18\x06 \x03(\tR\vhaltedHosts\";\n" +
+	"\fhalted_hosts\x18\x06 \x03(\tR\vhaltedHosts\"`\n" +
 	"\x11ListEventsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"]\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\"\xcb\x01\n" +
 	"\x12ListEventsResponse\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.evac.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"\xa8\x01\n" +
+	"nextCursor\x12<\n" +
+	"\x1aunavailable_catalog_shards\x18\x1e \x03(\x05R\x18unavailableCatalogShards\x12.\n" +
+	"\x13expired_event_count\x18\x1f \x01(\x04R\x11expiredEventCount\"\xa8\x01\n" +
 	"\x13SetFailpointRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05armed\x18\x02 \x01(\bR\x05armed\x12\x0e\n" +

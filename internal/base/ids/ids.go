@@ -59,6 +59,14 @@ func Parse[ID ~uint64](text string) (ID, error) {
 	return ID(value), nil
 }
 
+// FormatOptional returns the text of a random identifier, or "" if it is zero.
+func FormatOptional[ID ~uint64](id ID) string {
+	if id == 0 {
+		return ""
+	}
+	return formatID(id)
+}
+
 // GetGroup returns the ID of the VM's group of the given kind.
 func (id VMID) GetGroup(kind GroupKind) GroupID { return GroupID{Kind: kind, Key: uint64(id)} }
 

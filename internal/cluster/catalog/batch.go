@@ -15,7 +15,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
@@ -36,30 +35,30 @@ const (
 // publishMethod returns the shard's rejection of the summary, or nil.
 var publishMethod = transport.Method[Summary, *wire.Error]{Name: "catalog.publish", Class: linksched.ClassControl}
 
-// PublishBatched is Publish for a caller that can wait batchInterval longer. If the collecting
+// publishBatched is publishSummary for a caller that can wait batchInterval longer. If the collecting
 // replica fails, it proposes summary itself.
-func (c *Client) PublishBatched(ctx context.Context, t *transport.Transport, members membership.Directory, summary Summary) error {
-	hosts := listShardHosts(members, GetShard(summary.Record.Spec.Name))
+func (c *Client) publishBatched(ctx context.Context, summary Summary) error {
+	hosts := listShardHosts(c.Members, GetShard(summary.Record.Spec.Name))
 	if index := slices.IndexFunc(hosts, func(host ids.HostID) bool {
-		member, _ := members.GetMember(host)
+		member, _ := c.Members.GetMember(host)
 		return !member.Leaving
 	}); index >= 0 {
 		callCtx, cancel := context.WithTimeout(ctx, batchCallTimeout)
 		defer cancel()
-		if rejection, err := publishMethod.Call(callCtx, t, hosts[index], summary); err == nil {
+		if rejection, err := publishMethod.Call(callCtx, c.Transport, hosts[index], summary); err == nil {
 			return rejection.ToError()
 		}
 	}
-	return c.Publish(ctx, summary)
+	return c.publishSummary(ctx, summary)
 }
 
-// ServeBatches answers PublishBatched.
+// ServeBatches collects the summaries of PublishVM.
 func (c *Client) ServeBatches(t *transport.Transport) {
 	var batchers [ShardCount]batcher
 	publishMethod.Handle(t, func(ctx context.Context, _ ids.HostID, summary Summary) (*wire.Error, error) {
 		shard := GetShard(summary.Record.Spec.Name)
 		c.Groups.ViewLocal(shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
-			summary.Record = shardState{state}.trimRecord(summary.Record)
+			summary.Record = shardState{State: state}.trimRecord(summary.Record)
 		})
 		return batchers[shard].submitSummary(ctx, summary, func(ctx context.Context, data []byte) ([]byte, error) {
 			return c.Groups.Propose(ctx, shard.GetGroup(), data)
@@ -69,13 +68,13 @@ func (c *Client) ServeBatches(t *transport.Transport) {
 
 // trimRecord removes the parts of record that publishSummary ignores in s and in every later state.
 func (s shardState) trimRecord(record vmrecord.Record) vmrecord.Record {
-	entry, err := s.getMatchingEntry(entryKey{Name: record.Spec.Name, VM: record.ID})
-	switch {
-	case err != nil:
-	case !entry.isOlderThan(record):
+	entry, err := s.getEntryByID(record.ID)
+	if err != nil || !entry.confirmsIdentity(record) {
+		return record
+	}
+	record.Events = entry.selectMissingEvents(record.Events)
+	if len(record.Events) == 0 && !entry.Record.IsOlderThan(record) {
 		return vmrecord.Record{ID: record.ID, Spec: vmrecord.Spec{Name: record.Spec.Name}}
-	default:
-		record.Events = slices.DeleteFunc(slices.Clone(record.Events), func(event vmrecord.Event) bool { return !entry.lacksEvent(event) })
 	}
 	return record
 }
@@ -129,7 +128,7 @@ func proposeBatch(ctx context.Context, summaries []Summary, propose func(context
 	if err := flate.StatelessDeflate(&compressed, wire.Encode(summaries), true, nil); err != nil {
 		return nil, err
 	}
-	data, err := propose(ctx, wire.Encode(command{PublishBatch: compressed.Bytes()}))
+	data, err := propose(ctx, encodeCommand(command{PublishBatch: compressed.Bytes()}))
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,10 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
+func newTestShard() shardState {
+	return shardState{State: multiraft.NewState(nil), commandTime: time.Unix(1, 0)}
+}
+
 func newTestSummary(id ids.VMID) Summary {
 	address := netip.AddrFrom4([4]byte{10, 0, byte(id >> 8), byte(id)})
 	record := vmrecord.NewRecord(id, vmrecord.Spec{Name: fmt.Sprint("vm-", uint64(id))}, address, vmrecord.Owner{Host: 1}, time.Unix(1, 0))
@@ -25,7 +29,10 @@ func newTestSummary(id ids.VMID) Summary {
 func TestBatcherJoinsSummariesAndReturnsEachResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const removedVM, summaryCount = 7, maxBatchLength + 10
-		shard := shardState{multiraft.NewState(nil)}
+		shard := newTestShard()
+		for id := range ids.VMID(1000) {
+			shard.putEntry(Entry{Summary: newTestSummary(id + 1)})
+		}
 		shard.addTombstone(removedVM)
 		var mu sync.Mutex
 		proposalCount := 0
@@ -70,7 +77,9 @@ func TestTrimmedRecordHasTheSameEffect(t *testing.T) {
 	third := second
 	third.Voters, third.ConfigIndex = []ids.HostID{2, 3, 4}, 9
 
-	full, trimmed := shardState{multiraft.NewState(nil)}, shardState{multiraft.NewState(nil)}
+	full, trimmed := newTestShard(), newTestShard()
+	full.putEntry(Entry{Summary: first})
+	trimmed.putEntry(Entry{Summary: first})
 	readValues := func(s shardState) map[string]string {
 		values := map[string]string{}
 		s.Scan("", func(key string, value []byte) bool { values[key] = string(value); return true })
@@ -87,7 +96,7 @@ func TestTrimmedRecordHasTheSameEffect(t *testing.T) {
 		}
 	}
 	third.Record = trimmed.trimRecord(third.Record)
-	if err := (shardState{multiraft.NewState(nil)}).publishSummary(third); !errors.Is(err, ErrNotFound) {
-		t.Errorf("an emptied record without an entry returned %v, expected ErrNotFound", err)
+	if err := newTestShard().publishSummary(third); !errors.Is(err, errUnconfirmed) {
+		t.Errorf("an emptied record without an entry returned %v, expected errUnconfirmed", err)
 	}
 }

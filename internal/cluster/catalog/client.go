@@ -1,19 +1,18 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/network/transport"
 )
@@ -29,14 +28,26 @@ type Client struct {
 	settings settingsCache
 }
 
-// Cursor holds the index of the next event of each shard.
-type Cursor [ShardCount]uint64
+func encodeCommand(request command) []byte {
+	request.Time = time.Now()
+	return wire.Encode(request)
+}
 
-func (c *Client) proposeCommand(ctx context.Context, name string, request command) ([]byte, error) {
-	return c.Groups.Propose(ctx, GetShard(name).GetGroup(), wire.Encode(request))
+func (c *Client) proposeCommand(ctx context.Context, shard Shard, request command) error {
+	_, err := c.Groups.Propose(ctx, shard.GetGroup(), encodeCommand(request))
+	return err
+}
+
+func runCommand[Result any](ctx context.Context, c *Client, shard Shard, request command) (result Result, err error) {
+	data, err := c.Groups.Propose(ctx, shard.GetGroup(), encodeCommand(request))
+	if err != nil {
+		return result, err
+	}
+	return wire.Decode[Result](data)
 }
 
 func runQuery[Result any](ctx context.Context, c *Client, shard Shard, request query) (result Result, err error) {
+	request.Shard = shard
 	data, err := c.Groups.Query(ctx, shard.GetGroup(), wire.Encode(request))
 	if err != nil {
 		return result, err
@@ -45,46 +56,6 @@ func runQuery[Result any](ctx context.Context, c *Client, shard Shard, request q
 		return result, fmt.Errorf("decompress the reply of catalog shard %d: %w", shard, err)
 	}
 	return wire.Decode[Result](data)
-}
-
-// Register claims the name in summary and allocates an address. If the name is taken, it returns
-// the other VM's entry.
-func (c *Client) Register(ctx context.Context, summary Summary) (Entry, error) {
-	data, err := c.proposeCommand(ctx, summary.Record.Spec.Name, command{Register: &registerCommand{Summary: summary, Network: c.Network}})
-	if err != nil {
-		return Entry{}, err
-	}
-	return wire.Decode[Entry](data)
-}
-
-// SetState ends a creation. It returns vmrecord.ErrConflict if that has ended the other way.
-func (c *Client) SetState(ctx context.Context, name string, vm ids.VMID, state EntryState) error {
-	_, err := c.proposeCommand(ctx, name, command{SetState: &stateCommand{Key: entryKey{Name: name, VM: vm}, State: state}})
-	return err
-}
-
-// Publish stores summary and adds its record's new events to the history. It restores an entry that
-// a forced recovery of the shard has lost, and returns ErrRemoved for one that was removed.
-func (c *Client) Publish(ctx context.Context, summary Summary) error {
-	_, err := c.proposeCommand(ctx, summary.Record.Spec.Name, command{Publish: &summary})
-	return err
-}
-
-// PublishRecord is Publish for a caller that knows only the record.
-func (c *Client) PublishRecord(ctx context.Context, record vmrecord.Record) error {
-	return c.Publish(ctx, Summary{Record: record})
-}
-
-// Remove frees the VM's name and address. It is idempotent.
-func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID) error {
-	_, err := c.proposeCommand(ctx, name, command{Remove: &entryKey{Name: name, VM: vm}})
-	return err
-}
-
-// AppendEvent adds an event that no VM record holds: one about a host or a refused creation.
-func (c *Client) AppendEvent(ctx context.Context, event Event) error {
-	_, err := c.proposeCommand(ctx, cmp.Or(event.VM, event.Host), command{HostEvent: &event})
-	return err
 }
 
 // GetEntry returns the entry of name, and tells Groups where to find the VM's groups.
@@ -115,23 +86,9 @@ func (c *Client) ListShardEntries(ctx context.Context, shard Shard) ([]Entry, er
 	return entries, nil
 }
 
-// ListEntries returns the active entries of all shards.
-func (c *Client) ListEntries(ctx context.Context) ([]Entry, error) {
+// ListEntries returns the active entries of the shards that answer, and the errors of the others.
+func (c *Client) ListEntries(ctx context.Context) ([]Entry, ShardErrors) {
 	return collectFromShards(ctx, c.ListShardEntries)
-}
-
-// ListEvents returns the events from cursor on, of one VM or of everything, ordered by time.
-func (c *Client) ListEvents(ctx context.Context, vm string, cursor Cursor) ([]Event, Cursor, error) {
-	events, err := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Event, error) {
-		if vm != "" && shard != GetShard(vm) {
-			return nil, nil
-		}
-		page, err := runQuery[eventPage](ctx, c, shard, query{Events: &eventQuery{VM: vm, FirstIndex: cursor[shard]}})
-		cursor[shard] = page.NextIndex
-		return page.Events, err
-	})
-	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
-	return events, cursor, err
 }
 
 // ListPendingEntries returns the entries of a local shard replica that are not active.
@@ -139,7 +96,7 @@ func (c *Client) ListPendingEntries(shard Shard) []Entry {
 	var entries []Entry
 	c.Groups.ViewLocal(shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
 		state.Scan(pendingPrefix, func(key string, _ []byte) bool {
-			if entry, err := (shardState{state}).getEntry(key[len(pendingPrefix):]); err == nil {
+			if entry, err := (shardState{State: state}).getEntry(key[len(pendingPrefix):]); err == nil {
 				entries = append(entries, entry)
 			}
 			return true
@@ -148,17 +105,34 @@ func (c *Client) ListPendingEntries(shard Shard) []Entry {
 	return entries
 }
 
-func collectFromShards[Item any](ctx context.Context, list func(context.Context, Shard) ([]Item, error)) ([]Item, error) {
+// ShardErrors holds the error of each shard, or nil.
+type ShardErrors [ShardCount]error
+
+// ListFailedShards returns the shards that have an error.
+func (e ShardErrors) ListFailedShards() (shards []Shard) {
+	for shard, err := range e {
+		if err != nil {
+			shards = append(shards, Shard(shard))
+		}
+	}
+	return shards
+}
+
+// ToError returns nil if every shard has answered.
+func (e ShardErrors) ToError() error {
+	shards := e.ListFailedShards()
+	if len(shards) == 0 {
+		return nil
+	}
+	return fmt.Errorf("catalog shards %v are unavailable; see evac status: %w", shards, e[shards[0]])
+}
+
+func collectFromShards[Item any](ctx context.Context, list func(context.Context, Shard) ([]Item, error)) (_ []Item, errs ShardErrors) {
 	var results [ShardCount][]Item
-	group, ctx := errgroup.WithContext(ctx)
+	var calls sync.WaitGroup
 	for shard := range Shard(ShardCount) {
-		group.Go(func() (err error) {
-			results[shard], err = list(ctx, shard)
-			return err
-		})
+		calls.Go(func() { results[shard], errs[shard] = list(ctx, shard) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.Concat(results[:]...), nil
+	calls.Wait()
+	return slices.Concat(results[:]...), errs
 }

@@ -25,12 +25,14 @@ type Batch struct {
 	Events     []Event `cbor:"2,keyasint"`
 	// DroppedCount is the number of undelivered events before FirstIndex that retention removed.
 	DroppedCount uint64 `cbor:"3,keyasint"`
+	// Generation is that of the shard. A later one has other events at the same indexes.
+	Generation multiraft.Generation `cbor:"4,keyasint"`
 }
 
 // CountUndeliveredEvents reads the local replica. It returns zero unless this host leads the shard.
 func (c *Client) CountUndeliveredEvents(shard Shard) (eventCount uint64) {
 	c.Groups.ViewLocal(shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
-		if s := (shardState{state}); info.IsLeader {
+		if s := (shardState{State: state}); info.IsLeader {
 			eventCount = s.getCounter(nextEventKey) - s.getCounter(deliveryCursorKey)
 		}
 	})
@@ -45,8 +47,7 @@ func (c *Client) ReadUndeliveredEvents(ctx context.Context, shard Shard, maxCoun
 // AcknowledgeEvents moves the shard's delivery cursor past batch. It is idempotent.
 func (c *Client) AcknowledgeEvents(ctx context.Context, shard Shard, batch Batch) error {
 	nextIndex := batch.FirstIndex + uint64(len(batch.Events))
-	_, err := c.Groups.Propose(ctx, shard.GetGroup(), wire.Encode(command{DeliveryCursor: &nextIndex}))
-	return err
+	return c.proposeCommand(ctx, shard, command{DeliveryCursor: &nextIndex, Generation: &batch.Generation})
 }
 
 // advanceDeliveryCursor ignores an index past the history, which predates a forced recovery.
@@ -56,12 +57,12 @@ func (s shardState) advanceDeliveryCursor(index uint64) {
 	}
 }
 
-func (s shardState) readUndeliveredEvents(maxCount uint64) (Batch, error) {
+func (s shardState) readUndeliveredEvents(shard Shard, maxCount uint64) (Batch, error) {
 	cursor, nextIndex := s.getCounter(deliveryCursorKey), s.getCounter(nextEventKey)
-	batch := Batch{FirstIndex: max(cursor, nextIndex-min(nextIndex, eventRetentionCount))}
+	batch := Batch{FirstIndex: max(cursor, s.getOldestEventIndex()), Generation: s.GetGeneration()}
 	batch.DroppedCount = batch.FirstIndex - cursor
 	for offset := range min(maxCount, nextIndex-batch.FirstIndex) {
-		event, err := wire.Decode[Event](s.Get(formatEventKey(batch.FirstIndex + offset)))
+		event, err := s.getEvent(shard, batch.FirstIndex+offset)
 		if err != nil {
 			return Batch{}, err
 		}

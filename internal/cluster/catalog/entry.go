@@ -2,17 +2,24 @@
 // history of events, so that listings need not ask every group.
 //
 // It has ShardCount Raft groups of up to VoterCount hosts. A name's hash selects its shard, and
-// each shard allocates from its own part of the VM network. Names and addresses are authoritative
-// here. Summaries are copies that each VM group's leader publishes; no migration or failover
-// reads or waits for them.
+// each shard allocates from its own part of the VM network, also for the names of a shard that has
+// run out. Names and addresses are authoritative here. Summaries are copies that each VM group's
+// leader publishes; no migration or failover reads or waits for them.
+//
+// Invariants:
+//   - A name has at most one entry, and an address at most one claim.
+//   - A new generation of a shard, which a forced recovery starts, allocates and resolves nothing
+//     until it has been rebuilt from the replicas on every live agent (rebuild.go).
+//   - Only a tombstone proves that a VM was removed. A VM without an entry gets one, under another
+//     name and address if its own are taken (restore.go).
+//   - The events of one VM enter the history in order and without gaps (publish.go).
 package catalog
 
 import (
-	"net/netip"
-
 	"github.com/zeebo/xxh3"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
@@ -23,14 +30,15 @@ const (
 	ShardCount = 16
 	// VoterCount is the size of each shard's group.
 	VoterCount = 5
-	// eventRetentionCount is how many events each shard keeps.
-	eventRetentionCount = 8192
+	// EventRetentionCount is how many events each shard keeps.
+	EventRetentionCount = 8192
 )
 
 // The classes of rejections.
 var (
 	ErrNotFound    = wire.NewError("vm_not_found", "no such VM")
 	ErrRemoved     = wire.NewError("vm_removed", "the VM has been removed from the catalog")
+	ErrRebuilding  = wire.NewError("catalog.rebuilding", "the catalog shard is being rebuilt after a recovery, which needs an answer from every live agent")
 	ErrNoAddresses = wire.NewError("no_addresses", "no free address in the VM network")
 )
 
@@ -67,8 +75,13 @@ const (
 type Entry struct {
 	State   EntryState `cbor:"1,keyasint" v1:"State"`
 	Summary `cbor:"2,keyasint" v1:"*"`
-	// EventSequence is the sequence number of the VM's latest event in the shard's history.
-	EventSequence uint64 `cbor:"3,keyasint" v1:"EventSequence"`
+	// EventSequence and EventGeneration identify the VM's latest event in the shard's history.
+	EventSequence   uint64               `cbor:"3,keyasint" v1:"EventSequence"`
+	EventGeneration multiraft.Generation `cbor:"10,keyasint,omitempty"`
+	// IsUnconfirmed is true from a recovery until Record.Address is known to be claimed for this VM.
+	IsUnconfirmed bool `cbor:"11,keyasint,omitempty"`
+	// Lenders holds the other shards in which the VM may have claimed an address.
+	Lenders []Shard `cbor:"12,keyasint,omitempty"`
 }
 
 // Summary is a copy of the state of a VM's groups.
@@ -89,36 +102,6 @@ type DiskReplica struct {
 	_        struct{} `cbor:",toarray"`
 	Host     ids.HostID
 	Complete bool
-}
-
-// Event is an event in a shard's history. VM is empty for host events.
-type Event struct {
-	VM             string `cbor:"1,keyasint,omitempty" v1:"VM"`
-	vmrecord.Event `cbor:"2,keyasint" v1:"*"`
-	// Demand is set for capacity_needed and host_revoked.
-	Demand *Demand `cbor:"3,keyasint,omitempty" v1:"Demand"`
-}
-
-func newVMEvent(spec vmrecord.Spec, event vmrecord.Event) Event {
-	converted := Event{VM: spec.Name, Event: event}
-	if event.Type == vmrecord.EventCapacityNeeded {
-		converted.Demand = &Demand{MemoryBytes: spec.MemoryBytes}
-	}
-	return converted
-}
-
-// getAddress returns the shard's address with the given index, or false past the end of network.
-// The first ShardCount addresses and the broadcast address are not used.
-func (s Shard) getAddress(network netip.Prefix, index uint64) (netip.Addr, bool) {
-	offset := (index+1)*ShardCount + uint64(s)
-	if !network.Addr().Is4() || offset >= 1<<(32-network.Bits())-1 {
-		return netip.Addr{}, false
-	}
-	address := network.Masked().Addr().As4()
-	for position := range address {
-		address[position] |= byte(offset >> (24 - 8*position))
-	}
-	return netip.AddrFrom4(address), true
 }
 
 // SetDisk copies the replica set of disk.

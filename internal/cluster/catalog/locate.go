@@ -92,19 +92,24 @@ func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {
 	return hosts
 }
 
-// ServeLocations answers LocateGroup and IsOutdated from the local shard replicas.
+// ServeLocations answers LocateGroup, IsOutdated and requests for an inventory from the local replicas.
 func (c *Client) ServeLocations(t *transport.Transport) {
+	inventoryMethod.Handle(t, c.handleInventory)
 	peekMethod.Handle(t, func(_ context.Context, _ ids.HostID, name string) (Summary, error) {
 		var entry Entry
 		c.Groups.ViewLocal(GetShard(name).GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
-			entry, _ = shardState{state}.getEntry(name) // A missing entry differs from every summary.
+			entry, _ = shardState{State: state}.getEntry(name) // A missing entry differs from every summary.
 		})
+		if entry.IsUnconfirmed {
+			return Summary{}, nil
+		}
 		return entry.Summary, nil
 	})
 	locateMethod.Handle(t, func(_ context.Context, _ ids.HostID, request locateRequest) (location Location, _ error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
-			entry, _ := shardState{state}.getEntry(string(state.Get(namePrefix + request.VM.String())))
-			location = Location{Voters: entry.Voters, Owner: entry.Record.Owner.Host, IsRemoved: state.Get(tombstonePrefix+request.VM.String()) != nil}
+			shard := shardState{State: state}
+			entry, _ := shard.getEntryByID(request.VM)
+			location = Location{Voters: entry.Voters, Owner: entry.Record.Owner.Host, IsRemoved: shard.hasTombstone(request.VM)}
 		})
 		return location, nil
 	})

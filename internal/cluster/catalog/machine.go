@@ -1,16 +1,14 @@
 package catalog
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 )
 
@@ -18,12 +16,18 @@ import (
 const (
 	entryPrefix      = "vm/"      // + name: Entry
 	namePrefix       = "name/"    // + VM ID: name
-	addressPrefix    = "address/" // + address: present while allocated
+	addressPrefix    = "address/" // + address: the VM ID that has claimed it, or version1Claim
 	pendingPrefix    = "pending/" // + name: present while the entry is not EntryActive
 	eventPrefix      = "event/"   // + index in hexadecimal: Event
 	nextAddressKey   = "next-address"
 	nextEventKey     = "next-event"
 	lastHostEventKey = "last-host-event"
+
+	generationStartPrefix = "generation-start/" // + generation in hexadecimal: the index of its first event
+	eventIDPrefix         = "event-id/"         // + event ID: present for a retained event that no VM record holds
+	hostPrefix            = "host/"             // + host ID: hostEntry
+	rebuiltGenerationKey  = "rebuilt-generation"
+	eventGenerationKey    = "event-generation"
 
 	tombstonePrefix     = "tombstone/"      // + VM ID: present for a recently removed VM
 	tombstoneSlotPrefix = "tombstone-slot/" // + index in a ring: VM ID
@@ -43,21 +47,22 @@ type command struct {
 	// DeliveryCursor is the index of the first event that the webhook has not acknowledged.
 	DeliveryCursor *uint64         `cbor:"7,keyasint,omitempty" v1:"DeliveryCursor"`
 	SetSetting     *settingCommand `cbor:"8,keyasint,omitempty"`
-}
+	AppendHistory  *historyCommand `cbor:"9,keyasint,omitempty"`
+	Restore        *Summary        `cbor:"10,keyasint,omitempty"`
+	AddLender      *lenderCommand  `cbor:"11,keyasint,omitempty"`
+	ClaimAddress   *claimCommand   `cbor:"12,keyasint,omitempty"`
+	SetAddress     *addressCommand `cbor:"13,keyasint,omitempty"`
+	Adopt          *adoptCommand   `cbor:"14,keyasint,omitempty"`
+	FinishRebuild  *finishCommand  `cbor:"15,keyasint,omitempty"`
+	AddHost        *hostEntry      `cbor:"16,keyasint,omitempty"`
+	RemoveHost     ids.HostID      `cbor:"17,keyasint,omitempty"`
 
-type entryKey struct {
-	Name string   `cbor:"1,keyasint" v1:"Name"`
-	VM   ids.VMID `cbor:"2,keyasint" v1:"VM"`
-}
+	// The other fields are not operations.
 
-type registerCommand struct {
-	Summary Summary      `cbor:"1,keyasint" v1:"Summary"`
-	Network netip.Prefix `cbor:"2,keyasint" v1:"Network"`
-}
-
-type stateCommand struct {
-	Key   entryKey   `cbor:"1,keyasint" v1:"Key"`
-	State EntryState `cbor:"2,keyasint" v1:"State"`
+	// Time is the proposer's clock. It is zero in the commands of version 1, which keep their effect.
+	Time time.Time `cbor:"18,keyasint,omitzero"`
+	// Generation, unless nil, is the only generation of the shard in which the command applies.
+	Generation *multiraft.Generation `cbor:"19,keyasint,omitempty"`
 }
 
 // query has exactly one operation field set.
@@ -66,18 +71,14 @@ type query struct {
 	ListEntries bool        `cbor:"2,keyasint,omitempty"`
 	Events      *eventQuery `cbor:"3,keyasint,omitempty"`
 	// UndeliveredCount is the maximum length of the Batch to return.
-	UndeliveredCount uint64 `cbor:"4,keyasint,omitempty"`
-	Settings         bool   `cbor:"5,keyasint,omitempty"`
-}
+	UndeliveredCount uint64   `cbor:"4,keyasint,omitempty"`
+	Settings         bool     `cbor:"5,keyasint,omitempty"`
+	VM               ids.VMID `cbor:"6,keyasint,omitempty"`
+	// FreeAddressIn asks whether the shard has a free address in that network.
+	FreeAddressIn *netip.Prefix `cbor:"7,keyasint,omitempty"`
 
-type eventQuery struct {
-	VM         string `cbor:"1,keyasint"`
-	FirstIndex uint64 `cbor:"2,keyasint"`
-}
-
-type eventPage struct {
-	Events    []Event `cbor:"1,keyasint"`
-	NextIndex uint64  `cbor:"2,keyasint"`
+	// Shard is the shard that is asked.
+	Shard Shard `cbor:"8,keyasint,omitempty"`
 }
 
 // Machine is the state machine of every shard.
@@ -89,7 +90,10 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	shard := shardState{state}
+	shard := shardState{State: state, commandTime: request.Time}
+	if err := shard.validateCommand(request); err != nil {
+		return nil, err
+	}
 	switch {
 	case request.Register != nil:
 		entry, err := shard.registerEntry(*request.Register)
@@ -110,9 +114,30 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return nil, nil
 	case request.SetSetting != nil:
 		return nil, shard.setSetting(*request.SetSetting)
-	case request.HostEvent != nil:
-		shard.appendHostEvent(*request.HostEvent)
+	case request.AppendHistory != nil:
+		return nil, shard.appendHistory(*request.AppendHistory)
+	case request.Restore != nil:
+		entry, err := shard.restoreEntry(*request.Restore)
+		return wire.Encode(entry), err
+	case request.AddLender != nil:
+		return nil, shard.addLender(*request.AddLender)
+	case request.ClaimAddress != nil:
+		claim, err := shard.claimAddress(*request.ClaimAddress)
+		return wire.Encode(claim), err
+	case request.SetAddress != nil:
+		entry, err := shard.setAddress(*request.SetAddress)
+		return wire.Encode(entry), err
+	case request.Adopt != nil:
+		return nil, shard.adoptVM(*request.Adopt)
+	case request.FinishRebuild != nil:
+		return nil, shard.finishRebuild(*request.FinishRebuild)
+	case request.AddHost != nil:
+		shard.addHost(*request.AddHost)
 		return nil, nil
+	case request.RemoveHost != 0:
+		return nil, shard.removeHost(request.RemoveHost)
+	case request.HostEvent != nil:
+		return nil, shard.appendHostEvent(*request.HostEvent)
 	}
 	return nil, fmt.Errorf("catalog command has no known operation: %w", wire.ErrUnknownFormat)
 }
@@ -123,9 +148,15 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	shard := shardState{state}
+	shard := shardState{State: state}
 	var result any
 	switch {
+	case shard.needsRebuild() && request.Events == nil && request.UndeliveredCount == 0:
+		err = ErrRebuilding
+	case request.VM != 0:
+		result, err = shard.getEntryByID(request.VM)
+	case request.FreeAddressIn != nil:
+		_, result = shard.findFreeAddress(request.Shard, *request.FreeAddressIn)
 	case request.ListEntries:
 		var entries [][]byte
 		state.Scan(entryPrefix, func(_ string, value []byte) bool {
@@ -134,185 +165,42 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		})
 		result = entries
 	case request.UndeliveredCount > 0:
-		result, err = shard.readUndeliveredEvents(request.UndeliveredCount)
+		result, err = shard.readUndeliveredEvents(request.Shard, request.UndeliveredCount)
 	case request.Settings:
 		result, err = shard.listSettings()
 	case request.Events != nil:
-		result, err = shard.listEvents(*request.Events)
+		result, err = shard.listEvents(request.Shard, *request.Events)
 	default:
 		result, err = shard.getEntry(request.Name)
 	}
 	return s2.Encode(nil, wire.Encode(result)), err //nolint:staticcheck // s2 is deprecated, but its format is stable.
 }
 
-type shardState struct{ *multiraft.State }
-
-func (s shardState) getEntry(name string) (Entry, error) {
-	data := s.Get(entryPrefix + name)
-	if data == nil {
-		return Entry{}, fmt.Errorf("VM %.80q: %w", name, ErrNotFound)
-	}
-	return wire.Decode[Entry](data)
+type shardState struct {
+	*multiraft.State
+	// commandTime is the Time of the command that is being applied.
+	commandTime time.Time
 }
 
-// getMatchingEntry returns ErrNotFound if the name now belongs to another VM.
-func (s shardState) getMatchingEntry(key entryKey) (Entry, error) {
-	entry, err := s.getEntry(key.Name)
-	if err == nil && entry.Record.ID != key.VM {
-		err = fmt.Errorf("VM %s with ID %s: %w", key.Name, key.VM, ErrNotFound)
-	}
-	return entry, err
-}
+func (s shardState) isVersion1Command() bool { return s.commandTime.IsZero() }
 
-func (s shardState) putEntry(entry Entry) {
-	name := entry.Record.Spec.Name
-	entry.Record.Events = nil
-	s.Put(entryPrefix+name, wire.Encode(entry))
-	if entry.State == EntryActive {
-		s.Delete(pendingPrefix + name)
-	} else {
-		s.Put(pendingPrefix+name, []byte{1})
+// validateCommand rejects what depends on complete knowledge of the VMs while the shard lacks it.
+func (s shardState) validateCommand(request command) error {
+	isRebuildStep := request.Adopt != nil || request.FinishRebuild != nil
+	isIndependent := request.Remove != nil || request.HostEvent != nil || request.DeliveryCursor != nil
+	switch {
+	case s.isVersion1Command():
+	case request.Generation != nil && *request.Generation != s.GetGeneration():
+		return fmt.Errorf("the command is for generation %d of the catalog shard, which has generation %d", *request.Generation, s.GetGeneration())
+	case isRebuildStep && !s.needsRebuild():
+		return errRebuilt
+	case s.needsRebuild() && !isRebuildStep && !isIndependent:
+		return ErrRebuilding
 	}
+	return nil
 }
 
 func (s shardState) getCounter(key string) uint64 {
 	value, _ := wire.Decode[uint64](s.Get(key)) // An absent counter is zero.
 	return value
-}
-
-// registerEntry returns the existing entry of the name, or creates one.
-func (s shardState) registerEntry(request registerCommand) (Entry, error) {
-	name := request.Summary.Record.Spec.Name
-	if entry, err := s.getEntry(name); !errors.Is(err, ErrNotFound) {
-		return entry, err
-	}
-	entry := Entry{Summary: request.Summary}
-	var err error
-	if entry.Record.Address, err = s.allocateAddress(GetShard(name), request.Network); err != nil {
-		return Entry{}, err
-	}
-	s.Put(namePrefix+entry.Record.ID.String(), []byte(name))
-	s.putEntry(entry)
-	return entry, nil
-}
-
-// allocateAddress searches round-robin, so that a freed address is reused as late as possible.
-func (s shardState) allocateAddress(shard Shard, network netip.Prefix) (netip.Addr, error) {
-	index := s.getCounter(nextAddressKey)
-	for wrapCount := 0; wrapCount < 2; {
-		address, ok := shard.getAddress(network, index)
-		if !ok {
-			index, wrapCount = 0, wrapCount+1
-			continue
-		}
-		index++
-		if key := addressPrefix + address.String(); s.Get(key) == nil {
-			s.Put(key, []byte{1})
-			s.Put(nextAddressKey, wire.Encode(index))
-			return address, nil
-		}
-	}
-	return netip.Addr{}, fmt.Errorf("%w %s (catalog shard %d)", ErrNoAddresses, network, shard)
-}
-
-func (s shardState) setEntryState(request stateCommand) error {
-	entry, err := s.getMatchingEntry(request.Key)
-	if err != nil {
-		return err
-	}
-	if entry.State != EntryCreating && entry.State != request.State {
-		return fmt.Errorf("the creation of VM %s has already ended: %w", request.Key.Name, vmrecord.ErrConflict)
-	}
-	entry.State = request.State
-	s.putEntry(entry)
-	return nil
-}
-
-// publishSummary ignores the parts of summary that are older than the stored ones, as those from a
-// former leader may be. A summary without voters carries only a record.
-func (s shardState) publishSummary(summary Summary) error {
-	record := summary.Record
-	entry, err := s.getMatchingEntry(entryKey{Name: record.Spec.Name, VM: record.ID})
-	if errors.Is(err, ErrNotFound) {
-		entry, err = s.restoreEntry(summary)
-	}
-	if err != nil {
-		return err
-	}
-	// A forced recovery can lose entries and reuse their revisions and indexes, but not their epochs.
-	stored := entry.Record
-	if len(summary.Voters) > 0 && (summary.ConfigIndex >= entry.ConfigIndex || record.LastEpoch > stored.LastEpoch) {
-		entry.Summary = summary
-		entry.Record = stored
-	}
-	if entry.isOlderThan(record) {
-		for _, event := range record.Events {
-			if entry.lacksEvent(event) {
-				s.appendEvent(newVMEvent(record.Spec, event))
-				entry.EventSequence = event.Sequence
-			}
-		}
-		entry.Record = record
-	}
-	s.putEntry(entry)
-	return nil
-}
-
-func (e *Entry) isOlderThan(record vmrecord.Record) bool {
-	return cmp.Or(cmp.Compare(record.LastEpoch, e.Record.LastEpoch), cmp.Compare(record.Revision, e.Record.Revision)) > 0
-}
-
-func (e *Entry) lacksEvent(event vmrecord.Event) bool {
-	return event.Sequence > e.EventSequence || event.Epoch > e.Record.LastEpoch
-}
-
-func (s shardState) removeEntry(key entryKey) error {
-	s.addTombstone(key.VM)
-	entry, err := s.getMatchingEntry(key)
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	s.Delete(addressPrefix + entry.Record.Address.String())
-	s.Delete(namePrefix + key.VM.String())
-	s.Delete(entryPrefix + key.Name)
-	s.Delete(pendingPrefix + key.Name)
-	return nil
-}
-
-func formatEventKey(index uint64) string { return fmt.Sprintf("%s%016x", eventPrefix, index) }
-
-func (s shardState) appendEvent(event Event) {
-	index := s.getCounter(nextEventKey)
-	s.Put(formatEventKey(index), wire.Encode(event))
-	s.Put(nextEventKey, wire.Encode(index+1))
-	if index >= eventRetentionCount {
-		s.Delete(formatEventKey(index - eventRetentionCount))
-	}
-}
-
-// appendHostEvent drops an immediate repetition, as a retried proposal is.
-func (s shardState) appendHostEvent(event Event) {
-	// Replicas can hold the same event in the encodings of different versions.
-	last, _ := wire.Decode[Event](s.Get(lastHostEventKey)) // An absent event is zero.
-	if encoded := wire.Encode(event); string(encoded) != string(wire.Encode(last)) {
-		s.Put(lastHostEventKey, encoded)
-		s.appendEvent(event)
-	}
-}
-
-func (s shardState) listEvents(request eventQuery) (eventPage, error) {
-	page := eventPage{NextIndex: s.getCounter(nextEventKey)}
-	for index := max(request.FirstIndex, page.NextIndex-min(page.NextIndex, eventRetentionCount)); index < page.NextIndex; index++ {
-		event, err := wire.Decode[Event](s.Get(formatEventKey(index)))
-		if err != nil {
-			return eventPage{}, err
-		}
-		if request.VM == "" || request.VM == event.VM {
-			page.Events = append(page.Events, event)
-		}
-	}
-	return page, nil
 }

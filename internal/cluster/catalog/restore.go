@@ -1,47 +1,92 @@
 package catalog
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 )
 
-// tombstoneRetentionCount is how many removed VMs each shard remembers.
-const tombstoneRetentionCount = 4096
+// maxConflictPrefixLength leaves room in a name for the suffix of findConflictName.
+const maxConflictPrefixLength = 46
 
-// addTombstone records that vm was removed, which tells its absence from the loss of its entry.
-func (s shardState) addTombstone(vm ids.VMID) {
-	if s.Get(tombstonePrefix+vm.String()) != nil {
-		return
-	}
-	count := s.getCounter(tombstoneCountKey)
-	slotKey := fmt.Sprintf("%s%x", tombstoneSlotPrefix, count%tombstoneRetentionCount)
-	if oldest := s.Get(slotKey); oldest != nil {
-		s.Delete(tombstonePrefix + string(oldest))
-	}
-	s.Put(slotKey, []byte(vm.String()))
-	s.Put(tombstonePrefix+vm.String(), []byte{1})
-	s.Put(tombstoneCountKey, wire.Encode(count+1))
+var errUnconfirmed = wire.NewError("catalog.unconfirmed", "the catalog has not confirmed the name and address of the VM")
+
+// confirmsIdentity reports whether the VM has the name and the address that the catalog has granted it.
+func (e *Entry) confirmsIdentity(record vmrecord.Record) bool {
+	return !e.IsUnconfirmed && e.Record.GetIdentity() == record.GetIdentity()
 }
 
-// restoreEntry returns an active entry, without a record yet, for a VM that has none. Unless the VM
-// was removed, the shard was rebuilt from a replica that had missed its creation. A record that
-// trimRecord has emptied restores nothing.
-func (s shardState) restoreEntry(summary Summary) (Entry, error) {
+// confirmIdentity gives the VM an entry if it has none, and makes its record agree with that entry. It
+// keeps its name and its address unless the catalog has granted them to another VM. If it needs another
+// address and none is free, it is left without one.
+func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord.Record, error) {
 	record := summary.Record
-	name, addressKey := record.Spec.Name, addressPrefix+record.Address.String()
-	switch {
-	case s.Get(tombstonePrefix+record.ID.String()) != nil:
-		return Entry{}, fmt.Errorf("VM %s with ID %s: %w", name, record.ID, ErrRemoved)
-	case len(summary.Voters) == 0 || record.Revision == 0 || record.Intent == vmrecord.IntentDeleted:
-		return Entry{}, fmt.Errorf("VM %s with ID %s: %w", name, record.ID, ErrNotFound)
-	case s.Get(entryPrefix+name) != nil || s.Get(addressKey) != nil:
-		return Entry{}, fmt.Errorf("VM %s with ID %s is not in the catalog, and another VM has its name or its address %s: %w",
-			name, record.ID, record.Address, vmrecord.ErrConflict)
+	summary.Record.Events = nil
+	restored, err := runCommand[Entry](ctx, c, GetShard(record.Spec.Name), command{Restore: &summary})
+	if err != nil {
+		return record, err
 	}
-	s.Put(addressKey, []byte{1})
-	s.Put(namePrefix+record.ID.String(), []byte(name))
-	return Entry{State: EntryActive}, nil
+	entry, address := restored, restored.Record.Address
+	if address.IsValid() {
+		entry, err = c.claimAddress(ctx, restored, getAddressShard(address), address)
+	}
+	if !address.IsValid() || errors.Is(err, errAddressTaken) {
+		entry, err = c.borrowAddress(ctx, restored)
+	}
+	if errors.Is(err, ErrNoAddresses) {
+		entry, err = c.setAddress(ctx, restored, addressClaim{})
+	}
+	if err != nil || entry.confirmsIdentity(record) {
+		return record, err
+	}
+	return vmrecord.Type.Propose(ctx, c.Groups, record.ID, vmrecord.SetIdentity(record.GetIdentity(), entry.Record.GetIdentity()))
+}
+
+// restoreEntry returns the VM's entry. Unless the VM was removed, a missing entry means that a forced
+// recovery has lost it, so it is created again.
+func (s shardState) restoreEntry(summary Summary) (Entry, error) {
+	vm, name := summary.Record.ID, summary.Record.Spec.Name
+	if entry, err := s.getEntryByID(vm); !errors.Is(err, ErrNotFound) {
+		return entry, err
+	}
+	if err := s.rejectRemoved(vm); err != nil {
+		return Entry{}, err
+	}
+	entry := Entry{State: EntryActive, Summary: summary, IsUnconfirmed: true}
+	if s.Get(entryPrefix+name) != nil {
+		entry.Record.Spec.Name = s.findConflictName(name)
+	}
+	if address := entry.Record.Address; address.IsValid() {
+		entry.addLender(getAddressShard(address))
+	}
+	s.putEntry(entry)
+	return entry, nil
+}
+
+// findConflictName returns a free name for a VM that has lost name. It is in the same shard, so that
+// one command can rename an entry.
+func (s shardState) findConflictName(name string) string {
+	for number := 1; ; number++ {
+		candidate := fmt.Sprintf("%.*s-conflict-%d", maxConflictPrefixLength, name, number)
+		if GetShard(candidate) == GetShard(name) && s.Get(entryPrefix+candidate) == nil {
+			return candidate
+		}
+	}
+}
+
+// vacateName renames the entry that has name, if there is one.
+func (s shardState) vacateName(name string) error {
+	entry, err := s.getEntry(name)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		s.deleteEntry(entry)
+		entry.Record.Spec.Name = s.findConflictName(name)
+		s.putEntry(entry)
+	}
+	return err
 }

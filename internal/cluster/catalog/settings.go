@@ -78,7 +78,7 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 			return value, nil
 		}
 		request := command{SetSetting: &settingCommand{Name: s.Name, ExpectedRevision: current.Revision, Value: updated}}
-		if _, err = c.Groups.Propose(ctx, settingsShard.GetGroup(), wire.Encode(request)); err == nil {
+		if err = c.proposeCommand(ctx, settingsShard, request); err == nil {
 			c.announceSettings(ctx, settingValues{s.Name: updated})
 		}
 		if !errors.Is(err, errSettingChanged) {

@@ -81,8 +81,8 @@ func (c *Client) FollowSettings() (stop func()) {
 		err = errNoReplica
 		c.Groups.ViewLocal(settingsShard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
 			// A replica without voters still waits for its first snapshot.
-			if len(info.Voters) > 0 {
-				values, err = shardState{state}.listSettings()
+			if shard := (shardState{State: state}); len(info.Voters) > 0 && !shard.needsRebuild() {
+				values, err = shard.listSettings()
 			}
 		})
 		return values, err

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -18,28 +19,27 @@ func GetStagingName(name string, vm ids.VMID) string {
 	}
 }
 
+// parseStagingName returns the name that was passed to GetStagingName, if text is a staging name.
+func parseStagingName(text string) (name string, isStaging bool) {
+	name, _, isStaging = strings.Cut(text, "~")
+	return name, isStaging
+}
+
 // Unstage moves the entry of vm, which must be in EntryCreating, from its staging name to name. It
 // is idempotent, and returns vmrecord.ErrConflict if another VM has the name.
 func (c *Client) Unstage(ctx context.Context, name string, vm ids.VMID) error {
-	_, err := c.proposeCommand(ctx, name, command{Unstage: &entryKey{Name: name, VM: vm}})
-	return err
+	return c.proposeCommand(ctx, GetShard(name), command{Unstage: &entryKey{Name: name, VM: vm}})
 }
 
 func (s shardState) unstageEntry(key entryKey) error {
-	if _, err := s.getMatchingEntry(key); err == nil {
-		return nil
-	}
-	stagingName := GetStagingName(key.Name, key.VM)
-	entry, err := s.getEntry(stagingName)
-	if err != nil {
+	entry, err := s.getEntryByID(key.VM)
+	if err != nil || entry.Record.Spec.Name == key.Name {
 		return err
 	}
 	if entry.State != EntryCreating || s.Get(entryPrefix+key.Name) != nil {
 		return fmt.Errorf("the name %s is taken, or the creation of VM %s has ended: %w", key.Name, key.VM, vmrecord.ErrConflict)
 	}
-	s.Delete(entryPrefix + stagingName)
-	s.Delete(pendingPrefix + stagingName)
-	s.Put(namePrefix+key.VM.String(), []byte(key.Name))
+	s.deleteEntry(entry)
 	entry.Record.Spec.Name = key.Name
 	s.putEntry(entry)
 	return nil

@@ -181,7 +181,7 @@ func (r *replica) applyNormalEntry(data []byte) {
 
 // executeCommand applies command to a copy of tree.
 func (r *replica) executeCommand(tree *itemTree, command []byte) (*State, []byte, error) {
-	state := &State{tree: tree.Clone(), writable: true}
+	state := &State{tree: tree.Clone(), generation: GetGeneration(r.id), writable: true}
 	result, err := callMachine(r.node.config.Machines[r.group.Kind].Apply, state, command)
 	if errors.Is(err, wire.ErrUnknownFormat) {
 		panic(haltError{err})

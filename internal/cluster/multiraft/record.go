@@ -17,9 +17,11 @@ type RecordType[R, C any] struct {
 	Kind ids.GroupKind
 	// Apply must be deterministic. Its changes are discarded if it returns an error.
 	Apply func(record *R, command C) error
+	// ApplyToState, if set, replaces Apply for a record that has further keys in its group's state.
+	ApplyToState func(state *State, record *R, command C) error
 }
 
-type recordMachine[R, C any] struct{ apply func(*R, C) error }
+type recordMachine[R, C any] struct{ apply func(*State, *R, C) error }
 
 func (m recordMachine[R, C]) Apply(state *State, encodedCommand []byte) ([]byte, error) {
 	current := state.Get(recordKey)
@@ -31,7 +33,7 @@ func (m recordMachine[R, C]) Apply(state *State, encodedCommand []byte) ([]byte,
 	if err != nil {
 		return current, err
 	}
-	if err := m.apply(&record, command); err != nil {
+	if err := m.apply(state, &record, command); err != nil {
 		return current, err
 	}
 	// A replica of an earlier release would apply the same command without the newer part.
@@ -53,7 +55,12 @@ func (recordMachine[R, C]) Query(state *State, _ []byte) ([]byte, error) {
 }
 
 // GetMachine returns the value for Config.Machines[t.Kind].
-func (t RecordType[R, C]) GetMachine() Machine { return recordMachine[R, C]{apply: t.Apply} }
+func (t RecordType[R, C]) GetMachine() Machine {
+	if t.ApplyToState != nil {
+		return recordMachine[R, C]{apply: t.ApplyToState}
+	}
+	return recordMachine[R, C]{apply: func(_ *State, record *R, command C) error { return t.Apply(record, command) }}
+}
 
 // Create creates the group with an initial record. See Node.CreateGroup.
 func (t RecordType[R, C]) Create(ctx context.Context, n *Node, id ids.VMID, hosts []ids.HostID, record R) error {

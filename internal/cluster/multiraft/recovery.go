@@ -33,6 +33,8 @@ type exportRequest struct {
 	ReplicaID uint64      `cbor:"2,keyasint"`
 	// Commands are applied to the exported state.
 	Commands [][]byte `cbor:"3,keyasint,omitempty"`
+	// Generation is the one that Commands apply in.
+	Generation Generation `cbor:"4,keyasint,omitempty"`
 }
 
 // ForceRecover rebuilds a group that has lost its majority from the most advanced replica among
@@ -48,13 +50,13 @@ func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, agents []ids
 	if err := n.validateCommands(group, commands...); err != nil {
 		return err
 	}
-	return n.startGeneration(ctx, group, agents, func(found inspection) ([]ids.HostID, []item, error) {
+	return n.startGeneration(ctx, group, agents, func(found inspection, generation Generation) ([]ids.HostID, []item, error) {
 		survivors := found.rankSurvivors()
 		if len(survivors) == 0 {
 			return nil, nil, fmt.Errorf("none of %d reachable hosts has a current replica: %w", len(found), ErrGroupUnknown)
 		}
 		source := survivors[0]
-		items, err := exportMethod.Call(ctx, n.config.Transport, source, exportRequest{Group: group, ReplicaID: found[source].ReplicaID, Commands: commands})
+		items, err := exportMethod.Call(ctx, n.config.Transport, source, exportRequest{Group: group, ReplicaID: found[source].ReplicaID, Commands: commands, Generation: generation})
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the replica on host %s: %w", source, err)
 		}
@@ -66,7 +68,7 @@ func (n *Node) ForceRecover(ctx context.Context, group ids.GroupID, agents []ids
 // given voters and state. It returns ErrGroupExists if a reachable host has a current replica, and
 // ErrGroupNotFound if one knows that the group was destroyed.
 func (n *Node) RecreateGroup(ctx context.Context, group ids.GroupID, agents, voters []ids.HostID, initial map[string][]byte) error {
-	err := n.startGeneration(ctx, group, appendMissing(slices.Clone(agents), voters...), func(found inspection) ([]ids.HostID, []item, error) {
+	err := n.startGeneration(ctx, group, appendMissing(slices.Clone(agents), voters...), func(found inspection, _ Generation) ([]ids.HostID, []item, error) {
 		if survivors := found.rankSurvivors(); len(survivors) > 0 {
 			return nil, nil, fmt.Errorf("hosts %v have replicas: %w", survivors, ErrGroupExists)
 		}
@@ -89,7 +91,7 @@ func (t RecordType[R, C]) Recreate(ctx context.Context, n *Node, id ids.VMID, ag
 
 // startGeneration creates the generation that plan describes, unless the group is available.
 func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []ids.HostID,
-	plan func(inspection) (voters []ids.HostID, items []item, err error),
+	plan func(inspection, Generation) (voters []ids.HostID, items []item, err error),
 ) (err error) {
 	defer func() {
 		if err != nil {
@@ -120,7 +122,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 	if request.Generation, err = found.getNewestGeneration().drawSuccessor(); err != nil || ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
-	if request.Hosts, request.Items, err = plan(found); err != nil {
+	if request.Hosts, request.Items, err = plan(found, request.Generation); err != nil {
 		return err
 	}
 	if err := n.createReplicas(ctx, request); err != nil {
@@ -242,7 +244,7 @@ func (n *Node) serveExport(ctx context.Context, _ ids.HostID, request exportRequ
 	if tree == nil {
 		return nil, fmt.Errorf("host %s no longer has replica %d of group %s", n.host, request.ReplicaID, request.Group)
 	}
-	state := &State{tree: tree, writable: true}
+	state := &State{tree: tree, generation: request.Generation, writable: true}
 	for _, command := range request.Commands {
 		if _, err := callMachine(n.config.Machines[request.Group.Kind].Apply, state, command); err != nil {
 			return nil, fmt.Errorf("apply a command of the recovery: %w", err)

@@ -76,8 +76,8 @@ type response struct {
 	// MissingFences, if set, is the only field.
 	MissingFences *fenceUpdate `cbor:"20,keyasint,omitempty"`
 
-	// tree is the state on which serveRequest runs a query.
-	tree *itemTree
+	// state is what serveRequest runs a query on.
+	state *State
 }
 
 // request is a groupRequest in progress on a replica.
@@ -121,9 +121,9 @@ func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupReq
 		})
 		r.markDirty()
 	})
-	if result.tree != nil && received.Operation == operationQuery {
+	if result.state != nil && received.Operation == operationQuery {
 		var rejection error
-		result.Result, rejection = callMachine(n.config.Machines[received.Group.Kind].Query, &State{tree: result.tree}, received.Payload)
+		result.Result, rejection = callMachine(n.config.Machines[received.Group.Kind].Query, result.state, received.Payload)
 		result.Rejection = wire.ConvertError(rejection)
 	}
 	return result, err
@@ -230,7 +230,7 @@ func (r *replica) processRead(q *request) bool {
 		return false
 	}
 	completed := r.node.createRedirection(r.group)
-	completed.Done, completed.tree = true, r.storage.tree
+	completed.Done, completed.state = true, &State{tree: r.storage.tree, generation: GetGeneration(r.id)}
 	if q.Operation == operationGetInfo {
 		completed.Info = new(r.createInfo())
 	}

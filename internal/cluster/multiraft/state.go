@@ -62,6 +62,7 @@ func convertToItems(values map[string][]byte) []item {
 // It is writable only inside Machine.Apply.
 type State struct {
 	tree        *itemTree
+	generation  Generation
 	writable    bool
 	writtenKeys []string
 }
@@ -69,6 +70,14 @@ type State struct {
 // NewState returns a writable State that belongs to no group, for testing a Machine.
 func NewState(values map[string][]byte) *State {
 	return &State{tree: newItemTree(convertToItems(values)), writable: true}
+}
+
+// GetGeneration returns the generation of the group.
+func (s *State) GetGeneration() Generation { return s.generation }
+
+// Fork returns a writable copy of s in another generation, for testing a Machine.
+func (s *State) Fork(generation Generation) *State {
+	return &State{tree: s.tree.Clone(), generation: generation, writable: true}
 }
 
 // Get returns the value of key, or nil if key is absent.

@@ -140,7 +140,7 @@ func (n *Node) ListLocalGroups() []GroupInfo {
 func (n *Node) ViewLocal(group ids.GroupID, read func(info GroupInfo, state *State)) bool {
 	v := n.views.getView(group)
 	if v != nil {
-		read(v.info.cloneInfo(), &State{tree: v.tree})
+		read(v.info.cloneInfo(), &State{tree: v.tree, generation: GetGeneration(v.info.ConfigIndex)})
 	}
 	return v != nil
 }

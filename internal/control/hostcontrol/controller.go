@@ -1,12 +1,12 @@
 // Package hostcontrol holds one host's operational state (notice, drain, cordon), applies it to
 // the host's components, and answers other agents' requests about the host.
 //
-// A cordon, a requested drain and a deadline survive a restart of the agent, in host-state.json.
+// A cordon, a requested drain, a deadline and the host events that the catalog has not stored yet survive
+// a restart of the agent, in host-state.json.
 package hostcontrol
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,7 +20,6 @@ import (
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/evacuation"
 	"evac/internal/control/supervisor"
@@ -30,10 +29,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-const (
-	eventTimeout        = 30 * time.Second
-	releasePollInterval = 100 * time.Millisecond
-)
+const releasePollInterval = 100 * time.Millisecond
 
 // ChangeMethod applies a Change on the called host and returns its status afterwards.
 var ChangeMethod = transport.Method[Change, Status]{Name: "host.change", Class: linksched.ClassControl}
@@ -70,6 +66,10 @@ type Controller struct {
 	recordedDisks *recordedDisks
 	// isRequestingExit is set from before a shutdown counts the staying hosts; see waitUntilAdmitted.
 	isRequestingExit atomic.Bool
+	outbox           *outbox
+	// isReleaseReported is set from the report of a release until the host stops leaving.
+	isReleaseReported atomic.Bool
+	releaseSignal     chan struct{}
 	// saveTurn is held while the state file is written.
 	saveTurn chan struct{}
 
@@ -80,10 +80,19 @@ type Controller struct {
 
 // Start restores the saved state and registers the controller's methods with the transport.
 func Start(config Config) *Controller {
-	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1)}
+	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.recordedDisks = startRecordedDisks(config)
+	saveSignal := make(chan struct{}, 1)
+	c.outbox = newOutbox(config, func() { workqueue.Notify(saveSignal) })
 	c.restoreState()
+	c.group.Go(func() { c.saveOnSignal(saveSignal) })
+	c.group.Go(c.watchRelease)
+	relayMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, events []catalog.Event) (struct{}, error) {
+		c.outbox.addRelayedEvents(events)
+		c.saveState()
+		return struct{}{}, nil
+	})
 	ChangeMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, change Change) (Status, error) {
 		c.ApplyChange(change)
 		return c.GetStatus(StatusRequest{}), nil
@@ -103,39 +112,60 @@ func (c *Controller) Close() {
 	c.mu.Unlock()
 	c.group.Wait()
 	c.recordedDisks.stopFollowing()
+	c.outbox.queue.Close()
 }
 
 // GetState returns the host's current state.
 func (c *Controller) GetState() State {
+	return c.getInputs().getState()
+}
+
+func (c *Controller) getInputs() stateInputs {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.inputs.getState()
+	return c.inputs
 }
 
 func (c *Controller) restoreState() {
-	inputs, err := loadInputs(c.FS, c.DataDirectory, time.Now())
+	saved, err := loadState(c.FS, c.DataDirectory, time.Now())
 	if err != nil {
 		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
 	}
-	if inputs.getState() != (State{}) {
+	c.outbox.addEvents(saved.pendingEvents)
+	if saved.getState() != (State{}) || saved.Reported != (reportedState{}) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.setInputsLocked(inputs)
+		c.setInputsLocked(saved.stateInputs)
+	}
+}
+
+// saveState stores the inputs together with the events that they have caused and the catalog lacks.
+func (c *Controller) saveState() {
+	c.saveTurn <- struct{}{}
+	defer func() { <-c.saveTurn }()
+	c.mu.Lock()
+	current := savedState{stateInputs: c.inputs, pendingEvents: extractEvents(c.outbox.listPending())}
+	c.mu.Unlock()
+	if err := saveState(c.FS, c.DataDirectory, current); err != nil {
+		c.Logger.Error("the host state will not survive a restart", "error", err)
+	}
+}
+
+func (c *Controller) saveOnSignal(signal <-chan struct{}) {
+	for {
+		select {
+		case <-signal:
+			c.saveState()
+		case <-c.ctx.Done():
+			return
+		}
 	}
 }
 
 // ApplyChange alters the host's state, tells the components and the other hosts, and then saves it.
 func (c *Controller) ApplyChange(change Change) {
-	if !c.updateInputs(change) {
-		return
-	}
-	c.saveTurn <- struct{}{}
-	defer func() { <-c.saveTurn }()
-	c.mu.Lock()
-	inputs := c.inputs
-	c.mu.Unlock()
-	if err := saveInputs(c.FS, c.DataDirectory, inputs); err != nil {
-		c.Logger.Error("the host state will not survive a restart", "error", err)
+	if c.updateInputs(change) {
+		c.saveState()
 	}
 }
 
@@ -143,24 +173,11 @@ func (c *Controller) ApplyChange(change Change) {
 func (c *Controller) updateInputs(change Change) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
-	inputs := c.inputs.applyChange(change, now)
+	inputs := c.inputs.applyChange(change, time.Now())
 	if inputs == c.inputs || c.ctx.Err() != nil {
 		return false
 	}
-	previous, state := c.inputs.getState(), inputs.getState()
 	c.setInputsLocked(inputs)
-	if previous.Deadline.IsZero() && !state.Deadline.IsZero() {
-		c.group.Go(func() {
-			c.reportEvent(vmrecord.EventHostRevoked, fmt.Sprintf("notice of %v", state.Deadline.Sub(now).Round(time.Millisecond)))
-		})
-	}
-	if state.Draining && !previous.Draining {
-		c.group.Go(func() { c.reportEvent(vmrecord.EventHostDraining, "") })
-	}
-	if state.IsLeaving() && !previous.IsLeaving() {
-		c.group.Go(c.reportRelease)
-	}
 	return true
 }
 
@@ -176,28 +193,9 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Members.UpdateLocal(func(member *membership.Member) {
 		member.Leaving, member.Cordoned, member.LastResort = state.IsLeaving(), state.Cordoned && !state.IsLastResort, state.IsLastResort
 	})
-}
-
-func (c *Controller) reportEvent(eventType vmrecord.EventType, message string) {
-	ctx, cancel := context.WithTimeout(c.ctx, eventTimeout)
-	defer cancel()
-	event := catalog.Event{Event: vmrecord.Event{Time: time.Now(), Type: eventType, Host: c.Name, Message: message}}
-	if eventType == vmrecord.EventHostRevoked {
-		load := c.GetLoad()
-		member, _ := c.Members.GetMember(c.Transport.GetHost())
-		event.Demand = &catalog.Demand{MemoryBytes: load.Memory.UsedBytes, DiskBytes: load.DiskUsedBytes, Zone: member.Zone}
+	if !state.IsLeaving() {
+		c.isReleaseReported.Store(false)
 	}
-	if err := c.Catalog.AppendEvent(ctx, event); err != nil {
-		c.Logger.Warn("host event was not recorded", "type", eventType, "error", err)
-	}
-}
-
-func (c *Controller) reportRelease() {
-	start := time.Now()
-	for workqueue.Sleep(c.ctx, releasePollInterval) == nil && c.GetState().IsLeaving() {
-		if c.GetStatus(StatusRequest{}).Released {
-			c.reportEvent(vmrecord.EventHostReleased, fmt.Sprintf("after %v", time.Since(start).Round(releasePollInterval)))
-			return
-		}
-	}
+	c.reportChangesLocked(false)
+	workqueue.Notify(c.releaseSignal)
 }

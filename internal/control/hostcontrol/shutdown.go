@@ -47,6 +47,8 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	c.waitUntilAdmitted(ctx, timeout/2)
 	c.Disks.ExpectReturn()
 	c.ApplyChange(Change{exitDeadline: deadline})
+	defer c.outbox.waitUntilReplicated(ctx)
+	defer c.reportRelease(ctx)
 	releasedDisks, lastLog, lateGuestCount := map[ids.VMID]bool{}, time.Now(), 0
 	for {
 		guestCount := len(c.Supervisor.ListInstances())
@@ -73,7 +75,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	}
 }
 
-func (c *Controller) listOtherAgents() []membership.Member {
+func (c *Config) listOtherAgents() []membership.Member {
 	return slices.DeleteFunc(slices.Clone(c.Members.ListMembers()), func(member membership.Member) bool {
 		return member.Role != membership.RoleAgent || member.ID == c.Transport.GetHost()
 	})

@@ -11,13 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/durable"
+	"evac/internal/cluster/catalog"
 	"evac/internal/control/notice"
+	"evac/internal/format/wire"
 )
 
 const (
-	stateFileName     = "host-state.json"
-	stateFileVersion  = 1
-	maxStateFileBytes = 4096
+	stateFileName = "host-state.json"
+	// stateFileVersion 2 has added the reported state and the pending events.
+	stateFileVersion  = 2
+	maxStateFileBytes = 1024 * maxPendingEventCount
 )
 
 // Change is a request to alter a host's state. Its fields apply in order.
@@ -66,11 +69,12 @@ func (s State) getClosedReason() string {
 // stateInputs keeps the sources of a State apart, so that each can withdraw only its own part. The
 // exported fields are the state file.
 type stateInputs struct {
-	Version          int       `json:"version"`
-	Cordoned         bool      `json:"cordoned"`
-	Draining         bool      `json:"draining"`
-	InjectedDeadline time.Time `json:"injected_deadline,omitzero"`
-	CloudDeadline    time.Time `json:"cloud_deadline,omitzero"`
+	Version          int           `json:"version"`
+	Cordoned         bool          `json:"cordoned"`
+	Draining         bool          `json:"draining"`
+	InjectedDeadline time.Time     `json:"injected_deadline,omitzero"`
+	CloudDeadline    time.Time     `json:"cloud_deadline,omitzero"`
+	Reported         reportedState `json:"reported,omitzero"`
 
 	// The cloud repeats these after a restart.
 	isCordonedByCloud, isDrainedByCloud bool
@@ -125,30 +129,48 @@ func (s stateInputs) dropPastDeadlines(now time.Time) stateInputs {
 	return s
 }
 
-// loadInputs drops deadlines that have passed: a host that starts after one has outlived it.
-func loadInputs(files vfs.FS, directory string, now time.Time) (stateInputs, error) {
+type savedState struct {
+	stateInputs
+	pendingEvents []catalog.Event
+}
+
+type stateFile struct {
+	stateInputs
+	// PendingEvents is the wire encoding of a []catalog.Event.
+	PendingEvents []byte `json:"pending_events,omitempty"`
+}
+
+// loadState drops deadlines that have passed: a host that starts after one has outlived it.
+func loadState(files vfs.FS, directory string, now time.Time) (savedState, error) {
 	path := files.PathJoin(directory, stateFileName)
 	file, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return stateInputs{}, nil
+		return savedState{}, nil
 	} else if err != nil {
-		return stateInputs{}, err
+		return savedState{}, err
 	}
 	defer file.Close()
-	var inputs stateInputs
-	if err := json.NewDecoder(io.LimitReader(file, maxStateFileBytes)).Decode(&inputs); err != nil {
-		return stateInputs{}, fmt.Errorf("parse %s: %w", path, err)
+	var content stateFile
+	if err := json.NewDecoder(io.LimitReader(file, maxStateFileBytes)).Decode(&content); err != nil {
+		return savedState{}, fmt.Errorf("parse %s: %w", path, err)
 	}
-	if inputs.Version != stateFileVersion {
-		return stateInputs{}, fmt.Errorf("%s has version %d, expected %d", path, inputs.Version, stateFileVersion)
+	if content.Version < 1 || content.Version > stateFileVersion {
+		return savedState{}, fmt.Errorf("%s has version %d, expected 1 to %d", path, content.Version, stateFileVersion)
 	}
-	return inputs.dropPastDeadlines(now), nil
+	saved := savedState{stateInputs: content.dropPastDeadlines(now)}
+	if len(content.PendingEvents) > 0 {
+		saved.pendingEvents, err = wire.Decode[[]catalog.Event](content.PendingEvents)
+	}
+	return saved, err
 }
 
-// saveInputs replaces the state file atomically and durably.
-func saveInputs(files vfs.FS, directory string, inputs stateInputs) error {
-	inputs.Version = stateFileVersion
-	data, err := json.Marshal(inputs)
+// saveState replaces the state file atomically and durably.
+func saveState(files vfs.FS, directory string, state savedState) error {
+	content := stateFile{stateInputs: state.stateInputs}
+	if content.Version = stateFileVersion; len(state.pendingEvents) > 0 {
+		content.PendingEvents = wire.Encode(state.pendingEvents)
+	}
+	data, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/base/durable"
 	"evac/internal/control/notice"
 )
 
@@ -56,12 +57,28 @@ func TestStateSurvivesPowerLoss(t *testing.T) {
 		"shutdown":         {Change{exitDeadline: addSeconds(600)}, addSeconds(10), State{}},
 	} {
 		files := vfs.NewCrashableMem()
-		if err := saveInputs(files, "/", applyChanges(test.change)); err != nil {
+		if err := saveState(files, "/", savedState{stateInputs: applyChanges(test.change)}); err != nil {
 			t.Fatal(err)
 		}
-		inputs, err := loadInputs(files.CrashClone(vfs.CrashCloneCfg{}), "/", test.restart)
+		inputs, err := loadState(files.CrashClone(vfs.CrashCloneCfg{}), "/", test.restart)
 		if state := inputs.getState(); err != nil || state != test.expected {
 			t.Errorf("%s: state is %+v with error %v, expected %+v", name, state, err, test.expected)
+		}
+	}
+}
+
+func TestVersion1StateFileRestoresNoticeAndReportsIt(t *testing.T) {
+	files, content := vfs.NewMem(), `{"version":1,"cordoned":true,"draining":false,"injected_deadline":"2027-01-04T10:01:00Z"}`
+	if err := durable.ReplaceFile(files, "/"+stateFileName, []byte(content)); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := loadState(files, "/", startTime)
+	if expected := (State{Cordoned: true, Deadline: addSeconds(60)}); err != nil || saved.getState() != expected {
+		t.Fatalf("state is %+v with error %v, expected %+v", saved.getState(), err, expected)
+	}
+	for _, expectedCount := range []int{2, 0} {
+		if events := saved.Reported.deriveEvents(saved.getState(), true, startTime); len(events) != expectedCount {
+			t.Errorf("events are %v, expected %d", events, expectedCount)
 		}
 	}
 }

@@ -85,8 +85,7 @@ func (c *Controller) GetLoad() placement.Load {
 	}
 }
 
-// GetStatus returns the host's current status.
-func (c *Controller) GetStatus(request StatusRequest) Status {
+func (c *Controller) buildStatus(request StatusRequest) Status {
 	// The state is read first: a host that was leaving then has admitted no instance since.
 	state := c.GetState()
 	instances, replicas, raft := c.Supervisor.ListInstances(), c.Disks.GetUsage().Replicas, c.Groups.GetStats()

@@ -156,7 +156,7 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 // completeCreation creates the VM group and activates the entry. After an error it holds nothing.
 func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
-	record.Creator = p.Placer.Transport.GetHost()
+	record.Creator, record.AddressGeneration = p.Placer.Transport.GetHost(), c.entry.Record.AddressGeneration
 	if !c.needsOwner() {
 		record.Intent = vmrecord.IntentStopped
 	}
@@ -193,7 +193,7 @@ func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.En
 	go func() {
 		diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts, entry.Voters...)
 	}()
-	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address})
+	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration})
 	select {
 	case diskErr := <-diskCreated:
 		return errors.Join(diskErr, err)

@@ -29,6 +29,8 @@ const (
 	// crashed leaves time for another attempt.
 	attemptTimeout = 3 * time.Second
 	cleanupTimeout = 1500 * time.Millisecond
+	// quorumProbeTimeout is how long a group may fail to answer before it counts as having no majority.
+	quorumProbeTimeout = 5 * time.Second
 	// destroyTimeout is how long a deletion waits for a group before it does without its majority.
 	destroyTimeout = 2 * time.Second
 	// purgeTimeout is how long a removal without consensus waits for each host.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,154 +12,138 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/addressrecord"
-	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/network/linksched"
-	"evac/internal/network/transport"
+	"evac/internal/cluster/placement"
 )
 
 const (
-	// quorumProbeTimeout is how long a group may fail to answer before it counts as having no majority.
-	quorumProbeTimeout = 5 * time.Second
-	// recoveryEpochGap exceeds the epochs that a group can have allocated in the entries that its
-	// survivor lacks, beyond those that the disk and address groups know.
-	recoveryEpochGap = 1024
+	// availabilityProbeTimeout only spares a group that answers the longer check of ForceRecover.
+	availabilityProbeTimeout = time.Second
+	// maxRecoveryFanout bounds the number of VMs that are recovered at once times the number of agents,
+	// all of which each recovery calls.
+	maxRecoveryFanout   = 50_000
+	rebuildPollInterval = 100 * time.Millisecond
 )
 
-// RepublishMethod asks a host to publish the summaries of the VMs that it leads again.
-var RepublishMethod = transport.Method[struct{}, struct{}]{Name: "provision.republish", Class: linksched.ClassControl}
-
-// RecoverVM rebuilds those of the VM's groups that have no majority, and returns them. Unless the VM
-// was healthy, it gets an event that warns of lost writes and restarts under a new highest epoch.
-func (p *Provisioner) RecoverVM(ctx context.Context, vm ids.VMID) ([]ids.GroupID, error) {
-	recovered, err := p.recoverGroups(ctx, listVMGroups(vm))
-	if err != nil {
-		return recovered, err
-	}
-	// The event precedes the step that trusts the surviving replica, and does not depend on it.
-	if err := p.reportRecovery(ctx, vm, len(recovered) > 0); err != nil {
-		return recovered, err
-	}
-	return recovered, p.Disks.ForceRecoverDisk(ctx, vm)
+// Recovery is the result of RecoverAll.
+type Recovery struct {
+	Groups []ids.GroupID
+	// VMs holds the names of the recovered VMs.
+	VMs []string
+	// Failures has an error for the catalog and for each VM that still needs an operator.
+	Failures []error
 }
 
-func listVMGroups(vm ids.VMID) []ids.GroupID {
-	return []ids.GroupID{vm.GetGroup(ids.KindVM), vm.GetGroup(ids.KindDisk), vm.GetGroup(ids.KindAddress)}
-}
-
-// reportRecovery does nothing for a VM that needed no recovery. One that is down although its
-// groups answer may be waiting for a replica that cannot be verified, which is about to be trusted.
-func (p *Provisioner) reportRecovery(ctx context.Context, vm ids.VMID, wasRebuilt bool) error {
-	record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
-	if err != nil {
-		return err
-	}
-	disk, err := diskrecord.Type.Read(ctx, p.Groups, vm)
-	if err != nil {
-		return err
-	}
-	if !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
-		return nil
-	}
-	address, err := addressrecord.Type.Read(ctx, p.Groups, vm)
-	if err != nil {
-		return err
-	}
-	_, err = vmrecord.Type.Propose(ctx, p.Groups, vm, vmrecord.ReportRecovery(max(record.LastEpoch, disk.Epoch, address.Epoch)+recoveryEpochGap))
-	return err
-}
-
-// RecoverCatalog rebuilds the catalog shards that have no majority, and returns them. A survivor may
-// have missed changes, so the shards are then corrected from the VM groups.
-func (p *Provisioner) RecoverCatalog(ctx context.Context) ([]ids.GroupID, error) {
-	recovered, err := p.recoverGroups(ctx, catalog.ListGroups())
-	if len(recovered) == 0 {
-		return nil, err
-	}
-	// Deleted VMs go first, because a later VM may have reused a name or an address.
-	var removals errgroup.Group
-	for _, group := range recovered {
-		removals.Go(func() error { return p.removeDeletedEntries(ctx, catalog.Shard(group.Key)) })
-	}
-	err = errors.Join(err, removals.Wait())
-	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, host := range p.listAgents() {
-		// The VMs of a host that does not answer get new leaders, which publish them anyway.
-		calls.Go(func() { _, _ = RepublishMethod.Call(ctx, p.Placer.Transport, host, struct{}{}) })
-	}
-	calls.Wait()
-	return recovered, err
-}
-
-// removeDeletedEntries removes the entries whose VM group has been destroyed.
-func (p *Provisioner) removeDeletedEntries(ctx context.Context, shard catalog.Shard) error {
-	entries, err := p.Catalog.ListShardEntries(ctx, shard)
-	if err != nil {
-		return err
-	}
-	var removals errgroup.Group
-	for _, entry := range entries {
-		removals.Go(func() error {
-			probeCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-			defer cancel()
-			group := entry.Record.ID.GetGroup(ids.KindVM)
-			p.Groups.AddHints(group, entry.Voters)
-			if _, err := p.Groups.GetGroupInfo(probeCtx, group); !errors.Is(err, multiraft.ErrGroupNotFound) {
-				return nil
-			}
-			return p.Catalog.Remove(ctx, entry.Record.Spec.Name, entry.Record.ID)
-		})
-	}
-	return removals.Wait()
-}
-
-func (p *Provisioner) listAgents() (agents []ids.HostID) {
-	for _, member := range p.Placer.Members.ListMembers() {
-		if member.Role == membership.RoleAgent {
-			agents = append(agents, member.ID)
+// RecoverAll recovers the catalog and, at the same time, every VM that needs it.
+func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
+	var mu sync.Mutex
+	addResult := func(groups []ids.GroupID, err error, vms ...string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if result.Groups = append(result.Groups, groups...); err != nil {
+			result.Failures = append(result.Failures, err)
+		} else {
+			result.VMs = append(result.VMs, vms...)
 		}
 	}
-	return agents
+	var recoveries errgroup.Group
+	recoveries.SetLimit(maxRecoveryFanout / max(len(membership.ListAgents(p.Placer.Members)), 1))
+	recoveries.Go(func() error {
+		addResult(p.RecoverCatalog(ctx))
+		return nil
+	})
+	for _, summary := range p.Catalog.DiscoverVMs(ctx) {
+		recoveries.Go(func() error {
+			groups, err := p.recoverVMIfNeeded(ctx, summary)
+			if name := summary.Record.Spec.Name; err == nil {
+				addResult(groups, nil, name)
+			} else if !errors.Is(err, errNoRecoveryNeeded) && !errors.Is(err, multiraft.ErrGroupNotFound) {
+				addResult(groups, fmt.Errorf("VM %s: %w", name, err))
+			}
+			return nil
+		})
+	}
+	_ = recoveries.Wait() // The errors are in result.
+	sortGroups(result.Groups)
+	slices.Sort(result.VMs)
+	return result
 }
 
-// recoverGroups rebuilds, in parallel, those of groups that do not answer.
-func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID) (recovered []ids.GroupID, err error) {
+// RecoverCatalog starts a new generation of each catalog shard that has no majority, and returns those
+// shards once their leaders have rebuilt them from the VM groups.
+func (p *Provisioner) RecoverCatalog(ctx context.Context) ([]ids.GroupID, error) {
+	recovered, err := p.recoverGroups(ctx, catalog.ListGroups(), func(group ids.GroupID, agents []ids.HostID) error {
+		err := p.Groups.ForceRecover(ctx, group, agents)
+		if errors.Is(err, multiraft.ErrGroupUnknown) {
+			err = p.Groups.RecreateGroup(ctx, group, agents, p.chooseInitialVoters(ctx, group), nil)
+		}
+		return err
+	})
+	if err == nil {
+		err = p.waitUntilCatalogRebuilt(ctx)
+	}
+	if err != nil {
+		return recovered, fmt.Errorf("recover the catalog: %w", err)
+	}
+	return recovered, nil
+}
+
+// chooseInitialVoters falls back on this host if every other is cordoned. The reconciler adds the rest.
+func (p *Provisioner) chooseInitialVoters(ctx context.Context, group ids.GroupID) []ids.HostID {
+	if voters := p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: group.Key, Count: placement.DiskReplicaCount}); len(voters) > 0 {
+		return voters
+	}
+	return []ids.HostID{p.Placer.Transport.GetHost()}
+}
+
+func (p *Provisioner) waitUntilCatalogRebuilt(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*catalog.RebuildTimeout)
+	defer cancel()
+	var waits errgroup.Group
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		waits.Go(func() error {
+			for {
+				_, err := p.Catalog.ListShardEntries(ctx, shard)
+				if !errors.Is(err, catalog.ErrRebuilding) || workqueue.Sleep(ctx, rebuildPollInterval) != nil {
+					return err
+				}
+			}
+		})
+	}
+	return waits.Wait()
+}
+
+// recoverGroups calls startGeneration, in parallel, for those of groups that do not answer.
+func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID,
+	startGeneration func(group ids.GroupID, agents []ids.HostID) error,
+) (recovered []ids.GroupID, err error) {
+	probeCtx, cancel := context.WithTimeout(ctx, availabilityProbeTimeout)
+	defer cancel()
 	var mu sync.Mutex
 	var recoveries sync.WaitGroup
 	for _, group := range groups {
 		recoveries.Go(func() {
-			isRebuilt, groupErr := p.recoverGroup(ctx, group)
+			if _, err := p.Groups.GetGroupInfo(probeCtx, group); err == nil {
+				return
+			}
+			groupErr := startGeneration(group, membership.ListAgents(p.Placer.Members))
 			mu.Lock()
 			defer mu.Unlock()
-			if err = errors.Join(err, groupErr); isRebuilt {
+			if groupErr == nil {
 				recovered = append(recovered, group)
+			} else if !errors.Is(groupErr, multiraft.ErrHasQuorum) && !errors.Is(groupErr, multiraft.ErrGroupExists) {
+				err = cmp.Or(err, groupErr)
 			}
 		})
 	}
 	recoveries.Wait()
-	slices.SortFunc(recovered, func(a, b ids.GroupID) int { return cmp.Compare(a.String(), b.String()) })
+	sortGroups(recovered)
 	return recovered, err
 }
 
-func (p *Provisioner) recoverGroup(ctx context.Context, group ids.GroupID) (isRebuilt bool, err error) {
-	probeCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-	defer cancel()
-	if _, err := p.Groups.GetGroupInfo(probeCtx, group); err == nil {
-		return false, nil
-	}
-	// ErrSuperseded means that the reconciler has already chosen voters for the rebuilt group.
-	switch err := p.Groups.ForceRecover(ctx, group, p.listAgents()); {
-	case err == nil, errors.Is(err, multiraft.ErrSuperseded):
-		return true, nil
-	case errors.Is(err, multiraft.ErrHasQuorum):
-		return false, nil
-	default:
-		return false, err
-	}
+func sortGroups(groups []ids.GroupID) {
+	slices.SortFunc(groups, func(a, b ids.GroupID) int { return cmp.Compare(a.String(), b.String()) })
 }

@@ -42,6 +42,9 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	if !info.IsLeader {
 		return nil
 	}
+	if !record.HasEventArchive() {
+		return r.proposeCommand(ctx, vm, vmrecord.TrimEvents(0))
+	}
 	summary := r.buildSummary(ctx, record, info)
 	encoded, isPublished, needsAudit := string(wire.Encode(summary)), false, false
 	r.withState(vm, func(state *vmState) {
@@ -54,16 +57,18 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 	if !isPublished && r.postponeSummary(summary) {
 		return nil
 	}
-	switch err := r.Catalog.PublishBatched(ctx, r.Transport, r.Placer.Members, summary); {
+	switch err := r.Catalog.PublishVM(ctx, summary); {
 	case errors.Is(err, catalog.ErrRemoved):
 		// The VM was deleted, or its creation abandoned, while its group could not be reached.
 		if _, err := r.Provisioner.SetIntent(ctx, vm, vmrecord.IntentDeleted); err != nil {
 			return err
 		}
-	case errors.Is(err, vmrecord.ErrConflict):
-		r.Logger.Error("the catalog cannot list a VM", "error", err)
-	case err != nil && !errors.Is(err, catalog.ErrNotFound):
+	case err != nil:
 		return err
+	default:
+		if command, isDue := record.PlanTrim(); isDue {
+			return r.proposeCommand(ctx, vm, command)
+		}
 	}
 	r.withState(vm, func(state *vmState) {
 		state.published, state.publishedRevision, state.publishDeadline = encoded, record.Revision, time.Time{}
@@ -155,15 +160,4 @@ func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.S
 		return errors.Join(fmt.Errorf("%d creations are pending", len(entries)), err)
 	}
 	return nil
-}
-
-// handleRepublish sends every summary again, because the catalog may have lost some.
-func (r *Reconciler) handleRepublish(context.Context, ids.HostID, struct{}) (struct{}, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for vm, state := range r.vms {
-		state.published, state.publishedRevision = "", 0
-		r.publishQueue.Add(vm)
-	}
-	return struct{}{}, nil
 }

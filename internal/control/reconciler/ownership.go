@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -33,7 +34,8 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 		return r.superviseOwner(ctx, record, info)
 	}
 	if record.Intent == vmrecord.IntentDeleted {
-		if err := r.Catalog.PublishRecord(ctx, record); err != nil && !multiraft.IsRejected(err) {
+		// The group is the only copy of its unpublished events.
+		if err := r.Catalog.PublishVM(ctx, catalog.Summary{Record: record}); err != nil && !errors.Is(err, catalog.ErrRemoved) {
 			return err
 		}
 		return r.Provisioner.DestroyVM(ctx, record.Spec.Name, vm)
@@ -115,6 +117,9 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	if disk, _, _ := diskrecord.Type.GetLocal(r.Groups, record.ID); disk.Lost {
 		const reason = "every current copy of the disk is gone; bring back a host that held one, and run evac vm recover if the VM stays down"
 		return r.reportWait(ctx, record, vmrecord.EventDiskLost, reason)
+	}
+	if record.NeedsAddress() {
+		return r.reportWait(ctx, record, vmrecord.EventConflict, "the VM has lost its address, and the VM network has no free one")
 	}
 	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
 		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)

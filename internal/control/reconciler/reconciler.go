@@ -79,6 +79,8 @@ type Reconciler struct {
 	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
 	fenceQueue                                                             *workqueue.Queue[struct{}]
+	addressQueue                                                           *workqueue.Queue[ids.VMID]
+	rebuildQueue, hostQueue                                                *workqueue.Queue[catalog.Shard]
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
 
@@ -103,14 +105,17 @@ func Start(config Config) *Reconciler {
 	r.memberQueue = newQueue(r, "members", r.reconcileMembers)
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
+	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
+	r.rebuildQueue = workqueue.New(r.Logger.With("queue", "rebuild"), r.rebuildShard)
+	r.hostQueue = workqueue.New(r.Logger.With("queue", "hosts"), r.reconcileHosts)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
 	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
 	}
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
-	provision.RepublishMethod.Handle(r.Transport, r.handleRepublish)
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
+	republishMethod.Handle(r.Transport, r.handleRepublish)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
 }
@@ -130,7 +135,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.fenceQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue} {
 		queue.Close()
 	}
 }
@@ -150,14 +155,11 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 		}
 		select {
 		case <-resync.C:
-			r.mu.Lock()
-			for _, state := range r.vms {
-				state.syncedVoters, state.needsAudit = nil, true
-			}
-			r.mu.Unlock()
+			r.requestAudits()
 			r.resolveOrphans(ctx)
 		case <-r.Groups.GetFenceSignal():
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
+			r.requestAudits() // A recovered catalog may not know the VMs of a host that was cut off.
 		case <-r.fleetChanged:
 			_ = workqueue.Sleep(ctx, fleetChangeDelay)
 		case <-ctx.Done():
@@ -166,10 +168,21 @@ func (r *Reconciler) runTimers(ctx context.Context) {
 	}
 }
 
+// requestAudits makes the next step of each VM compare its record with the owner and the catalog.
+func (r *Reconciler) requestAudits() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, state := range r.vms {
+		state.syncedVoters, state.needsAudit = nil, true
+	}
+}
+
 func (r *Reconciler) enqueueGroup(group ids.GroupID) {
 	if group.Kind == ids.KindCatalog {
 		r.shardQueue.Add(catalog.Shard(group.Key))
 		r.cleanupQueue.Add(catalog.Shard(group.Key))
+		r.rebuildQueue.Add(catalog.Shard(group.Key))
+		r.hostQueue.Add(catalog.Shard(group.Key))
 		return
 	}
 	r.watchQueue.Add(ids.VMID(group.Key))
@@ -223,6 +236,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 		r.ownershipQueue.Add(vm)
 		r.memberQueue.Add(vm)
 		r.publishQueue.Add(vm)
+		if hasAddress && isAddressOutdated(address, record) {
+			r.addressQueue.Add(vm)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -14,30 +16,10 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// getHostName returns the ID of a host that gossip has forgotten.
-func (s *Server) getHostName(host ids.HostID) string {
-	if host == 0 {
-		return ""
-	}
-	if member, ok := s.Members.GetMember(host); ok {
-		return member.Name
-	}
-	return host.String()
-}
+func (s *Server) getHostName(host ids.HostID) string { return membership.GetName(s.Members, host) }
 
 func (s *Server) listHostNames(hosts []ids.HostID) []string {
-	names := make([]string, len(hosts))
-	for index, host := range hosts {
-		names[index] = s.getHostName(host)
-	}
-	return names
-}
-
-func formatBootID(bootID ids.BootID) string {
-	if bootID == 0 {
-		return ""
-	}
-	return bootID.String()
+	return membership.ListNames(s.Members, hosts)
 }
 
 func getVMState(summary catalog.Summary) evacv1.VMState {
@@ -68,14 +50,17 @@ func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 			Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
 			Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
 		},
-		Address: record.Address.String(), State: getVMState(summary), StateReason: record.WaitReason,
-		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: formatBootID(record.BootID),
+		State: getVMState(summary), StateReason: cmp.Or(record.WaitReason, record.Conflict),
+		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: ids.FormatOptional(record.BootID),
 		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
 	if record.HasUnfinishedImport() {
 		vm.StateReason = "a disk import is unfinished"
+	}
+	if record.Address.IsValid() {
+		vm.Address = record.Address.String()
 	}
 	if record.Migration != nil {
 		vm.MigrationTarget = record.Migration.Target.Name
@@ -89,13 +74,6 @@ func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 
 func (s *Server) convertGroup(kind ids.GroupKind, info multiraft.GroupInfo) *evacv1.Group {
 	return &evacv1.Group{Kind: kind.String(), Leader: s.getHostName(info.Leader), Voters: s.listHostNames(info.Voters), Learners: s.listHostNames(info.Learners)}
-}
-
-func convertEvent(event catalog.Event) *evacv1.Event {
-	return &evacv1.Event{
-		Time: timestamppb.New(event.Time), Type: string(event.Type), Vm: event.VM, Host: event.Host, PreviousHost: event.PreviousHost,
-		Cause: string(event.Cause), Message: event.Message, Epoch: uint64(event.Epoch), BootId: formatBootID(event.BootID),
-	}
 }
 
 func getHostState(report hostReport) evacv1.HostState {

@@ -28,8 +28,8 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.Catalog.ListEntries(ctx)
-	if err != nil {
+	entries, shardErrors := s.Catalog.ListEntries(ctx)
+	if err := shardErrors.ToError(); err != nil {
 		return nil, err
 	}
 	response := &evacv1.PlanEvacuationResponse{}

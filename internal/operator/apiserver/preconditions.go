@@ -74,7 +74,8 @@ func (s *Server) validateCreatedBefore(ctx context.Context, record vmrecord.Reco
 		return nil
 	}
 	if !arrival.isConnectionNew && !createTime.After(arrival.time) {
-		events, _, err := s.Catalog.ListEvents(ctx, record.Spec.Name, catalog.Cursor{})
+		history, shardErrors := s.Catalog.ListEvents(ctx, record.Spec.Name, catalog.Cursor{})
+		events, err := history.Events, shardErrors.ToError()
 		if err != nil || !slices.ContainsFunc(events, func(event catalog.Event) bool { return event.Type == vmrecord.EventDeleted }) {
 			return err
 		}

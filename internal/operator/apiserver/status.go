@@ -2,20 +2,16 @@ package apiserver
 
 import (
 	"context"
-	"encoding/base64"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
-	"evac/internal/format/wire"
 )
 
 // shardTimeout is how long GetStatus waits for a catalog shard before it counts it as unavailable.
@@ -83,6 +79,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*ev
 	}
 	slices.Sort(status.DegradedDisks)
 	slices.Sort(status.AtRiskDisks)
+	slices.Sort(status.ConflictedVms)
 	slices.Sort(status.DegradedGroups)
 	status.ColocatedAntiAffinityGroups = listColocatedGroups(shards[:])
 	return status, nil
@@ -124,6 +121,9 @@ func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealt
 func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary, health fleetHealth) {
 	name, completeHosts := summary.Record.Spec.Name, summary.ListCompleteHosts()
 	status.VmCounts[formatState(getVMState(summary).String(), "VM_STATE_")]++
+	if summary.Record.Conflict != "" {
+		status.ConflictedVms = append(status.ConflictedVms, name)
+	}
 	if health.isShort(completeHosts, placement.DiskReplicaCount) {
 		status.DegradedDisks = append(status.DegradedDisks, name)
 	}
@@ -140,29 +140,4 @@ func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary
 			status.AtRiskDisks = append(status.AtRiskDisks, name)
 		}
 	}
-}
-
-// ListEvents implements the API call of the same name.
-func (s *Server) ListEvents(ctx context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
-	var cursor catalog.Cursor
-	if request.Cursor != "" {
-		data, err := base64.RawURLEncoding.DecodeString(request.Cursor)
-		if err == nil {
-			cursor, err = wire.Decode[catalog.Cursor](data)
-		}
-		if err != nil {
-			return nil, newError(connect.CodeInvalidArgument, "cursor %.40q is not the next_cursor of a response", request.Cursor)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	events, cursor, err := s.Catalog.ListEvents(ctx, request.Vm, cursor)
-	if err != nil {
-		return nil, err
-	}
-	response := &evacv1.ListEventsResponse{NextCursor: base64.RawURLEncoding.EncodeToString(wire.Encode(cursor))}
-	for _, event := range events {
-		response.Events = append(response.Events, convertEvent(event))
-	}
-	return response, nil
 }

@@ -167,11 +167,11 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	entries, err := s.listEntries(ctx, request.Name)
+	entries, unavailableShards, err := s.listEntries(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	response := &evacv1.ListVMsResponse{}
+	response := &evacv1.ListVMsResponse{UnavailableCatalogShards: unavailableShards}
 	for _, entry := range entries {
 		if matchesFilter(entry.Summary, request) {
 			response.Vms = append(response.Vms, s.convertVM(entry.Summary))
@@ -181,16 +181,18 @@ func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*
 	return response, nil
 }
 
-// listEntries returns the entry of name, if there is one, or all entries if name is empty.
-func (s *Server) listEntries(ctx context.Context, name string) ([]catalog.Entry, error) {
-	if name == "" {
-		return s.Catalog.ListEntries(ctx)
+// listEntries returns the entry of request.Name, if there is one, or all entries if that is empty.
+func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest) (_ []catalog.Entry, unavailableShards []int32, err error) {
+	if request.Name == "" {
+		entries, errs := s.Catalog.ListEntries(ctx)
+		unavailableShards, err = convertShardErrors(errs, request.AllowPartial)
+		return entries, unavailableShards, err
 	}
-	entry, err := s.findVM(ctx, name)
+	entry, err := s.findVM(ctx, request.Name)
 	if errors.Is(err, catalog.ErrNotFound) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return []catalog.Entry{entry}, err
+	return []catalog.Entry{entry}, nil, err
 }
 
 func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
@@ -321,25 +323,4 @@ func (s *Server) CancelMigration(ctx context.Context, request *evacv1.CancelMigr
 		_, err = hostcontrol.CancelMigrationMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, key)
 	}
 	return &evacv1.CancelMigrationResponse{}, err
-}
-
-// RecoverGroups implements the API call of the same name.
-func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, 4*requestTimeout)
-	defer cancel()
-	var groups []ids.GroupID
-	var err error
-	if request.Vm == "" && request.VmId == "" {
-		groups, err = s.Provisioner.RecoverCatalog(ctx)
-	} else {
-		var entry catalog.Entry
-		if entry, err = s.findTargetVM(ctx, request.Vm, request.VmId); err == nil {
-			groups, err = s.Provisioner.RecoverVM(ctx, entry.Record.ID)
-		}
-	}
-	response := &evacv1.RecoverGroupsResponse{}
-	for _, group := range groups {
-		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
-	}
-	return response, err
 }

@@ -43,7 +43,12 @@ func (r *clusterReader) fetchEvents(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	events := slices.Concat(r.events, response.Events)
+	// A recovered catalog repeats events.
+	added := slices.DeleteFunc(slices.Clone(response.Events), func(event *evacv1.Event) bool {
+		return event.Id != "" && slices.ContainsFunc(r.events, func(listed *evacv1.Event) bool { return listed.Id == event.Id })
+	})
+	slices.Reverse(added)
+	events := slices.Concat(added, r.events)
 	slices.SortStableFunc(events, func(a, b *evacv1.Event) int { return b.Time.AsTime().Compare(a.Time.AsTime()) })
 	r.events, r.eventCursor = slices.Clone(events[:min(len(events), maxEventCount)]), response.NextCursor
 	return encodeResponse(&evacv1.ListEventsResponse{Events: r.events}, nil)

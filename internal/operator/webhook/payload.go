@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -26,12 +27,13 @@ type Payload struct {
 	Events            []Event `json:"events"`
 }
 
-// Event has the fields of the API's Event, and an ID that is equal in every delivery.
+// Event has the fields of the API's Event. Its ID is equal in every delivery.
 type Event struct {
 	ID             string          `json:"id"`
 	Time           time.Time       `json:"time"`
 	Type           string          `json:"type"`
 	VM             string          `json:"vm,omitempty"`
+	VMID           string          `json:"vm_id,omitempty"`
 	Host           string          `json:"host,omitempty"`
 	PreviousHost   string          `json:"previous_host,omitempty"`
 	Cause          string          `json:"cause,omitempty"`
@@ -50,19 +52,14 @@ type CapacityNeeded struct {
 	Zone        string `json:"zone,omitempty"`
 }
 
-func buildPayload(clusterID string, shard catalog.Shard, batch catalog.Batch) Payload {
+func buildPayload(clusterID string, batch catalog.Batch) Payload {
 	payload := Payload{Version: PayloadVersion, ClusterID: clusterID, DroppedEventCount: batch.DroppedCount}
-	for offset, event := range batch.Events {
-		converted := Event{
-			// A forced recovery of the shard can reuse an index, so the ID includes the time.
-			ID:   fmt.Sprintf("%d-%d-%x", shard, batch.FirstIndex+uint64(offset), event.Time.UnixNano()),
+	for _, event := range batch.Events {
+		payload.Events = append(payload.Events, Event{
+			ID: string(event.ID), VMID: ids.FormatOptional(event.VMID), BootID: ids.FormatOptional(event.BootID),
 			Time: event.Time.UTC(), Type: string(event.Type), VM: event.VM, Host: event.Host, PreviousHost: event.PreviousHost,
 			Cause: string(event.Cause), Message: event.Message, Epoch: uint64(event.Epoch), CapacityNeeded: convertDemand(event),
-		}
-		if event.BootID != 0 {
-			converted.BootID = event.BootID.String()
-		}
-		payload.Events = append(payload.Events, converted)
+		})
 	}
 	return payload
 }

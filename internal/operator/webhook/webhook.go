@@ -133,7 +133,7 @@ func (s *Sender) deliverBatch(ctx context.Context, shard catalog.Shard) error {
 	if err != nil || len(batch.Events) == 0 {
 		return err
 	}
-	if err := s.postPayload(ctx, buildPayload(s.clusterID, shard, batch)); err != nil {
+	if err := s.postPayload(ctx, buildPayload(s.clusterID, batch)); err != nil {
 		return err
 	}
 	commitCtx, cancelCommit := context.WithTimeout(ctx, catalogTimeout)

@@ -31,6 +31,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -56,13 +57,14 @@ type vouch struct {
 	Address                netip.Addr
 	Owner                  ids.HostID
 	Epoch                  ids.Epoch
-	Voters, OutgoingVoters []ids.HostID // sorted
+	Voters, OutgoingVoters []ids.HostID         // sorted
+	AddressGeneration      multiraft.Generation `cbor:",omitempty"`
 	ConfigIndex            uint64
 }
 
 // agreesWith reports whether v and other count towards the same majority.
 func (v *vouch) agreesWith(other *vouch) bool {
-	return v.Epoch == other.Epoch && v.ConfigIndex == other.ConfigIndex && v.Address == other.Address &&
+	return v.Epoch == other.Epoch && v.ConfigIndex == other.ConfigIndex && v.Address == other.Address && v.AddressGeneration == other.AddressGeneration &&
 		slices.Equal(v.Voters, other.Voters) && slices.Equal(v.OutgoingVoters, other.OutgoingVoters)
 }
 

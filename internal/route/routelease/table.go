@@ -1,6 +1,7 @@
 package routelease
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -47,6 +48,8 @@ type routeState struct {
 	vouches    map[ids.HostID]*vouch
 	// generation is the newest one seen in a vouch. The vouches of others have no effect.
 	generation multiraft.Generation
+	// addressGeneration is that of the vouches that granted the latest lease.
+	addressGeneration multiraft.Generation
 	// lastUse is the Table.lastTick of the latest vouch or observation.
 	lastUse time.Time
 }
@@ -65,8 +68,9 @@ type Table struct {
 	mu     sync.Mutex
 	agents map[ids.HostID]*agentState
 	routes map[ids.VMID]*routeState
-	// routesByAddress holds the route with the latest leaseStart. An address is reused only after
-	// its previous group was destroyed, so that is the route of the newest VM.
+	// routesByAddress holds the route with the highest addressGeneration, and then the latest leaseStart.
+	// One generation reuses an address only after its previous group was destroyed, so that is the route
+	// of the newest VM.
 	routesByAddress map[netip.Addr]*routeState
 	lastTick        time.Time
 	// minLeaseStart is the end of the last freeze.
@@ -202,7 +206,8 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		if generation < route.generation {
 			continue
 		}
-		route.Address, route.generation = updated.Address, generation
+		// Only a lease changes a known address.
+		route.Address, route.generation = cmp.Or(route.Address, updated.Address), generation
 		// Applied state is committed, so one vouch suffices to raise the epoch.
 		if updated.Epoch > route.Epoch || (updated.Epoch == route.Epoch && updated.Owner == 0) {
 			route.Owner, route.Epoch = updated.Owner, updated.Epoch
@@ -246,7 +251,12 @@ func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
 		return
 	}
 	route.leaseStart = start
-	if current := t.routesByAddress[route.Address]; current == nil || !start.Before(current.leaseStart) {
+	if route.Address != reference.Address && t.routesByAddress[route.Address] == route {
+		delete(t.routesByAddress, route.Address)
+	}
+	route.Address, route.addressGeneration = reference.Address, reference.AddressGeneration
+	current := t.routesByAddress[route.Address]
+	if current == nil || cmp.Or(cmp.Compare(route.addressGeneration, current.addressGeneration), start.Compare(current.leaseStart)) >= 0 {
 		t.routesByAddress[route.Address] = route
 	}
 }

@@ -190,3 +190,29 @@ func TestOlderGenerationNeitherRenewsLeaseNorRaisesEpoch(t *testing.T) {
 		expectVerdict(t, table, 5, VerdictAccepted)
 	})
 }
+
+func TestAddressStaysWithHigherAddressGeneration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTable()
+		current, returned := newTestVouch(1, 1, []ids.HostID{1}, nil), newTestVouch(9, 1, []ids.HostID{2}, nil)
+		current.AddressGeneration, returned.VM = 1, current.VM+1
+		requireRoute := func(expected vouch) {
+			t.Helper()
+			if route, _ := table.GetRoute(expected.Address); route.VM != expected.VM {
+				t.Errorf("address %s leads to VM %s, expected %s", expected.Address, route.VM, expected.VM)
+			}
+		}
+		applyVouch(table, current, 1)
+		time.Sleep(time.Millisecond)
+		applyVouch(table, returned, 2)
+		requireRoute(current)
+		if _, verdict := table.ObserveOwner(returned.VM, returned.Owner, returned.Epoch); verdict != VerdictNoLease {
+			t.Errorf("a packet of the returned VM has verdict %d, expected VerdictNoLease", verdict)
+		}
+		time.Sleep(time.Millisecond)
+		returned.Address, returned.AddressGeneration = current.Address.Next(), 1
+		applyVouch(table, returned, 2)
+		requireRoute(current)
+		requireRoute(returned)
+	})
+}

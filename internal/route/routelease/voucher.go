@@ -110,7 +110,7 @@ func (v *Voucher) refreshLocked() {
 			continue
 		}
 		isNew := v.log.putVouch(vouch{
-			VM: vm, Address: record.Address, Owner: record.Owner, Epoch: record.Epoch,
+			VM: vm, Address: record.Address, AddressGeneration: record.AddressGeneration, Owner: record.Owner, Epoch: record.Epoch,
 			Voters:         slices.Sorted(slices.Values(info.Voters)),
 			OutgoingVoters: slices.Sorted(slices.Values(info.OutgoingVoters)),
 			ConfigIndex:    info.ConfigIndex,

@@ -18,7 +18,7 @@ import (
 // ErrStaleEpoch rejects a SetOwner that a committed one supersedes.
 var ErrStaleEpoch = wire.NewError("addressrecord.stale_epoch", "stale address epoch")
 
-// ErrStaleRevision rejects a Suspend or Resume of a record that has changed.
+// ErrStaleRevision rejects a SetAddress, Suspend or Resume of a record that has changed.
 var ErrStaleRevision = wire.NewError("addressrecord.stale_revision", "stale address revision")
 
 // Record is the state of one address group.
@@ -30,6 +30,9 @@ type Record struct {
 	Suspended bool       `cbor:"4,keyasint,omitempty" v1:"Suspended"`
 	// Revision increases by one with every change.
 	Revision uint64 `cbor:"5,keyasint,omitempty" v1:"Revision"`
+	// AddressGeneration is a copy of the VM record's. If two VMs have one address after a recovery of
+	// the catalog, gateways route it to the one with the higher value.
+	AddressGeneration multiraft.Generation `cbor:"10,keyasint,omitempty"`
 }
 
 type operation uint8
@@ -39,24 +42,29 @@ const (
 	operationSetOwner operation = iota
 	operationSuspend
 	operationResume
+	operationSetAddress
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[operation]version.Number{
-	operationSetOwner: version.V1,
-	operationSuspend:  version.V1,
-	operationResume:   version.V1,
+	operationSetOwner:   version.V1,
+	operationSuspend:    version.V1,
+	operationResume:     version.V1,
+	operationSetAddress: version.V2,
 }
 
 // GetVersion implements wire.Enum.
 func (o operation) GetVersion() version.Number { return operationVersions[o] }
 
-// Command is a change to a Record. SetOwner, Suspend and Resume construct commands.
+// Command is a change to a Record. SetOwner, SetAddress, Suspend and Resume construct commands.
 type Command struct {
 	Operation operation  `cbor:"1,keyasint,omitempty" v1:"Operation"`
 	Owner     ids.HostID `cbor:"2,keyasint" v1:"Owner"`
 	Epoch     ids.Epoch  `cbor:"3,keyasint" v1:"Epoch"`
 	Revision  uint64     `cbor:"4,keyasint,omitempty" v1:"Revision"`
+
+	Address           netip.Addr           `cbor:"10,keyasint,omitzero"`
+	AddressGeneration multiraft.Generation `cbor:"11,keyasint,omitempty"`
 }
 
 // Type is the record type of address groups.
@@ -74,6 +82,11 @@ func Suspend(revision uint64) Command {
 // Resume ends the suspension of the record with the given revision.
 func Resume(revision uint64) Command { return Command{Operation: operationResume, Revision: revision} }
 
+// SetAddress changes the address of the record with the given revision.
+func SetAddress(revision uint64, address netip.Addr, generation multiraft.Generation) Command {
+	return Command{Operation: operationSetAddress, Revision: revision, Address: address, AddressGeneration: generation}
+}
+
 func applyCommand(record *Record, command Command) error {
 	next := *record
 	switch {
@@ -81,7 +94,11 @@ func applyCommand(record *Record, command Command) error {
 		if command.Revision != record.Revision {
 			return fmt.Errorf("address %s: revision %d is not the current revision %d: %w", record.Address, command.Revision, record.Revision, ErrStaleRevision)
 		}
-		next.Suspended = command.Operation == operationSuspend
+		if command.Operation == operationSetAddress {
+			next.Address, next.AddressGeneration = command.Address, command.AddressGeneration
+		} else {
+			next.Suspended = command.Operation == operationSuspend
+		}
 	case command.Epoch == record.Epoch && command.Owner == record.Owner:
 	case command.Epoch < record.Epoch, command.Epoch == record.Epoch && command.Owner != 0:
 		return fmt.Errorf("address %s: owner %s at epoch %d cannot replace owner %s at epoch %d: %w",

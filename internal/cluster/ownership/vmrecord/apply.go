@@ -25,7 +25,7 @@ var ErrConflict = wire.NewError("vm_conflict", "the VM's record has changed")
 var errNoChange = errors.New("command has no effect")
 
 // Type proposes commands to, and reads records from, VM groups.
-var Type = multiraft.RecordType[Record, Command]{Kind: ids.KindVM, Apply: Apply}
+var Type = multiraft.RecordType[Record, Command]{Kind: ids.KindVM, ApplyToState: applyWithArchive}
 
 // Apply changes record by command, or returns an error and leaves it unchanged.
 func Apply(record *Record, command Command) error {
@@ -35,6 +35,7 @@ func Apply(record *Record, command Command) error {
 		return nil
 	case err == nil:
 		record.Revision++
+		record.reportDeletion(command.Time)
 		if command.IsCounted {
 			record.ChangeCount++
 		}
@@ -58,6 +59,10 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.beginImport(command)
 	case operationFinishImport:
 		return r.finishImport(command)
+	case operationTrimEvents:
+		return r.trimEvents(command)
+	case operationSetIdentity:
+		return r.setIdentity(command)
 	case operationReportRecovery:
 		return r.reportRecovery(command)
 	}
@@ -216,7 +221,7 @@ func (r *Record) reportWait(command Command) error {
 		return errNoChange
 	}
 	// The figures in a reason change often; only a new kind of wait is an event.
-	if last := r.Events[len(r.Events)-1]; r.WaitReason == "" || last.Type != command.EventType {
+	if r.WaitReason == "" || r.getLatestEvent().Type != command.EventType {
 		r.appendEvent(command.Time, Event{Type: command.EventType, Message: command.Message})
 	}
 	r.WaitReason = command.Message
@@ -237,7 +242,8 @@ func (r *Record) setIntent(command Command) error {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
 	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
-	if r.Intent == IntentDeleted {
+	r.Conflict = ""
+	if r.Intent == IntentDeleted && !r.HasEventArchive() {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})
 	}
 	return nil

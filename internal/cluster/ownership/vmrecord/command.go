@@ -30,6 +30,12 @@ const (
 	operationFinishImport
 )
 
+// The values are part of the disk format.
+const (
+	operationTrimEvents operation = iota + 30
+	operationSetIdentity
+)
+
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[operation]version.Number{
 	operationAssign:           version.V1,
@@ -47,6 +53,8 @@ var operationVersions = map[operation]version.Number{
 	operationSetStandbyHolder: version.V1,
 	operationReportRecovery:   version.V1,
 	operationClaimDisk:        version.V1,
+	operationTrimEvents:       version.V2,
+	operationSetIdentity:      version.V2,
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
 }
@@ -77,6 +85,9 @@ type Command struct {
 	Shutdown        Shutdown      `cbor:"61,keyasint,omitempty"`
 	// FailedHost is the host that the Cause of a Release happened to, if that is not the owner.
 	FailedHost string `cbor:"62,keyasint,omitempty"`
+	// EventSequence belongs to a TrimEvents, and IdentityChange to a SetIdentity.
+	EventSequence  uint64         `cbor:"30,keyasint,omitempty"`
+	IdentityChange identityChange `cbor:"31,keyasint,omitzero"`
 	// IsCounted makes a command that has an effect increment Record.ChangeCount.
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`

@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 )
 
-// maxEventCount bounds Record.Events. The catalog keeps a longer history.
+// maxEventCount bounds Record.Events. Older events are in the archive.
 const maxEventCount = 12
 
 // RecoveryWarning is the message of EventRecovered. No survivor can prove that it was current.
@@ -32,12 +33,18 @@ const (
 	EventHostRevoked      EventType = "host_revoked"
 	EventHostDraining     EventType = "host_draining"
 	EventHostReleased     EventType = "host_released"
+	EventHostNoticeEnded  EventType = "host_notice_ended"
+	EventHostDrainEnded   EventType = "host_drain_ended"
+	EventHostDown         EventType = "host_down"
+	EventConflict         EventType = "conflict"
+	EventCatalogRecovered EventType = "catalog_recovered"
 )
 
 // EventTypes lists every EventType.
 var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
+	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventConflict, EventCatalogRecovered,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.
@@ -69,14 +76,32 @@ type Event struct {
 	Message      string     `cbor:"7,keyasint,omitempty" v1:"Message"`
 	Epoch        ids.Epoch  `cbor:"8,keyasint,omitempty" v1:"Epoch"`
 	BootID       ids.BootID `cbor:"9,keyasint,omitempty" v1:"BootID"`
+	// Generation is that of the VM group. See EventPosition.
+	Generation multiraft.Generation `cbor:"10,keyasint,omitempty"`
+}
+
+// getLatestEvent returns the zero Event if there is none.
+func (r *Record) getLatestEvent() Event {
+	if len(r.Events) == 0 {
+		return Event{}
+	}
+	return r.Events[len(r.Events)-1]
+}
+
+// reportDeletion appends deleted once the guest has ended. A record of version 1 has it from setIntent.
+func (r *Record) reportDeletion(now time.Time) {
+	if r.IsDeleted() && r.HasEventArchive() {
+		r.appendEvent(now, Event{Type: EventDeleted})
+	}
 }
 
 // appendEvent completes event from the record's current state.
 func (r *Record) appendEvent(now time.Time, event Event) {
-	event.Sequence = 1
-	if count := len(r.Events); count > 0 {
-		event.Sequence += r.Events[count-1].Sequence
+	latest := r.getLatestEvent()
+	if latest.Type == EventDeleted && r.HasEventArchive() {
+		return
 	}
+	event.Generation, event.Sequence = r.Generation, latest.Sequence+1
 	event.Time, event.Host, event.Epoch, event.BootID = now, r.Owner.Name, r.Epoch, r.BootID
 	r.Events = append(r.Events[max(0, len(r.Events)+1-maxEventCount):], event)
 }

@@ -7,6 +7,7 @@
 //     one of CommitMigration, AbortMigration, a later BeginMigration or the end of Epoch.
 //   - BootID changes only together with a started or restarted event.
 //   - Intent is not IntentRunning while an import is unfinished.
+//   - No event is removed before the catalog has it, and none follows deleted.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
 //
 // A command can be applied more than once, so each is a compare-and-swap that is idempotent or
@@ -14,10 +15,12 @@
 package vmrecord
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
 )
 
 // Intent is the state that the operator asked for.
@@ -103,6 +106,15 @@ type Record struct {
 	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.
 	UpdateIDs []UpdateID `cbor:"54,keyasint,omitempty"`
 
+	// Generation is that of the VM group when it applied its latest command.
+	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`
+	// AddressGeneration is the latest generation of a catalog shard that has granted Address to the VM.
+	AddressGeneration multiraft.Generation `cbor:"41,keyasint,omitempty"`
+	// Conflict says what the VM lost to another VM, until the operator starts or deletes it.
+	Conflict string `cbor:"42,keyasint,omitempty"`
+	// OldestEventSequence is that of the oldest event in the archive or, if that is empty, in Events.
+	OldestEventSequence uint64 `cbor:"43,keyasint,omitempty"`
+
 	// Events holds the latest maxEventCount events, oldest first.
 	Events []Event `cbor:"22,keyasint,omitempty" v1:"Events"`
 }
@@ -111,7 +123,7 @@ type Record struct {
 func NewRecord(id ids.VMID, spec Spec, address netip.Addr, owner Owner, now time.Time) Record {
 	record := Record{
 		ID: id, Spec: spec, Address: address, CreateTime: now,
-		Revision: 1, Owner: owner, Epoch: 1, LastEpoch: 1,
+		Revision: 1, Owner: owner, Epoch: 1, LastEpoch: 1, OldestEventSequence: 1,
 	}
 	record.appendEvent(now, Event{Type: EventCreated})
 	return record
@@ -119,6 +131,15 @@ func NewRecord(id ids.VMID, spec Spec, address netip.Addr, owner Owner, now time
 
 // HasOwner reports whether a host is running or starting the VM.
 func (r *Record) HasOwner() bool { return r.Owner.Host != 0 }
+
+// IsDeleted reports whether the VM has no guest and will never have one again.
+func (r *Record) IsDeleted() bool { return r.Intent == IntentDeleted && !r.HasOwner() }
+
+// IsOlderThan orders two copies of one VM's record. A forced recovery can lose entries and reuse their
+// revisions.
+func (r *Record) IsOlderThan(other Record) bool {
+	return cmp.Or(cmp.Compare(r.Generation, other.Generation), cmp.Compare(r.LastEpoch, other.LastEpoch), cmp.Compare(r.Revision, other.Revision)) < 0
+}
 
 // IsMigratingTo reports whether the migration with the given epoch can still commit.
 func (r *Record) IsMigratingTo(epoch ids.Epoch) bool {

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
+)
+
+// degradedService is a cluster without catalog shard 3.
+type degradedService struct {
+	evacv1connect.UnimplementedEvacServiceHandler
+}
+
+func (degradedService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Spec: &evacv1.VMSpec{Name: "lobby"}}}, UnavailableCatalogShards: []int32{3}}, nil
+}
+
+// ListEvents returns the same event twice, and then ends the command.
+func (degradedService) ListEvents(_ context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
+	if len(request.Cursor) == 2 {
+		return nil, connect.NewError(connect.CodeUnauthenticated, errors.New("expired"))
+	}
+	return &evacv1.ListEventsResponse{Events: []*evacv1.Event{{Id: "1", Vm: "lobby"}}, NextCursor: request.Cursor + "x", UnavailableCatalogShards: []int32{3}}, nil
+}
+
+func (degradedService) RecoverGroups(_ context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	if !request.All {
+		return nil, errors.New("all is not set")
+	}
+	return &evacv1.RecoverGroupsResponse{RecoveredVms: []string{"lobby"}, Failures: []string{"catalog shards [3] do not answer"}}, nil
+}
+
+func TestPartialResultIsPrintedOnceAndNamesWhatIsMissing(t *testing.T) {
+	startService(t, degradedService{})
+	for arguments, expectedStatus := range map[string]int{
+		"vm list": exitUnavailable, "events": exitUnavailable, "events --follow": exitDenied, "recover --accept-data-loss": exitFailed,
+	} {
+		stdout, stderr := runCommand(t, expectedStatus, strings.Fields(arguments)...)
+		if strings.Count(stdout, "lobby") != 1 || !strings.Contains(stderr, "catalog shards [3]") {
+			t.Errorf("evac %s printed %q and %q, expected lobby once and shard 3", arguments, stdout, stderr)
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/format/wire"
+)
+
+// version1Claim names no VM. It belongs to the confirmed entry of the same shard that has the address.
+const version1Claim = "\x01"
+
+var errAddressTaken = wire.NewError("catalog.address_taken", "another VM has claimed the address")
+
+// addressClaim is an address, and the generation of its shard that granted it.
+type addressClaim struct {
+	Address    netip.Addr           `cbor:"1,keyasint"`
+	Generation multiraft.Generation `cbor:"2,keyasint,omitempty"`
+}
+
+type lenderCommand struct {
+	VM     ids.VMID `cbor:"1,keyasint"`
+	Lender Shard    `cbor:"2,keyasint"`
+}
+
+type claimCommand struct {
+	VM      ids.VMID     `cbor:"1,keyasint"`
+	Shard   Shard        `cbor:"2,keyasint"`
+	Network netip.Prefix `cbor:"3,keyasint"`
+	// Address is zero to claim any free address.
+	Address netip.Addr `cbor:"4,keyasint"`
+}
+
+type addressCommand struct {
+	VM    ids.VMID     `cbor:"1,keyasint"`
+	Claim addressClaim `cbor:"2,keyasint"`
+}
+
+// countAddresses returns the size of the shard's part of network. The first ShardCount addresses and
+// the broadcast address are not used.
+func (s Shard) countAddresses(network netip.Prefix) uint64 {
+	if !network.Addr().Is4() {
+		return 0
+	}
+	lastOffset := int64(1)<<(32-network.Bits()) - 2
+	return uint64(max(lastOffset-int64(s), 0)) / ShardCount
+}
+
+// getAddress returns the shard's address with the given index, which must be below countAddresses.
+func (s Shard) getAddress(network netip.Prefix, index uint64) netip.Addr {
+	offset := (index+1)*ShardCount + uint64(s)
+	address := network.Masked().Addr().As4()
+	for position := range address {
+		address[position] |= byte(offset >> (24 - 8*position))
+	}
+	return netip.AddrFrom4(address)
+}
+
+// getAddressShard returns the shard that allocates address, which must be valid.
+func getAddressShard(address netip.Addr) Shard { return Shard(address.As16()[15] % ShardCount) }
+
+func (s Shard) allocatesAddress(address netip.Addr) bool {
+	return address.IsValid() && getAddressShard(address) == s
+}
+
+// findLender returns the first shard that reports a free address.
+func (c *Client) findLender(ctx context.Context) (Shard, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lenders, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Shard, error) {
+		if hasAddress, err := runQuery[bool](ctx, c, shard, query{FreeAddressIn: &c.Network}); !hasAddress {
+			return nil, err
+		}
+		cancel()
+		return []Shard{shard}, nil
+	})
+	if len(lenders) > 0 {
+		return lenders[0], nil
+	}
+	if err := errs.ToError(); err != nil {
+		return 0, fmt.Errorf("find a free address: %w", err)
+	}
+	return 0, fmt.Errorf("%w %s", ErrNoAddresses, c.Network)
+}
+
+// borrowAddress gives entry a free address of any shard, and returns the updated entry.
+func (c *Client) borrowAddress(ctx context.Context, entry Entry) (Entry, error) {
+	for {
+		lender, err := c.findLender(ctx)
+		if err != nil {
+			return Entry{}, err
+		}
+		if updated, err := c.claimAddress(ctx, entry, lender, netip.Addr{}); !errors.Is(err, ErrNoAddresses) {
+			return updated, err
+		}
+	}
+}
+
+// claimAddress claims address, or any if it is zero, in shard and stores it in entry. The entry lists
+// the shard first, so that Remove also frees the claim of an interrupted call.
+func (c *Client) claimAddress(ctx context.Context, entry Entry, shard Shard, address netip.Addr) (Entry, error) {
+	vm := entry.Record.ID
+	if shard != entry.getShard() {
+		if err := c.proposeCommand(ctx, entry.getShard(), command{AddLender: &lenderCommand{VM: vm, Lender: shard}}); err != nil {
+			return Entry{}, err
+		}
+	}
+	claim, err := runCommand[addressClaim](ctx, c, shard, command{ClaimAddress: &claimCommand{VM: vm, Shard: shard, Network: c.Network, Address: address}})
+	if err != nil {
+		return Entry{}, err
+	}
+	return c.setAddress(ctx, entry, claim)
+}
+
+func (c *Client) setAddress(ctx context.Context, entry Entry, claim addressClaim) (Entry, error) {
+	return runCommand[Entry](ctx, c, entry.getShard(), command{SetAddress: &addressCommand{VM: entry.Record.ID, Claim: claim}})
+}
+
+func (e *Entry) addLender(shard Shard) {
+	if shard != e.getShard() && !slices.Contains(e.Lenders, shard) {
+		e.Lenders = append(e.Lenders, shard)
+	}
+}
+
+func (s shardState) addLender(request lenderCommand) error {
+	entry, err := s.getEntryByID(request.VM)
+	if err == nil {
+		entry.addLender(request.Lender)
+		s.putEntry(entry)
+	}
+	return err
+}
+
+func (s shardState) setAddress(request addressCommand) (Entry, error) {
+	entry, err := s.getEntryByID(request.VM)
+	if err == nil {
+		entry.Record.Address, entry.Record.AddressGeneration, entry.IsUnconfirmed = request.Claim.Address, request.Claim.Generation, false
+		s.putEntry(entry)
+	}
+	return entry, err
+}
+
+// claimAddress is idempotent.
+func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
+	claim, claimed := addressClaim{Address: request.Address, Generation: s.GetGeneration()}, s.listClaimedAddresses(request.VM)
+	err := s.rejectRemoved(request.VM)
+	switch {
+	case err != nil, slices.Contains(claimed, claim.Address):
+	case claim.Address.IsValid() && s.isClaimed(claim.Address):
+		err = fmt.Errorf("address %s: %w", claim.Address, errAddressTaken)
+	case claim.Address.IsValid():
+		s.putClaim(claim.Address, request.VM)
+	case len(claimed) > 0:
+		claim.Address = claimed[0]
+	default:
+		claim.Address, err = s.allocateAddress(request.Shard, request.Network, request.VM)
+	}
+	return claim, err
+}
+
+func (s shardState) isClaimed(address netip.Addr) bool {
+	return s.Get(addressPrefix+address.String()) != nil
+}
+
+func (s shardState) putClaim(address netip.Addr, vm ids.VMID) {
+	holder := vm.String()
+	if s.isVersion1Command() {
+		holder = version1Claim
+	}
+	s.Put(addressPrefix+address.String(), []byte(holder))
+}
+
+func (s shardState) listClaimedAddresses(vm ids.VMID) (addresses []netip.Addr) {
+	if entry, err := s.getEntryByID(vm); err == nil && !entry.IsUnconfirmed && string(s.Get(addressPrefix+entry.Record.Address.String())) == version1Claim {
+		addresses = append(addresses, entry.Record.Address)
+	}
+	expectedHolder := vm.String()
+	s.Scan(addressPrefix, func(key string, holder []byte) bool {
+		if string(holder) == expectedHolder {
+			addresses = append(addresses, netip.MustParseAddr(key[len(addressPrefix):]))
+		}
+		return true
+	})
+	return addresses
+}
+
+// findFreeAddress searches round-robin, so that a freed address is reused as late as possible.
+func (s shardState) findFreeAddress(shard Shard, network netip.Prefix) (index uint64, isFound bool) {
+	firstIndex, addressCount := s.getCounter(nextAddressKey), shard.countAddresses(network)
+	for offset := range addressCount {
+		if index = (firstIndex + offset) % addressCount; !s.isClaimed(shard.getAddress(network, index)) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (s shardState) allocateAddress(shard Shard, network netip.Prefix, vm ids.VMID) (netip.Addr, error) {
+	index, isFound := s.findFreeAddress(shard, network)
+	if !isFound {
+		return netip.Addr{}, fmt.Errorf("%w %s (catalog shard %d)", ErrNoAddresses, network, shard)
+	}
+	address := shard.getAddress(network, index)
+	s.putClaim(address, vm)
+	s.Put(nextAddressKey, wire.Encode(index+1))
+	return address, nil
+}

@@ -1,0 +1,209 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+)
+
+// cursorIndexBits is the number of low bits of a Cursor element that hold the index.
+const cursorIndexBits = 40
+
+// EventID identifies an event. An event that a recovery adds to the history again keeps its ID.
+type EventID string
+
+// NewEventID returns a random ID.
+func NewEventID() EventID { return formatEventID(ids.New[uint64]()) }
+
+func formatEventID(value uint64) EventID { return EventID(fmt.Sprintf("%016x", value)) }
+
+// Event is an event in a shard's history. VM is empty for the events of hosts and of the catalog.
+type Event struct {
+	VM             string `cbor:"1,keyasint,omitempty" v1:"VM"`
+	vmrecord.Event `cbor:"2,keyasint" v1:"*"`
+	// Demand is set for capacity_needed, and for the first host_revoked of a notice.
+	Demand *Demand `cbor:"3,keyasint,omitempty" v1:"Demand"`
+	ID     EventID `cbor:"4,keyasint,omitempty"`
+	// VMID or HostID identifies the subject, whose name may be reused.
+	VMID   ids.VMID   `cbor:"5,keyasint,omitempty"`
+	HostID ids.HostID `cbor:"6,keyasint,omitempty"`
+}
+
+// GetShard returns the shard whose history holds the events of e's VM or host.
+func (e Event) GetShard() Shard { return GetShard(e.getSubject()) }
+
+func (e Event) getSubject() string { return cmp.Or(e.VM, e.Host) }
+
+// Cursor holds, for each shard, the generation that appended its latest event and, in the low
+// cursorIndexBits, the index of its next event.
+type Cursor [ShardCount]uint64
+
+// History is a part of the event history.
+type History struct {
+	// Events is ordered by time, except that the events of one VM or host keep the order in which they
+	// happened, whatever the clocks that stamped them.
+	Events []Event
+	// Next does not advance in the shards that have an error.
+	Next Cursor
+	// ExpiredCount is the number of events after the requested cursor that retention has removed.
+	ExpiredCount uint64
+}
+
+type eventQuery struct {
+	VM       string `cbor:"1,keyasint,omitempty"`
+	Position uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+type eventPage struct {
+	Events       []Event `cbor:"1,keyasint,omitempty"`
+	NextPosition uint64  `cbor:"2,keyasint,omitempty"`
+	ExpiredCount uint64  `cbor:"3,keyasint,omitempty"`
+}
+
+// AppendEvent adds an event that no VM record holds: one about a host or a refused creation. If the
+// event has an ID, a repetition has no effect.
+func (c *Client) AppendEvent(ctx context.Context, event Event) error {
+	event.ID = cmp.Or(event.ID, NewEventID())
+	return c.proposeCommand(ctx, event.GetShard(), command{HostEvent: &event})
+}
+
+// ListEvents returns the events from cursor on, of one VM or of everything, in the shards that answer.
+func (c *Client) ListEvents(ctx context.Context, vm string, cursor Cursor) (History, ShardErrors) {
+	history := History{Next: cursor}
+	pages, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]eventPage, error) {
+		if vm != "" && shard != GetShard(vm) {
+			return nil, nil
+		}
+		page, err := runQuery[eventPage](ctx, c, shard, query{Events: &eventQuery{VM: vm, Position: cursor[shard]}})
+		if err != nil {
+			return nil, err
+		}
+		history.Next[shard] = page.NextPosition
+		return []eventPage{page}, nil
+	})
+	for _, page := range pages {
+		history.Events = append(history.Events, page.Events...)
+		history.ExpiredCount += page.ExpiredCount
+	}
+	sortEvents(history.Events)
+	return history, errs
+}
+
+// sortEvents sorts each event by the latest time of its subject up to that event.
+func sortEvents(events []Event) {
+	latestTimes, sortTimes := map[string]time.Time{}, make(map[EventID]time.Time, len(events))
+	for _, event := range events {
+		subject := event.getSubject()
+		if event.Time.After(latestTimes[subject]) || subject == "" {
+			latestTimes[subject] = event.Time
+		}
+		sortTimes[event.ID] = latestTimes[subject]
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return sortTimes[a.ID].Compare(sortTimes[b.ID]) })
+}
+
+func formatEventKey(index uint64) string { return fmt.Sprintf("%s%016x", eventPrefix, index) }
+
+func formatGenerationStartKey(generation multiraft.Generation) string {
+	return fmt.Sprintf("%s%08x", generationStartPrefix, uint64(generation))
+}
+
+func (s shardState) getOldestEventIndex() uint64 {
+	nextIndex := s.getCounter(nextEventKey)
+	return nextIndex - min(nextIndex, EventRetentionCount)
+}
+
+func (s shardState) getEvent(shard Shard, index uint64) (Event, error) {
+	event, err := wire.Decode[Event](s.Get(formatEventKey(index)))
+	if event.ID == "" {
+		event.ID = formatVersion1EventID(shard, index, event)
+	}
+	return event, err
+}
+
+func (s shardState) appendEvent(event Event) {
+	index := s.getCounter(nextEventKey)
+	if generation := s.GetGeneration(); uint64(generation) != s.getCounter(eventGenerationKey) && !s.isVersion1Command() {
+		s.Put(eventGenerationKey, wire.Encode(generation))
+		s.Put(formatGenerationStartKey(generation), wire.Encode(index))
+	}
+	s.Put(formatEventKey(index), wire.Encode(event))
+	s.Put(nextEventKey, wire.Encode(index+1))
+	if index >= EventRetentionCount {
+		expiredKey := formatEventKey(index - EventRetentionCount)
+		if expired, _ := wire.Decode[Event](s.Get(expiredKey)); expired.ID != "" && expired.VMID == 0 {
+			s.Delete(eventIDPrefix + string(expired.ID))
+		}
+		s.Delete(expiredKey)
+	}
+}
+
+func (s shardState) appendVMEvent(record vmrecord.Record, event vmrecord.Event) {
+	converted := Event{VM: record.Spec.Name, Event: event}
+	if event.Type == vmrecord.EventCapacityNeeded {
+		converted.Demand = &Demand{MemoryBytes: record.Spec.MemoryBytes}
+	}
+	if !s.isVersion1Command() {
+		converted.ID, converted.VMID = computeVMEventID(record.ID, event), record.ID
+	}
+	s.appendEvent(converted)
+}
+
+// computeVMEventID gives a deletion the same ID whether the VM's record or removeEntry reports it.
+func computeVMEventID(vm ids.VMID, event vmrecord.Event) EventID {
+	position := event.GetPosition()
+	if event.Type == vmrecord.EventDeleted {
+		position = vmrecord.EventPosition{}
+	}
+	return formatEventID(xxh3.HashString(fmt.Sprintf("%s/%d/%d", vm, position.Generation, position.Sequence)))
+}
+
+func (s shardState) appendHostEvent(event Event) error {
+	key := eventIDPrefix + string(event.ID)
+	if s.isVersion1Command() {
+		s.appendVersion1HostEvent(event)
+	} else if s.Get(key) == nil {
+		s.Put(key, []byte{1})
+		s.appendEvent(event)
+		return s.updateHost(event)
+	}
+	return nil
+}
+
+// findEventIndex converts an element of a Cursor. The generations after the cursor's may have continued
+// from a shorter history, so it moves back to the first event that they appended.
+func (s shardState) findEventIndex(position uint64) uint64 {
+	index, cursorKey := position&(1<<cursorIndexBits-1), formatGenerationStartKey(multiraft.Generation(position>>cursorIndexBits))
+	s.Scan(generationStartPrefix, func(key string, _ []byte) bool {
+		if key > cursorKey {
+			index = min(index, s.getCounter(key))
+		}
+		return true
+	})
+	return index
+}
+
+func (s shardState) listEvents(shard Shard, request eventQuery) (eventPage, error) {
+	requestedIndex, nextIndex := s.findEventIndex(request.Position), s.getCounter(nextEventKey)
+	firstIndex := max(requestedIndex, s.getOldestEventIndex())
+	page := eventPage{NextPosition: s.getCounter(eventGenerationKey)<<cursorIndexBits | nextIndex, ExpiredCount: firstIndex - requestedIndex}
+	for index := firstIndex; index < nextIndex; index++ {
+		event, err := s.getEvent(shard, index)
+		if err != nil {
+			return eventPage{}, err
+		}
+		if request.VM == "" || request.VM == event.VM {
+			page.Events = append(page.Events, event)
+		}
+	}
+	return page, nil
+}

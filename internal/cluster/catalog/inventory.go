@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const inventoryTimeout = 5 * time.Second
+
+var inventoryMethod = transport.Method[Shard, inventory]{Name: "catalog.inventory", Class: linksched.ClassControl}
+
+// inventory is what the replicas on some hosts say about the names and addresses of one shard. It needs
+// no quorum, so any part may be outdated.
+type inventory struct {
+	VMs      map[ids.VMID]inventoryItem `cbor:"1,keyasint,omitempty"`
+	Settings settingValues              `cbor:"2,keyasint,omitempty"`
+}
+
+type inventoryItem struct {
+	Summary `cbor:"1,keyasint"`
+	// HasReplica is false if only catalog entries name the VM.
+	HasReplica bool `cbor:"2,keyasint,omitempty"`
+}
+
+func newInventory() inventory {
+	return inventory{VMs: map[ids.VMID]inventoryItem{}, Settings: settingValues{}}
+}
+
+func (i inventory) addItem(item inventoryItem) {
+	if existing, isKnown := i.VMs[item.Record.ID]; isKnown {
+		existing.mergeSummary(item.Summary)
+		item = inventoryItem{Summary: existing.Summary, HasReplica: existing.HasReplica || item.HasReplica}
+	}
+	i.VMs[item.Record.ID] = item
+}
+
+func (c *Client) handleInventory(_ context.Context, _ ids.HostID, shard Shard) (inventory, error) {
+	local := newInventory()
+	if shard == settingsShard {
+		local.Settings = c.settings.getValues()
+	}
+	for _, info := range c.Groups.ListLocalGroups() {
+		items, err := c.listLocalItems(info.Group)
+		if err != nil {
+			return inventory{}, fmt.Errorf("read group %s: %w", info.Group, err)
+		}
+		for _, item := range items {
+			if GetShard(item.Record.Spec.Name) == shard || shard.allocatesAddress(item.Record.Address) {
+				local.addItem(item)
+			}
+		}
+	}
+	return local, nil
+}
+
+// listLocalItems returns the VMs that the local replica of group describes.
+func (c *Client) listLocalItems(group ids.GroupID) (items []inventoryItem, err error) {
+	switch vm := ids.VMID(group.Key); group.Kind {
+	case ids.KindVM:
+		if record, info, isFound := vmrecord.Type.GetLocal(c.Groups, vm); isFound {
+			record.Events = nil
+			summary := Summary{Record: record, Voters: info.Voters, ConfigIndex: info.ConfigIndex}
+			disk, _, _ := diskrecord.Type.GetLocal(c.Groups, vm)
+			summary.SetDisk(disk)
+			items = append(items, inventoryItem{Summary: summary, HasReplica: true})
+		}
+	case ids.KindCatalog:
+		c.Groups.ViewLocal(group, func(_ multiraft.GroupInfo, state *multiraft.State) {
+			state.Scan(entryPrefix, func(_ string, data []byte) bool {
+				var entry Entry
+				entry, err = wire.Decode[Entry](data)
+				items = append(items, inventoryItem{Summary: entry.Summary})
+				return err == nil
+			})
+		})
+	}
+	return items, err
+}
+
+// collectInventory merges the inventories of the live agents. The error names those that did not answer.
+func (c *Client) collectInventory(ctx context.Context, shard Shard) (inventory, error) {
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	defer cancel()
+	agents := membership.ListAgents(c.Members)
+	parts, errs := make([]inventory, len(agents)), make([]error, len(agents))
+	var calls sync.WaitGroup
+	for index, host := range agents {
+		calls.Go(func() {
+			if parts[index], errs[index] = inventoryMethod.Call(ctx, c.Transport, host, shard); errs[index] != nil {
+				member, _ := c.Members.GetMember(host)
+				errs[index] = fmt.Errorf("host %s has not reported its VMs: %w", member.Name, errs[index])
+			}
+		})
+	}
+	calls.Wait()
+	merged := newInventory()
+	for _, part := range parts {
+		merged.Settings.mergeNewer(part.Settings)
+		for _, item := range part.VMs {
+			merged.addItem(item)
+		}
+	}
+	for vm, item := range merged.VMs {
+		c.Groups.AddHints(vm.GetGroup(ids.KindVM), item.Voters)
+	}
+	return merged, errors.Join(errs...)
+}
+
+// DiscoverVMs returns the newest summary of every VM that a replica on a responsive agent describes. It
+// needs no quorum of any group, and can return VMs that have been deleted.
+func (c *Client) DiscoverVMs(ctx context.Context) (summaries []Summary) {
+	items, _ := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]inventoryItem, error) {
+		found, err := c.collectInventory(ctx, shard)
+		return slices.DeleteFunc(slices.Collect(maps.Values(found.VMs)), func(item inventoryItem) bool { return GetShard(item.Record.Spec.Name) != shard }), err
+	})
+	for _, item := range items {
+		summaries = append(summaries, item.Summary)
+	}
+	return summaries
+}

@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+)
+
+// tombstoneRetentionCount is how many removed VMs each shard remembers.
+const tombstoneRetentionCount = 4096
+
+type entryKey struct {
+	// Name selects the shard.
+	Name string   `cbor:"1,keyasint" v1:"Name"`
+	VM   ids.VMID `cbor:"2,keyasint" v1:"VM"`
+}
+
+type registerCommand struct {
+	Summary Summary      `cbor:"1,keyasint" v1:"Summary"`
+	Network netip.Prefix `cbor:"2,keyasint" v1:"Network"`
+	// BorrowsAddress leaves the address to a later addressCommand.
+	BorrowsAddress bool `cbor:"10,keyasint,omitempty"`
+}
+
+type stateCommand struct {
+	Key   entryKey   `cbor:"1,keyasint" v1:"Key"`
+	State EntryState `cbor:"2,keyasint" v1:"State"`
+}
+
+// Register claims the name in summary and allocates an address. If the name is taken, it returns
+// the other VM's entry.
+func (c *Client) Register(ctx context.Context, summary Summary) (Entry, error) {
+	name, request := summary.Record.Spec.Name, registerCommand{Summary: summary, Network: c.Network}
+	entry, err := runCommand[Entry](ctx, c, GetShard(name), command{Register: &request})
+	if !errors.Is(err, ErrNoAddresses) {
+		return entry, err
+	}
+	// A full network refuses the creation before it leaves an entry or a tombstone.
+	if _, err := c.findLender(ctx); err != nil {
+		return Entry{}, err
+	}
+	request.BorrowsAddress = true
+	entry, err = runCommand[Entry](ctx, c, GetShard(name), command{Register: &request})
+	if err != nil || entry.Record.ID != summary.Record.ID || entry.Record.Address.IsValid() {
+		return entry, err
+	}
+	if entry, err = c.borrowAddress(ctx, entry); err != nil {
+		_ = c.Remove(ctx, name, summary.Record.ID) // Otherwise the leader of the shard abandons the entry.
+	}
+	return entry, err
+}
+
+// SetState ends a creation. It returns vmrecord.ErrConflict if that has ended the other way.
+func (c *Client) SetState(ctx context.Context, name string, vm ids.VMID, state EntryState) error {
+	return c.proposeCommand(ctx, GetShard(name), command{SetState: &stateCommand{Key: entryKey{Name: name, VM: vm}, State: state}})
+}
+
+// Remove frees the VM's name and address. It is idempotent.
+func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID) error {
+	entry, err := runQuery[Entry](ctx, c, GetShard(name), query{VM: vm})
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	// The entry goes last, because only it lists the lenders.
+	for _, shard := range append(entry.Lenders, GetShard(name)) {
+		if err := c.proposeCommand(ctx, shard, command{Remove: &entryKey{Name: name, VM: vm}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Entry) getShard() Shard { return GetShard(e.Record.Spec.Name) }
+
+func (s shardState) getEntry(name string) (Entry, error) {
+	data := s.Get(entryPrefix + name)
+	if data == nil {
+		return Entry{}, fmt.Errorf("VM %.80q: %w", name, ErrNotFound)
+	}
+	return wire.Decode[Entry](data)
+}
+
+func (s shardState) getEntryByID(vm ids.VMID) (Entry, error) {
+	name := s.Get(namePrefix + vm.String())
+	if name == nil {
+		return Entry{}, fmt.Errorf("VM with ID %s: %w", vm, ErrNotFound)
+	}
+	return s.getEntry(string(name))
+}
+
+func (s shardState) putEntry(entry Entry) {
+	name := entry.Record.Spec.Name
+	entry.Record.Events = nil
+	s.Put(entryPrefix+name, wire.Encode(entry))
+	if key := namePrefix + entry.Record.ID.String(); s.Get(key) == nil {
+		s.Put(key, []byte(name))
+	}
+	if entry.State == EntryActive {
+		s.Delete(pendingPrefix + name)
+	} else {
+		s.Put(pendingPrefix+name, []byte{1})
+	}
+}
+
+func (s shardState) deleteEntry(entry Entry) {
+	s.Delete(namePrefix + entry.Record.ID.String())
+	s.Delete(entryPrefix + entry.Record.Spec.Name)
+	s.Delete(pendingPrefix + entry.Record.Spec.Name)
+}
+
+// registerEntry returns the existing entry of the name, or creates one.
+func (s shardState) registerEntry(request registerCommand) (Entry, error) {
+	entry := Entry{Summary: request.Summary}
+	if existing, err := s.getEntry(entry.Record.Spec.Name); !errors.Is(err, ErrNotFound) {
+		return existing, err
+	}
+	if err := s.rejectRemoved(entry.Record.ID); err != nil && !s.isVersion1Command() {
+		return Entry{}, err
+	}
+	if !request.BorrowsAddress {
+		address, err := s.allocateAddress(entry.getShard(), request.Network, entry.Record.ID)
+		if err != nil {
+			return Entry{}, err
+		}
+		if entry.Record.Address = address; !s.isVersion1Command() {
+			entry.Record.AddressGeneration = s.GetGeneration()
+		}
+	}
+	s.putEntry(entry)
+	return entry, nil
+}
+
+func (s shardState) setEntryState(request stateCommand) error {
+	entry, err := s.getEntryByID(request.Key.VM)
+	if err != nil {
+		return err
+	}
+	if entry.State != EntryCreating && entry.State != request.State {
+		return fmt.Errorf("the creation of VM %s has already ended: %w", request.Key.Name, vmrecord.ErrConflict)
+	}
+	entry.State = request.State
+	s.putEntry(entry)
+	return nil
+}
+
+// removeEntry also applies to a shard that has only lent the VM an address.
+func (s shardState) removeEntry(key entryKey) error {
+	s.addTombstone(key.VM)
+	for _, address := range s.listClaimedAddresses(key.VM) {
+		s.Delete(addressPrefix + address.String())
+	}
+	entry, err := s.getEntryByID(key.VM)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	s.deleteEntry(entry)
+	// The VM's group was purged, or a forced recovery of the shard has lost the event.
+	if entry.State == EntryActive && !entry.Record.IsDeleted() && !s.isVersion1Command() {
+		s.appendVMEvent(entry.Record, vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventDeleted, Epoch: entry.Record.Epoch})
+	}
+	return nil
+}
+
+func (s shardState) hasTombstone(vm ids.VMID) bool { return s.Get(tombstonePrefix+vm.String()) != nil }
+
+func (s shardState) rejectRemoved(vm ids.VMID) error {
+	if s.hasTombstone(vm) {
+		return fmt.Errorf("VM with ID %s: %w", vm, ErrRemoved)
+	}
+	return nil
+}
+
+// addTombstone records that vm was removed, which tells its absence from the loss of its entry.
+func (s shardState) addTombstone(vm ids.VMID) {
+	if s.hasTombstone(vm) {
+		return
+	}
+	count := s.getCounter(tombstoneCountKey)
+	slotKey := fmt.Sprintf("%s%x", tombstoneSlotPrefix, count%tombstoneRetentionCount)
+	if oldest := s.Get(slotKey); oldest != nil {
+		s.Delete(tombstonePrefix + string(oldest))
+	}
+	s.Put(slotKey, []byte(vm.String()))
+	s.Put(tombstonePrefix+vm.String(), []byte{1})
+	s.Put(tombstoneCountKey, wire.Encode(count+1))
+}

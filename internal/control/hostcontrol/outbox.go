@@ -1,0 +1,167 @@
+package hostcontrol
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	// maxPendingEventCount bounds the outbox, and thereby the state file.
+	maxPendingEventCount = 4096
+	appendTimeout        = 5 * time.Second
+	// relayDelay is how long an event waits for the catalog before relayHostCount other agents get a copy.
+	relayDelay     = 250 * time.Millisecond
+	relayHostCount = 2
+	relayTimeout   = 500 * time.Millisecond
+	// replicationTimeout bounds waitUntilReplicated on a host that reaches no other.
+	replicationTimeout = 2 * time.Second
+)
+
+// relayMethod adds events to the outbox of the called host, which saves them before it answers.
+var relayMethod = transport.Method[[]catalog.Event, struct{}]{Name: "host.relay-events", Class: linksched.ClassControl}
+
+type pendingEvent struct {
+	catalog.Event
+	// replicated ends when the catalog or another agent has the event.
+	replicated     context.Context
+	markReplicated context.CancelFunc
+}
+
+// outbox appends host events to the catalog, in order within each shard, and retries without limit. The
+// catalog ignores repeated IDs, so several hosts can hold the same event.
+type outbox struct {
+	Config
+	queue *workqueue.Queue[catalog.Shard]
+	// onChange must not block.
+	onChange func()
+
+	mu     sync.Mutex
+	events []pendingEvent
+}
+
+func newOutbox(config Config, onChange func()) *outbox {
+	o := &outbox{Config: config, onChange: onChange}
+	o.queue = workqueue.New(config.Logger.With("queue", "host-events"), o.deliverEvents)
+	return o
+}
+
+func (o *outbox) addEvents(events []catalog.Event) { o.insertEvents(events, false) }
+
+// addRelayedEvents adds events that their sender holds too.
+func (o *outbox) addRelayedEvents(events []catalog.Event) { o.insertEvents(events, true) }
+
+func (o *outbox) insertEvents(events []catalog.Event, isReplicated bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, event := range events {
+		if slices.ContainsFunc(o.events, func(pending pendingEvent) bool { return pending.ID == event.ID }) {
+			continue
+		}
+		if len(o.events) == maxPendingEventCount {
+			o.Logger.Error("too many host events wait for the catalog; dropping the oldest", "limit", maxPendingEventCount, "event", o.events[0].Event)
+			o.events = o.events[1:]
+		}
+		pending := pendingEvent{Event: event}
+		pending.replicated, pending.markReplicated = context.WithCancel(context.Background())
+		if isReplicated {
+			pending.markReplicated()
+		}
+		o.events = append(o.events, pending)
+		o.queue.Add(event.GetShard())
+		o.onChange()
+	}
+}
+
+func (o *outbox) listPending() []pendingEvent {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.events)
+}
+
+func extractEvents(pendingEvents []pendingEvent) (events []catalog.Event) {
+	for _, pending := range pendingEvents {
+		events = append(events, pending.Event)
+	}
+	return events
+}
+
+// waitUntilReplicated returns when the loss of this host would lose none of the current events.
+func (o *outbox) waitUntilReplicated(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	for _, pending := range o.listPending() {
+		select {
+		case <-pending.replicated.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *outbox) deliverEvents(ctx context.Context, shard catalog.Shard) error {
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	defer cancel()
+	relay.Go(func() {
+		for workqueue.Sleep(ctx, relayDelay) == nil {
+			o.relayEvents(ctx)
+		}
+	})
+	for _, pending := range o.listPending() {
+		if pending.GetShard() != shard {
+			continue
+		}
+		for o.Catalog.AppendEvent(ctx, pending.Event) != nil {
+			// The queue's backoff would also suspend the relay.
+			if workqueue.Sleep(ctx, relayDelay) != nil {
+				o.queue.Add(shard)
+				return nil
+			}
+		}
+		pending.markReplicated()
+		o.mu.Lock()
+		o.events = slices.DeleteFunc(o.events, func(other pendingEvent) bool { return other.ID == pending.ID })
+		o.mu.Unlock()
+		o.onChange()
+	}
+	return nil
+}
+
+// relayEvents sends the whole outbox to other agents if no other host has one of its events. A host
+// that starts to leave has such an event, and so passes on those that it holds for others.
+func (o *outbox) relayEvents(ctx context.Context) {
+	pendingEvents := o.listPending()
+	if !slices.ContainsFunc(pendingEvents, func(pending pendingEvent) bool { return pending.replicated.Err() == nil }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range o.chooseRelayHosts() {
+		calls.Go(func() {
+			if _, err := relayMethod.Call(ctx, o.Transport, member.ID, extractEvents(pendingEvents)); err == nil {
+				for _, pending := range pendingEvents {
+					pending.markReplicated()
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (o *outbox) chooseRelayHosts() []membership.Member {
+	agents := slices.DeleteFunc(o.listOtherAgents(), func(member membership.Member) bool {
+		return member.Leaving || o.Liveness.GetStatus(member.ID).Suspect
+	})
+	rand.Shuffle(len(agents), func(a, b int) { agents[a], agents[b] = agents[b], agents[a] })
+	return agents[:min(len(agents), relayHostCount)]
+}

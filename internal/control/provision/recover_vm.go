@@ -1,0 +1,160 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/wire"
+)
+
+const (
+	// recoveryEpochGap exceeds the epochs that a group can have allocated in the entries that its
+	// survivor lacks, beyond those that the catalog and the disk and address groups know.
+	recoveryEpochGap = 1024
+	// blockedStartTimeout exceeds the time for which a start waits for a disk replica that does not answer.
+	blockedStartTimeout      = 15 * time.Second
+	blockedStartPollInterval = 500 * time.Millisecond
+)
+
+var errNoRecoveryNeeded = errors.New("the VM needs no recovery")
+
+// RecoverVM rebuilds those of the VM's groups that have no majority, and returns them. Unless the VM
+// was healthy, it gets an event that warns of lost writes and restarts under a new highest epoch.
+func (p *Provisioner) RecoverVM(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
+	recovered, err := p.recoverVMGroups(ctx, summary)
+	if err != nil {
+		return recovered, err
+	}
+	return recovered, p.completeRecovery(ctx, summary, len(recovered) > 0)
+}
+
+// recoverVMIfNeeded is RecoverVM, but returns errNoRecoveryNeeded unless a group has no majority, the disk
+// is lost, or a start is blocked, which a disk replica that cannot be verified causes.
+func (p *Provisioner) recoverVMIfNeeded(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
+	if summary.Record.Revision == 0 {
+		return nil, errNoRecoveryNeeded // Its creation is unfinished.
+	}
+	recovered, err := p.recoverVMGroups(ctx, summary)
+	if err == nil && len(recovered) == 0 {
+		err = p.requireUnusableDisk(ctx, summary.Record.ID)
+	}
+	if err != nil {
+		return recovered, err
+	}
+	return recovered, p.completeRecovery(ctx, summary, len(recovered) > 0)
+}
+
+func (p *Provisioner) requireUnusableDisk(ctx context.Context, vm ids.VMID) error {
+	if disk, err := diskrecord.Type.Read(ctx, p.Groups, vm); err != nil || disk.Lost {
+		return err
+	}
+	for start := time.Now(); time.Since(start) < blockedStartTimeout; {
+		record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
+		if err == nil && (record.Booted || !record.HasOwner()) {
+			return errNoRecoveryNeeded
+		}
+		if err := errors.Join(err, workqueue.Sleep(ctx, blockedStartPollInterval)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listVMGroups(vm ids.VMID) []ids.GroupID {
+	return []ids.GroupID{vm.GetGroup(ids.KindVM), vm.GetGroup(ids.KindDisk), vm.GetGroup(ids.KindAddress)}
+}
+
+func computeRecoveryEpoch(summary catalog.Summary) ids.Epoch {
+	return summary.Record.LastEpoch + recoveryEpochGap
+}
+
+// recoverVMGroups raises the epoch before a new generation of the VM group can allocate one.
+func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
+	return p.recoverGroups(ctx, listVMGroups(summary.Record.ID), func(group ids.GroupID, agents []ids.HostID) error {
+		var commands [][]byte
+		if group.Kind == ids.KindVM {
+			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
+		}
+		if err := p.Groups.ForceRecover(ctx, group, agents, commands...); !errors.Is(err, multiraft.ErrGroupUnknown) {
+			return err
+		}
+		// Without a copy of the disk, a new generation would only fence the hosts that may still return.
+		disk, err := p.reconstructDisk(ctx, summary)
+		if err != nil {
+			return err
+		}
+		return p.recreateGroup(ctx, group.Kind, agents, summary, disk)
+	})
+}
+
+func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summary) (diskrecord.Record, error) {
+	var attachedEpoch ids.Epoch
+	if summary.Record.Booted {
+		attachedEpoch = summary.Record.Epoch
+	}
+	disk, err := p.Disks.ReconstructRecord(ctx, summary.Record.ID, summary.Record.Spec.DiskBytes, attachedEpoch)
+	if err != nil {
+		return disk, fmt.Errorf("%w; start one of the hosts %v with its data directory", err, membership.ListNames(p.Placer.Members, summary.ListCompleteHosts()))
+	}
+	return disk, nil
+}
+
+// recreateGroup starts a new generation of a group that has no replica left.
+func (p *Provisioner) recreateGroup(ctx context.Context, kind ids.GroupKind, agents []ids.HostID, summary catalog.Summary, disk diskrecord.Record) error {
+	record, voters := summary.Record, disk.ListHosts()
+	switch kind {
+	case ids.KindDisk:
+		return diskrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, disk)
+	case ids.KindAddress:
+		address := addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration}
+		return addressrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, address)
+	}
+	if err := vmrecord.Apply(&record, vmrecord.ReportRecovery(max(record.LastEpoch, disk.Epoch)+recoveryEpochGap)); err != nil {
+		return err
+	}
+	// The new generation numbers its events from 1, and gets the first from reportRecovery.
+	record.Events, record.OldestEventSequence = nil, 1
+	return vmrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, record)
+}
+
+func (p *Provisioner) completeRecovery(ctx context.Context, summary catalog.Summary, wasRebuilt bool) error {
+	// The event precedes the step that trusts the surviving replica, and does not depend on it.
+	if err := p.reportRecovery(ctx, summary, wasRebuilt); err != nil {
+		return err
+	}
+	return p.Disks.ForceRecoverDisk(ctx, summary.Record.ID)
+}
+
+// reportRecovery does nothing for a VM that needed no recovery, or if recoverVMGroups has reported it under
+// a sufficient epoch. A VM that is down although its groups answer may be waiting for a replica that cannot
+// be verified, which is about to be trusted.
+func (p *Provisioner) reportRecovery(ctx context.Context, summary catalog.Summary, wasRebuilt bool) error {
+	vm := summary.Record.ID
+	disk, diskErr := diskrecord.Type.Read(ctx, p.Groups, vm)
+	address, addressErr := addressrecord.Type.Read(ctx, p.Groups, vm)
+	// The record is read last, so that only a lost epoch can exceed its LastEpoch.
+	record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
+	if err := errors.Join(diskErr, addressErr, err); err != nil {
+		return err
+	}
+	highestEpoch := max(record.LastEpoch, disk.Epoch, address.Epoch)
+	isReported := highestEpoch == record.LastEpoch && slices.ContainsFunc(record.Events, func(event vmrecord.Event) bool {
+		return event.Type == vmrecord.EventRecovered && event.Epoch == computeRecoveryEpoch(summary)
+	})
+	if isReported || !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
+		return nil
+	}
+	_, err = vmrecord.Type.Propose(ctx, p.Groups, vm, vmrecord.ReportRecovery(highestEpoch+recoveryEpochGap))
+	return err
+}

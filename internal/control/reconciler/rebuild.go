@@ -1,0 +1,74 @@
+package reconciler
+
+import (
+	"context"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// republishMethod asks a host to publish the VMs of a shard again, if it leads their groups.
+var republishMethod = transport.Method[catalog.Shard, struct{}]{Name: "reconciler.republish", Class: linksched.ClassControl}
+
+// rebuildShard completes the forced recovery of a shard that this host leads. It does not depend on the
+// request that started the recovery.
+func (r *Reconciler) rebuildShard(ctx context.Context, shard catalog.Shard) error {
+	rebuildCtx, cancel := context.WithTimeout(ctx, catalog.RebuildTimeout)
+	defer cancel()
+	isRebuilt, err := r.Catalog.RebuildShard(rebuildCtx, shard)
+	if err != nil {
+		r.Logger.Warn("a recovered catalog shard is not rebuilt yet", "shard", shard, "error", err)
+	}
+	if !isRebuilt {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, host := range membership.ListAgents(r.Placer.Members) {
+		// A host that misses this call publishes after its next audit.
+		calls.Go(func() { _, _ = republishMethod.Call(ctx, r.Transport, host, shard) })
+	}
+	calls.Wait()
+	return nil
+}
+
+func (r *Reconciler) handleRepublish(_ context.Context, _ ids.HostID, shard catalog.Shard) (struct{}, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for vm, state := range r.vms {
+		if record, _, _ := vmrecord.Type.GetLocal(r.Groups, vm); catalog.GetShard(record.Spec.Name) == shard {
+			state.published, state.publishedRevision, state.needsAudit = "", 0, true
+			r.publishQueue.Add(vm)
+		}
+	}
+	return struct{}{}, nil
+}
+
+func isAddressOutdated(address addressrecord.Record, record vmrecord.Record) bool {
+	return address.Address != record.Address || address.AddressGeneration != record.AddressGeneration
+}
+
+// reconcileAddress copies the address that a recovered catalog has granted from the VM group to the
+// address group.
+func (r *Reconciler) reconcileAddress(ctx context.Context, vm ids.VMID) error {
+	if info, _ := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindVM)); !info.IsLeader {
+		return nil
+	}
+	address, err := addressrecord.Type.Read(ctx, r.Groups, vm)
+	if err != nil {
+		return err
+	}
+	// The record is read second, so the compare-and-swap never replaces a newer address.
+	record, err := vmrecord.Type.Read(ctx, r.Groups, vm)
+	if err == nil && isAddressOutdated(address, record) {
+		_, err = addressrecord.Type.Propose(ctx, r.Groups, vm, addressrecord.SetAddress(address.Revision, record.Address, record.AddressGeneration))
+	}
+	return err
+}

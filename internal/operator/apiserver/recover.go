@@ -1,0 +1,55 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/control/provision"
+)
+
+const (
+	recoveryTimeout     = 2 * time.Minute
+	fullRecoveryTimeout = 15 * time.Minute
+)
+
+// RecoverGroups implements the API call of the same name.
+func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (_ *evacv1.RecoverGroupsResponse, err error) {
+	var recovery provision.Recovery
+	switch {
+	case request.All && request.Vm != "":
+		return nil, newError(connect.CodeInvalidArgument, "all and vm cannot be combined")
+	case request.VmId != "" && request.Vm == "":
+		return nil, newError(connect.CodeInvalidArgument, "vm_id needs vm")
+	case request.All:
+		ctx, cancel := context.WithTimeout(ctx, fullRecoveryTimeout)
+		defer cancel()
+		recovery = s.Provisioner.RecoverAll(ctx)
+	default:
+		recovery.Groups, err = s.recoverSelectedGroups(ctx, request)
+	}
+	response := &evacv1.RecoverGroupsResponse{RecoveredVms: recovery.VMs}
+	for _, group := range recovery.Groups {
+		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
+	}
+	for _, failure := range recovery.Failures {
+		response.Failures = append(response.Failures, failure.Error())
+	}
+	return response, err
+}
+
+func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) ([]ids.GroupID, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if request.Vm == "" {
+		return s.Provisioner.RecoverCatalog(ctx)
+	}
+	entry, err := s.findTargetVM(ctx, request.Vm, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	return s.Provisioner.RecoverVM(ctx, entry.Summary)
+}
