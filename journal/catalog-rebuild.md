@@ -20,7 +20,8 @@ Reading the code showed a third case: a survivor that has a VM's registration bu
 
 The shard's leader drives the rebuild. It asks every live agent for its *replicas*, not for what its leaders know, so
 VMs without a majority are found too. An agent that does not answer blocks the rebuild until gossip drops it. That is
-deliberate: only creates and lookups wait, and no VM does.
+deliberate: only creates and lookups wait, and no VM does. Agents also report their guests. The first version did not, and
+a guest whose five voters had been those of its shard ran on without a name by which it could be deleted.
 
 ## VMs that no live agent knows
 

@@ -215,6 +215,12 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult,
 	})
+	catalogClient.ServeInventory(func() (records []vmrecord.Record) {
+		for _, instance := range n.Supervisor.ListInstances() {
+			records = append(records, instance.Record)
+		}
+		return records
+	})
 	evacuator := evacuation.Start(evacuation.Config{
 		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
 		WakeSignal: instancesChanged, Logger: logger,

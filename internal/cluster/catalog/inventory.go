@@ -28,11 +28,13 @@ var inventoryMethod = transport.Method[Shard, inventory]{Name: "catalog.inventor
 type inventory struct {
 	VMs      map[ids.VMID]inventoryItem `cbor:"1,keyasint,omitempty"`
 	Settings settingValues              `cbor:"2,keyasint,omitempty"`
+	// Guests describes the VMs that run on the host. Voters holds their last known voters that are down.
+	Guests []Summary `cbor:"3,keyasint,omitempty"`
 }
 
 type inventoryItem struct {
 	Summary `cbor:"1,keyasint"`
-	// HasReplica is false if only catalog entries name the VM.
+	// HasReplica is false if only catalog entries or a guest name the VM.
 	HasReplica bool `cbor:"2,keyasint,omitempty"`
 }
 
@@ -48,8 +50,29 @@ func (i inventory) addItem(item inventoryItem) {
 	i.VMs[item.Record.ID] = item
 }
 
-func (c *Client) handleInventory(_ context.Context, _ ids.HostID, shard Shard) (inventory, error) {
+// ServeInventory answers the shards that are being rebuilt. listGuests returns the record of each local guest.
+func (c *Client) ServeInventory(listGuests func() []vmrecord.Record) {
+	inventoryMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, shard Shard) (inventory, error) {
+		return c.buildLocalInventory(shard, listGuests())
+	})
+}
+
+func (s Shard) grantsNameOrAddress(record vmrecord.Record) bool {
+	return GetShard(record.Spec.Name) == s || s.allocatesAddress(record.Address)
+}
+
+func (c *Client) buildLocalInventory(shard Shard, guests []vmrecord.Record) (inventory, error) {
 	local := newInventory()
+	for _, record := range guests {
+		if shard.grantsNameOrAddress(record) {
+			record.Events = nil
+			voters := slices.DeleteFunc(c.Groups.GetHints(record.ID.GetGroup(ids.KindVM)), func(host ids.HostID) bool {
+				member, _ := c.Members.GetMember(host)
+				return member.Alive
+			})
+			local.Guests = append(local.Guests, Summary{Record: record, Voters: voters})
+		}
+	}
 	if shard == settingsShard {
 		local.Settings = c.settings.getValues()
 	}
@@ -59,7 +82,7 @@ func (c *Client) handleInventory(_ context.Context, _ ids.HostID, shard Shard) (
 			return inventory{}, fmt.Errorf("read group %s: %w", info.Group, err)
 		}
 		for _, item := range items {
-			if GetShard(item.Record.Spec.Name) == shard || shard.allocatesAddress(item.Record.Address) {
+			if shard.grantsNameOrAddress(item.Record) {
 				local.addItem(item)
 			}
 		}
@@ -112,6 +135,14 @@ func (c *Client) collectInventory(ctx context.Context, shard Shard) (inventory, 
 		merged.Settings.mergeNewer(part.Settings)
 		for _, item := range part.VMs {
 			merged.addItem(item)
+		}
+	}
+	// A guest counts only if it is all that is left of its VM.
+	for _, part := range parts {
+		for _, guest := range part.Guests {
+			if _, isKnown := merged.VMs[guest.Record.ID]; !isKnown {
+				merged.addItem(inventoryItem{Summary: guest})
+			}
 		}
 	}
 	for vm, item := range merged.VMs {

@@ -92,9 +92,8 @@ func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {
 	return hosts
 }
 
-// ServeLocations answers LocateGroup, IsOutdated and requests for an inventory from the local replicas.
+// ServeLocations answers LocateGroup and IsOutdated from the local shard replicas.
 func (c *Client) ServeLocations(t *transport.Transport) {
-	inventoryMethod.Handle(t, c.handleInventory)
 	peekMethod.Handle(t, func(_ context.Context, _ ids.HostID, name string) (Summary, error) {
 		var entry Entry
 		c.Groups.ViewLocal(GetShard(name).GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {

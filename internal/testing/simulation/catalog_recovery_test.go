@@ -353,3 +353,22 @@ func TestVMWithoutGroupsIsRecoveredFromCatalogAndDiskCopies(t *testing.T) {
 		c.WaitUntilConverged()
 	})
 }
+
+func TestGuestThatOutlivesItsGroupsAndCatalogCanBeDeleted(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		owner := c.AddHost()
+		for c.WaitUntilConverged(); slices.Contains(slices.Concat(listShardHosts(c, subjectVM), getVMHosts(c, subjectVM).voters), owner); c.WaitUntilConverged() {
+			owner = c.AddHost()
+		}
+		moveVM(c, subjectVM, owner)
+		for _, host := range listOtherHosts(c, owner) {
+			host.EraseData()
+			host.Start()
+		}
+		time.Sleep(restartLimit)
+		requireRecovery(c, "")
+		c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+		c.WaitUntilConverged()
+	})
+}
