@@ -3,8 +3,10 @@ package schema
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,6 +87,10 @@ func compareSchemas(recorded, current map[string]string, released version.Number
 }
 
 func TestFormatsMatchTheRecordedSchema(t *testing.T) {
+	// The test cache does not see the directories that go list reads, so it would miss a new file.
+	if err := filepath.WalkDir("../../internal", func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+		t.Fatal(err)
+	}
 	current, violations := extractSchema(t, "evac/internal/...")
 	recorded := readSchema(t)
 	if *rewritesFile {

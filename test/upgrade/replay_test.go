@@ -117,7 +117,8 @@ func TestCommandsOfVersion1KeepTheirEffects(t *testing.T) {
 				// upgraded before the first.
 				expected, upgraded := maps.Clone(recorded.Initial), recorded.Initial
 				for stepIndex, step := range recorded.Steps {
-					states := []*multiraft.State{multiraft.NewState(expected), multiraft.NewState(upgraded)}
+					generation := multiraft.Generation(traceIndex / len(machines) % 2) // Version 1 ignored it.
+					states := []*multiraft.State{multiraft.NewState(expected), multiraft.NewState(upgraded).Fork(generation)}
 					maps.Copy(expected, step.Changes)
 					maps.DeleteFunc(expected, func(_ string, value []byte) bool { return value == nil })
 					changeCount += len(step.Changes)

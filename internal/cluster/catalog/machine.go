@@ -86,7 +86,7 @@ type Machine struct{}
 
 // Apply implements multiraft.Machine.
 func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
-	request, err := wire.Decode[command](data)
+	request, _, err := wire.DecodeVersioned[command](data)
 	if err != nil {
 		return nil, err
 	}
