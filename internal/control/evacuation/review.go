@@ -22,6 +22,9 @@ const (
 	// the rate that the local link had available for it.
 	starvationWindow   = 750 * time.Millisecond
 	starvationFraction = 0.3
+	// minSampleBytes extends that window until the local link could have carried 32 of the smallest
+	// frames. Progress is counted in frames, so a shorter sample blames the target for a busy uplink.
+	minSampleBytes = 512 << 10
 	// retargetCost is the least gain for which a starved transfer starts over.
 	retargetCost = 500 * time.Millisecond
 	// maxRetargetCount bounds the loss if a transfer is slow for a local reason.
@@ -125,12 +128,19 @@ func (e *Evacuator) reviewLeadTransfer(instances []supervisor.InstanceStatus, pl
 	}
 	achievedRate := float64(current.sentBytes-meter.sentBytes) / elapsed.Seconds()
 	availableRate := float64(meter.minLinkRate) - float64(current.competingBytes-meter.competingBytes)/elapsed.Seconds()
+	if !isSampleSufficient(availableRate, elapsed) {
+		return
+	}
 	*meter = current
 	restartDuration := plan.Duration + EstimateDuration(outgoing.SentBytes, e.Link.GetAverageRate())
 	if isStarved(achievedRate, availableRate, getRemainingWireBytes(lead), restartDuration) {
 		reason := fmt.Errorf("host %s receives only %.0f bytes per second", outgoing.Target.Name, achievedRate)
 		e.group.Go(func() { e.replaceTarget(lead, reason) })
 	}
+}
+
+func isSampleSufficient(availableRate float64, elapsed time.Duration) bool {
+	return availableRate <= 0 || availableRate*elapsed.Seconds() >= minSampleBytes
 }
 
 // isStarved reports whether a transfer is limited by its target and would therefore end later than

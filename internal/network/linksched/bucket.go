@@ -73,17 +73,19 @@ type bucket struct {
 	bypassTimes [ClassCount]time.Time // when the bypass budget of the class is full again
 }
 
-func getReserve(depth int) time.Duration {
+// getReserveBytes includes the smallest quantum, which on a slow link lasts longer than burstDuration.
+// A grant to a lower priority would otherwise leave a debt for which the higher ones wait.
+func (b *bucket) getReserveBytes(depth int) float64 {
 	if depth == 0 {
 		return 0
 	}
-	return burstDuration + time.Duration(min(depth, maxReserveDepth)-1)*reserveStep
+	return minQuantumBytes + b.convertToBytes(burstDuration+time.Duration(min(depth, maxReserveDepth)-1)*reserveStep)
 }
 
 func (b *bucket) convertToBytes(duration time.Duration) float64 { return b.rate * duration.Seconds() }
 
 func (b *bucket) refillTokens(now time.Time) {
-	capacity := b.convertToBytes(max(burstDuration, getReserve(b.maxDepth)+reserveStep))
+	capacity := max(b.convertToBytes(burstDuration), b.getReserveBytes(b.maxDepth)+b.convertToBytes(reserveStep))
 	b.tokens = min(b.tokens+b.convertToBytes(now.Sub(b.refillTime)), capacity)
 	b.refillTime = now
 }
@@ -152,8 +154,10 @@ func (b *bucket) updateDepths() {
 
 func (b *bucket) expireLevels(now time.Time) {
 	levelCount := len(b.levels)
+	// On a slow link, a flow waits longer than activityDuration for the credit of its window.
+	lifetime := max(activityDuration, time.Duration(2*minWindowQuantumCount*minQuantumBytes/b.rate*float64(time.Second)))
 	b.levels = slices.DeleteFunc(b.levels, func(l *level) bool {
-		return l.waiterCount == 0 && now.Sub(l.grantTime) > activityDuration
+		return l.waiterCount == 0 && now.Sub(l.grantTime) > lifetime
 	})
 	if len(b.levels) != levelCount {
 		b.updateDepths()
@@ -171,7 +175,7 @@ func (b *bucket) serveWaiters(now time.Time) {
 			b.armTimer(floorInterval)
 			return
 		}
-		if deficit := b.convertToBytes(getReserve(next.level.depth)) - b.tokens; deficit > 0 {
+		if deficit := b.getReserveBytes(next.level.depth) - b.tokens; deficit > 0 {
 			b.wasExhausted = true
 			b.armTimer(min(time.Duration(deficit/b.rate*float64(time.Second))+time.Microsecond, floorInterval))
 			return
