@@ -67,3 +67,15 @@ func TestClaimsShareALinkBetweenSources(t *testing.T) {
 		requireReply(4, claimRequest{VM: 5, SourceRate: 1000}, claimReply{false, 600})
 	})
 }
+
+func TestTargetIsNotJudgedBySampleOfFewFrames(t *testing.T) {
+	for _, test := range []struct {
+		availableRate float64
+		elapsed       time.Duration
+		expected      bool
+	}{{1e9, starvationWindow, true}, {100e3, starvationWindow, false}, {100e3, 6 * time.Second, true}, {-1, starvationWindow, true}} {
+		if actual := isSampleSufficient(test.availableRate, test.elapsed); actual != test.expected {
+			t.Errorf("%+v: isSampleSufficient is %t", test, actual)
+		}
+	}
+}

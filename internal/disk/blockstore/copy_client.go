@@ -55,6 +55,8 @@ type extentCopy struct {
 	starvation starvationTimer
 	// receivedBytes counts the bytes of all streams.
 	receivedBytes atomic.Int64
+	// admittedStreamCount counts the open streams that their sources have accepted.
+	admittedStreamCount atomic.Int32
 	// repairedExtentCount is final when copyExtents returns.
 	repairedExtentCount int64
 }
@@ -73,7 +75,10 @@ func (c *extentCopy) copyExtents(ctx context.Context, extents []replicastore.Pen
 	if len(c.sources) == 0 {
 		return errors.New("no other replica is current")
 	}
-	c.starvation = c.worker.store.newStarvationTimer(ctx)
+	// The extents in flight are lost if the copy ends, so one that only waits for a link stays open.
+	c.starvation = c.worker.store.newStarvationTimer(ctx, func() bool {
+		return c.admittedStreamCount.Load() > 0 && !c.worker.store.isSlotNeeded(c.worker.disk)
+	})
 	defer c.starvation.stop()
 	streamCtx, cancel := context.WithCancel(c.starvation.expired)
 	defer cancel()

@@ -82,6 +82,8 @@ func (f *copyFlow) runStream(ctx context.Context, onAdmission func()) error {
 	if f.roundTrip = time.Since(start); onAdmission != nil {
 		onAdmission()
 	}
+	f.admittedStreamCount.Add(1)
+	defer f.admittedStreamCount.Add(-1)
 	defer func() { f.queue.releaseClaims(f.claims) }()
 	for {
 		if err := f.sendRequests(ctx); err != nil {

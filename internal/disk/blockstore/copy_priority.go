@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/network/linksched"
 )
@@ -157,10 +158,30 @@ type starvationTimer struct {
 }
 
 // newStarvationTimer allows the time for one extent at a tenth of the link, or relocationDelay if
-// that is longer.
-func (s *Store) newStarvationTimer(ctx context.Context) starvationTimer {
-	getTimeout := func() time.Duration { return max(relocationDelay, 10*s.estimateLinkTime(extentBytes)) }
+// that is longer. It starts again if mayContinue returns true at the timeout.
+func (s *Store) newStarvationTimer(ctx context.Context, mayContinue func() bool) starvationTimer {
 	expired, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(getTimeout(), cancel)
-	return starvationTimer{expired: expired, reset: func() { timer.Reset(getTimeout()) }, stop: func() { timer.Stop(); cancel() }}
+	progressed := workqueue.NewSignal()
+	go func() {
+		defer cancel()
+		for {
+			select {
+			case <-progressed:
+			case <-time.After(max(relocationDelay, 10*s.estimateLinkTime(extentBytes))):
+				if !mayContinue() {
+					return
+				}
+			case <-expired.Done():
+				return
+			}
+		}
+	}()
+	return starvationTimer{expired: expired, reset: progressed.Notify, stop: cancel}
+}
+
+// isSlotNeeded reports whether the first or second copy of another disk may be waiting for the slot of disk.
+func (s *Store) isSlotNeeded(disk ids.VMID) bool {
+	rebuilds := s.listPendingRebuilds()
+	return (len(rebuilds) > maxIncomingCopies || len(rebuilds) > 0 && rebuilds[0].rank == 0) &&
+		slices.ContainsFunc(rebuilds, func(other pendingRebuild) bool { return other.disk != disk && other.rank < minStableReplicaCount })
 }

@@ -2,10 +2,13 @@ package blockstore
 
 import (
 	"bytes"
+	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -81,4 +84,25 @@ func TestLastCopyExcludesCopiesThatCanWait(t *testing.T) {
 			t.Errorf("%s: a copy of rank %d was refused after the last copy had ended", name, test.minExcludedRank)
 		}
 	}
+}
+
+func TestCopyThatWaitsForUplinkKeepsItsExtentsInFlight(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: lastCopyLinkRate}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(2, 1), 1)
+		// Migrations leave the copy only the floor of its class, at which one extent takes 90 s.
+		ctx, cancel := context.WithCancel(t.Context())
+		var migrations sync.WaitGroup
+		defer migrations.Wait()
+		defer cancel()
+		for _, number := range []hostNumber{2, 3} {
+			flow := c.hosts[number].store.config.Transport.GetScheduler().NewFlow(linksched.Egress, 0, linksched.ClassMigration)
+			migrations.Go(func() {
+				for ctx.Err() == nil {
+					<-flow.RequestBytes(flow.GetLimits().QuantumBytes)
+				}
+			})
+		}
+		c.crashHost(1)
+		c.waitUntilReplicasAre(2, 3, 4)
+	})
 }
