@@ -31,7 +31,8 @@ generation 0. An event's ID derives from its VM and its position in the VM's gro
 They are derived from the difference between the host's state and the state that it last reported. Both are saved in one
 file with the events that the catalog lacks. `released` turns true only after `host_released` has left the host.
 Waiting for the catalog alone would let its outage delay a release, so after 250 ms two other agents take a copy. A
-host that reaches nobody waits 2 s.
+host that reaches nobody waits 2 s. With five of seven peers freshly crashed, three attempts at two random peers lost the
+events in one test run, so each failed attempt now calls four times as many.
 
 `RevokeHost` at first also waited for its event. A caller that revokes hosts in turn then delayed the later notices, and
 the first host moved its replicas onto hosts that were about to be revoked. It no longer waits, so a host that is destroyed

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/workqueue"
@@ -19,9 +20,11 @@ const (
 	maxPendingEventCount = 4096
 	appendTimeout        = 5 * time.Second
 	// relayDelay is how long an event waits for the catalog before relayHostCount other agents get a copy.
-	relayDelay     = 250 * time.Millisecond
-	relayHostCount = 2
-	relayTimeout   = 500 * time.Millisecond
+	relayDelay        = 250 * time.Millisecond
+	relayHostCount    = 2
+	relayGrowthFactor = 4
+	maxRelayHostCount = 32
+	relayTimeout      = 500 * time.Millisecond
 	// replicationTimeout bounds waitUntilReplicated on a host that reaches no other.
 	replicationTimeout = 2 * time.Second
 )
@@ -112,8 +115,9 @@ func (o *outbox) deliverEvents(ctx context.Context, shard catalog.Shard) error {
 	defer relay.Wait()
 	defer cancel()
 	relay.Go(func() {
-		for workqueue.Sleep(ctx, relayDelay) == nil {
-			o.relayEvents(ctx)
+		// Gossip lists crashed hosts for a while, so each attempt that is still needed calls more hosts.
+		for hostCount := relayHostCount; workqueue.Sleep(ctx, relayDelay) == nil; {
+			hostCount = max(relayHostCount, min(relayGrowthFactor*o.relayEvents(ctx, hostCount), maxRelayHostCount))
 		}
 	})
 	for _, pending := range o.listPending() {
@@ -137,31 +141,36 @@ func (o *outbox) deliverEvents(ctx context.Context, shard catalog.Shard) error {
 }
 
 // relayEvents sends the whole outbox to other agents if no other host has one of its events. A host
-// that starts to leave has such an event, and so passes on those that it holds for others.
-func (o *outbox) relayEvents(ctx context.Context) {
+// that starts to leave has such an event, and so passes on those that it holds for others. It returns the
+// number of calls that failed.
+func (o *outbox) relayEvents(ctx context.Context, hostCount int) int {
 	pendingEvents := o.listPending()
 	if !slices.ContainsFunc(pendingEvents, func(pending pendingEvent) bool { return pending.replicated.Err() == nil }) {
-		return
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, member := range o.chooseRelayHosts() {
+	var failureCount atomic.Int32
+	for _, member := range o.chooseRelayHosts(hostCount) {
 		calls.Go(func() {
 			if _, err := relayMethod.Call(ctx, o.Transport, member.ID, extractEvents(pendingEvents)); err == nil {
 				for _, pending := range pendingEvents {
 					pending.markReplicated()
 				}
+			} else {
+				failureCount.Add(1)
 			}
 		})
 	}
 	calls.Wait()
+	return int(failureCount.Load())
 }
 
-func (o *outbox) chooseRelayHosts() []membership.Member {
+func (o *outbox) chooseRelayHosts(hostCount int) []membership.Member {
 	agents := slices.DeleteFunc(o.listOtherAgents(), func(member membership.Member) bool {
 		return member.Leaving || o.Liveness.GetStatus(member.ID).Suspect
 	})
 	rand.Shuffle(len(agents), func(a, b int) { agents[a], agents[b] = agents[b], agents[a] })
-	return agents[:min(len(agents), relayHostCount)]
+	return agents[:min(len(agents), hostCount)]
 }
