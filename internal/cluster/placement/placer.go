@@ -44,11 +44,14 @@ type Load struct {
 	UrgentCopyTime time.Duration `cbor:",omitempty"`
 }
 
+// isLinkBusy ignores short copies, which are no reason to give up anti-affinity or a standby holder.
+func (l Load) isLinkBusy() bool { return l.UrgentCopyTime > time.Second }
+
 type reserveRequest struct {
 	Demand Demand
 	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
 	SeenUsedBytes *int64 `cbor:",omitempty"`
-	// NeedsFreeLink makes it conditional on Load.UrgentCopyTime being zero.
+	// NeedsFreeLink makes it conditional on the link not being busy with urgent disk copies.
 	NeedsFreeLink bool `cbor:",omitempty"`
 }
 
@@ -68,7 +71,7 @@ var (
 func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad func() Load) {
 	loadMethod.Handle(t, func(context.Context, ids.HostID, struct{}) (Load, error) { return getLoad(), nil })
 	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
-		if request.NeedsFreeLink && getLoad().UrgentCopyTime > 0 {
+		if request.NeedsFreeLink && getLoad().isLinkBusy() {
 			return reserveResponse{}, ErrLinkBusy
 		}
 		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)

@@ -108,15 +108,14 @@ func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
 	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, neededTime, s.getTimeToDeadline(w.getRecord()))
 }
 
-// EstimateUrgentCopyTime returns how long copies that outrank guest memory will take the host's
-// downlink. It is positive while there is one, even if its size is not known yet.
+// EstimateUrgentCopyTime returns how long copies that outrank guest memory will take the host's downlink.
 func (s *Store) EstimateUrgentCopyTime() (copyTime time.Duration) {
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
 		plan := s.planRebuild(record)
 		if plan.joinVersion != 0 && !record.Lost && (plan.rank == 0 || plan.hasStableSource) &&
 			worker.getReceiverPriority(plan.rank).class == linksched.ClassUrgentRepair {
-			copyTime += 1 + computeTransferTime(worker.remainingBytes.Load(), s.getUrgentCopyRate(linksched.Ingress))
+			copyTime += computeTransferTime(worker.remainingBytes.Load(), s.getUrgentCopyRate(linksched.Ingress))
 		}
 	}
 	return copyTime
