@@ -41,6 +41,7 @@ const (
 
 var (
 	rebuildGibibytes = flag.Int64("rebuild-gib", 1, "data in the disk of the rebuild benchmarks, in GiB")
+	targetDirectory  = flag.String("target-directory", "", "directory for the replicas of the host that receives the rebuilds, instead of TMPDIR")
 	linkGigabits     = flag.Float64("link-gbit", 0, "link rate of the benchmarks in Gbit/s, or 0 for no pacing")
 )
 
@@ -80,8 +81,13 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 			Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()}, Logger: newTestLogger(host),
 		})
 		requireNoError(b, err)
+		diskDirectory := filepath.Join(directory, name, "disks")
+		if name == "c" && *targetDirectory != "" {
+			diskDirectory = filepath.Join(*targetDirectory, "evac-benchmark-"+host.String())
+			b.Cleanup(func() { requireNoError(b, os.RemoveAll(diskDirectory)) })
+		}
 		store, err := Open(Config{
-			FS: vfs.Default, Directory: filepath.Join(directory, name, "disks"), CapacityBytes: 4 * benchmarkSizeBytes, Logger: newTestLogger(host),
+			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 4 * benchmarkSizeBytes, Logger: newTestLogger(host),
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
 			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID {
 				if c.allowsRebuilds.Load() {

@@ -13,6 +13,9 @@ const (
 	// maxRoundCount bounds the rounds in flight. Further writes are merged into the next batch.
 	maxRoundCount      = 4
 	maxBatchBlockCount = 512
+	// A batch that follows one in flight waits for the guest's queue depth divided by depthDivisor. The
+	// first writer that an acknowledgement wakes would otherwise take a round for itself.
+	depthDivisor = 2
 	// The limit of the blocks in flight adapts between these bounds so that a batch takes about
 	// targetBatchDuration. A slow link then neither delays control messages nor looks stalled.
 	minWindowBlockCount = 32
@@ -35,6 +38,8 @@ type pipeline struct {
 	acknowledged, sent diskrecord.Stamp
 	needsRefresh       bool
 
+	// depth is the number of blocks that were queued or in flight at the last acknowledgement.
+	depth            int
 	windowBlockCount int
 	// isWindowFull reports that the window has kept writes waiting since it last grew.
 	isWindowFull bool
@@ -77,14 +82,14 @@ func (p *pipeline) serveRequests() error {
 
 // startNextRound reports whether there was a reason for one. A round without writes is a probe.
 func (p *pipeline) startNextRound() bool {
-	d, inFlightCount := p.device, 0
-	for _, r := range p.rounds {
-		inFlightCount += r.blockCount
+	d, inFlightCount, minBlockCount := p.device, p.countBlocksInFlight(), 0
+	if inFlightCount > 0 {
+		minBlockCount = min(p.depth/depthDivisor, minWindowBlockCount)
 	}
 	d.encodeMu.Lock()
 	defer d.encodeMu.Unlock()
 	writes, requested, isFull := d.takeRequests(batchLimits{
-		blockCount: min(p.windowBlockCount-inFlightCount, maxBatchBlockCount),
+		blockCount: min(p.windowBlockCount-inFlightCount, maxBatchBlockCount), minBlockCount: minBlockCount,
 		fitsExtent: p.windowBlockCount >= replicastore.ExtentBlockCount, isBusy: inFlightCount > 0,
 	})
 	p.isWindowFull = p.isWindowFull || isFull
@@ -101,6 +106,13 @@ func (p *pipeline) startNextRound() bool {
 		r.waiters = append(r.waiters, requested)
 	}
 	return true
+}
+
+func (p *pipeline) countBlocksInFlight() (blockCount int) {
+	for _, r := range p.rounds {
+		blockCount += r.blockCount
+	}
+	return blockCount
 }
 
 // startRound copies the data of batch.
@@ -197,6 +209,7 @@ func (p *pipeline) acknowledgeRound(r *round) {
 	if d := p.device; !r.request.Batch.IsProbe() {
 		d.mu.Lock()
 		p.acknowledged, d.acknowledged = r.request.Batch.Stamp, r.request.Batch.Stamp
+		p.depth = p.countBlocksInFlight() + d.countQueuedBlocksLocked(depthDivisor*minWindowBlockCount)
 		d.mu.Unlock()
 	}
 	for _, waiter := range r.waiters {

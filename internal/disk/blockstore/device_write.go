@@ -70,6 +70,8 @@ func (d *Device) submitWrites(ctx context.Context, writes ...pendingWrite) error
 // batchLimits describes the room for the next batch.
 type batchLimits struct {
 	blockCount int
+	// minBlockCount is the size that a batch must reach, unless a read waits for a round.
+	minBlockCount int
 	// fitsExtent reports that a batch can hold a whole extent once the window is free.
 	fitsExtent bool
 	// isBusy reports that a batch is in flight, so that writes which are left in the queue get another turn.
@@ -100,10 +102,21 @@ func countBatchWrites(queue []pendingWrite, limits batchLimits) (count int, isFu
 	return count, isFull
 }
 
+// countQueuedBlocksLocked stops counting at limit.
+func (d *Device) countQueuedBlocksLocked(limit int) (blockCount int) {
+	for index := 0; index < len(d.writes) && blockCount < limit; index++ {
+		blockCount += d.writes[index].getWeight()
+	}
+	return blockCount
+}
+
 // takeRequests dequeues the writes of the next batch, and the pending round. The caller holds d.encodeMu.
 func (d *Device) takeRequests(limits batchLimits) (writes []pendingWrite, round chan struct{}, isFull bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.nextRound == nil && d.countQueuedBlocksLocked(limits.minBlockCount) < limits.minBlockCount {
+		return nil, nil, false
+	}
 	for count := 1; count > 0 && len(writes) == 0 && d.ctx.Err() == nil; {
 		count, isFull = countBatchWrites(d.writes, limits)
 		for _, write := range d.writes[:count] {

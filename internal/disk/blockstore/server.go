@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
@@ -135,6 +136,7 @@ func (s *Store) validateWriter(ctx context.Context, replica *replicastore.Replic
 }
 
 func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+	runtimetune.GrowStack()
 	request, blocks, err := replicastore.DecodeMessage[writeRequest](payload)
 	if err != nil {
 		return nil, err

@@ -91,8 +91,8 @@ func (r *Replica) modifyPageLocked(extent int64, modify func(content *page, slot
 		r.pages[extent] = cached
 	}
 	r.pin.savePage(extent, value.Slot, cached.content)
-	if !cached.isDirty {
-		cached.content, cached.isDirty = cached.content.clonePage(), true
+	if cached.isDirty = true; cached.isFrozen {
+		cached.content, cached.isFrozen = cached.content.clonePage(), false
 	}
 	if value.Slot == noSlot {
 		// The table commit writes the page to the position that the row does not name.

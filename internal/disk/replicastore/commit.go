@@ -97,7 +97,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 	for extent, cached := range r.pages {
 		if cached.isDirty {
 			value := r.table.getRow(extent)
-			cached.isDirty, value.IsAlternate = false, !value.IsAlternate
+			cached.isDirty, cached.isFrozen, value.IsAlternate = false, true, !value.IsAlternate
 			r.table.setRow(extent, value)
 			file, offset := r.files.locatePage(value)
 			snapshot.writes = append(snapshot.writes, pageWrite{file, offset, cached.content})

@@ -96,7 +96,10 @@ func (p *page) summarizePage(current row) row {
 	result := row{Digest: computeDigest(p), Slot: current.Slot, IsAlternate: current.IsAlternate}
 	for index := range int64(ExtentBlockCount) {
 		value := p.getEntry(index)
-		result.Stamp = GetLaterStamp(result.Stamp, value.Stamp)
+		// This loop runs for every write, and GetLaterStamp is not inlined.
+		if stamp := value.Stamp; stamp.Epoch > result.Stamp.Epoch || stamp.Epoch == result.Stamp.Epoch && stamp.Sequence > result.Stamp.Sequence {
+			result.Stamp = stamp
+		}
 		result.State = max(result.State, value.State)
 		if value.hasData() {
 			result.DataBlockCount++

@@ -56,10 +56,12 @@ type Replica struct {
 	pin          *Pin
 }
 
-// cachedPage is an entry page in memory. Its content is immutable unless isDirty is set.
+// cachedPage is an entry page in memory.
 type cachedPage struct {
 	content *page
 	isDirty bool
+	// isFrozen makes content immutable, because a table commit writes it.
+	isFrozen bool
 }
 
 func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state State) *Replica {

@@ -43,7 +43,7 @@ func selectValueIf(isSelected bool) blockSelection {
 func (r *Replica) getViewLocked(extent int64) extentView {
 	view := extentView{extent: extent, row: r.table.getRow(extent), status: r.getStatusLocked()}
 	if cached := r.pages[extent]; cached != nil {
-		if view.page = cached.content; cached.isDirty {
+		if view.page = cached.content; !cached.isFrozen {
 			view.page = cached.content.clonePage()
 		}
 	}
