@@ -42,6 +42,7 @@ func (r *Replica) WriteBatch(ctx context.Context, version diskrecord.Version, ba
 	if batch.IsProbe() {
 		return r.answerProbe(batch, validateWriter)
 	}
+	r.engine.copyWrites.recordGuestWrite()
 	return r.appendBatch(ctx, batch, func(status *Status) (bool, error) {
 		if err := validateWriter(*status); err != nil {
 			return false, err

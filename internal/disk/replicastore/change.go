@@ -158,7 +158,7 @@ func (r *Replica) applyChanges(c *change) {
 			r.journal.stop(c.err)
 			r.setError(c.err)
 		}
-		c.record.data, c.record.Blocks = nil, nil // r.lastChange may keep c for long.
+		c.record.releaseBlocks() // r.lastChange may keep c for long.
 		close(c.done)
 		c.applied.Done()
 

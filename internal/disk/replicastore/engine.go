@@ -43,11 +43,12 @@ type Config struct {
 
 // Engine is the set of replicas in one directory. It is safe for concurrent use.
 type Engine struct {
-	config    Config
-	directory directory
-	cancel    context.CancelFunc
-	done      chan struct{}
-	syncs     syncTimer
+	config     Config
+	directory  directory
+	cancel     context.CancelFunc
+	done       chan struct{}
+	syncs      syncTimer
+	copyWrites copyWriteLimiter
 	// damagedExtentCount counts the extents in which damage has been found.
 	damagedExtentCount atomic.Int64
 
@@ -63,6 +64,7 @@ func Open(config Config) (*Engine, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{})}
+	e.copyWrites.running = make(chan struct{}, maxCopyWriteCount)
 	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create replica directory %s: %w", config.Directory, err)
 	}

@@ -100,7 +100,9 @@ func (r *Replica) stageSlot(staged *StagedExtent, inventory *Inventory, accepted
 	if len(kept) > 0 {
 		blocks = slices.SortedFunc(slices.Values(append(kept, accepted...)), func(a, b Block) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	change, err := r.writeImage(newSlotImage(blocks))
+	image := newSlotImage(blocks)
+	defer r.engine.copyWrites.acquireTurn()()
+	change, err := r.writeImage(image)
 	if err != nil {
 		return err
 	}

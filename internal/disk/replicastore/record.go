@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 
 	"evac/internal/cluster/ownership/diskrecord"
 )
@@ -29,7 +30,11 @@ type record struct {
 
 	// data is the body of the record: the ciphertext of those Blocks that have data.
 	data []byte
+	// pooledData is the element of recordBuffers that data came from, if any.
+	pooledData *[]byte
 }
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // rangeChange gives one entry without data to Count blocks.
 type rangeChange struct {
@@ -51,6 +56,21 @@ type blockChange struct {
 	Index         int64
 	Entry         entry
 	ExpectedStamp diskrecord.Stamp
+}
+
+// reserveBlocks precedes the first addBlock.
+func (c *record) reserveBlocks(blockCount int) {
+	c.pooledData = recordBuffers.Get().(*[]byte)
+	c.Blocks, c.data = make([]blockChange, 0, blockCount), slices.Grow((*c.pooledData)[:0], blockCount*BlockSize)
+}
+
+// releaseBlocks follows the last use of the blocks.
+func (c *record) releaseBlocks() {
+	if c.pooledData != nil {
+		*c.pooledData = c.data
+		recordBuffers.Put(c.pooledData)
+	}
+	c.Blocks, c.data, c.pooledData = nil, nil, nil
 }
 
 // addBlock copies the data of block.

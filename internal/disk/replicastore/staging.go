@@ -21,7 +21,7 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 	}
 	usesSlots := len(batch.Blocks) >= ExtentBlockCount && r.hasSpareSlots()
 	if !usesSlots {
-		c.Blocks, c.data = make([]blockChange, 0, len(batch.Blocks)), make([]byte, 0, len(batch.Blocks)*BlockSize)
+		c.reserveBlocks(len(batch.Blocks))
 	}
 	var images []slotImage
 	for blocks := range splitByExtent(batch.Blocks, func(block Block) int64 { return block.Index }) {
