@@ -38,7 +38,8 @@ type pipeline struct {
 	acknowledged, sent diskrecord.Stamp
 	needsRefresh       bool
 
-	// depth is the number of blocks that were queued or in flight at the last acknowledgement.
+	// depth is the number of blocks that were queued or in flight at the last acknowledgement, at depthTime.
+	depthTime        time.Time
 	depth            int
 	windowBlockCount int
 	// isWindowFull reports that the window has kept writes waiting since it last grew.
@@ -83,7 +84,7 @@ func (p *pipeline) serveRequests() error {
 // startNextRound reports whether there was a reason for one. A round without writes is a probe.
 func (p *pipeline) startNextRound() bool {
 	d, inFlightCount, minBlockCount := p.device, p.countBlocksInFlight(), 0
-	if inFlightCount > 0 {
+	if inFlightCount > 0 && time.Since(p.depthTime) < roundTickInterval {
 		minBlockCount = min(p.depth/depthDivisor, minWindowBlockCount)
 	}
 	d.encodeMu.Lock()
@@ -209,7 +210,7 @@ func (p *pipeline) acknowledgeRound(r *round) {
 	if d := p.device; !r.request.Batch.IsProbe() {
 		d.mu.Lock()
 		p.acknowledged, d.acknowledged = r.request.Batch.Stamp, r.request.Batch.Stamp
-		p.depth = p.countBlocksInFlight() + d.countQueuedBlocksLocked(depthDivisor*minWindowBlockCount)
+		p.depthTime, p.depth = time.Now(), p.countBlocksInFlight()+d.countQueuedBlocksLocked(depthDivisor*minWindowBlockCount)
 		d.mu.Unlock()
 	}
 	for _, waiter := range r.waiters {
