@@ -72,8 +72,9 @@ type NodeConfig struct {
 	ExpectedNotice  time.Duration
 	// DowngradeWindow overrides the default of clusterversion.Coordinator if it is not zero.
 	DowngradeWindow time.Duration
-	// JournalSegmentBytes overrides the default of blockstore.Config if it is not zero.
+	// JournalSegmentBytes and ScrubInterval override the defaults of blockstore.Config if they are not zero.
 	JournalSegmentBytes int64
+	ScrubInterval       time.Duration
 	MigrationOptions    migration.Options
 	StandbyOptions      standby.Options
 	Failpoints          *failpoint.Set
@@ -181,7 +182,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: datadir.Disks.GetPath(config.FS, config.DataDirectory), CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
-		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
+		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -19,10 +20,10 @@ const (
 	firstComparisonDelay = 15 * time.Second
 	// firstScrubDelay keeps the scrub away from the repairs that follow a start.
 	firstScrubDelay = 10 * time.Minute
-	// scrubInterval is the time between the starts of two passes. A pass spreads its reads over
-	// scrubDuration, so that it ends within the life of a spot host: 4.5 TB need 420 MB/s.
-	scrubInterval = 6 * time.Hour
-	scrubDuration = 3 * time.Hour
+	// A pass spreads its reads over scrubDuration, so that it ends within the life of a spot host: 4.5 TB
+	// need 420 MB/s.
+	defaultScrubInterval = 6 * time.Hour
+	scrubDuration        = 3 * time.Hour
 	// minScrubBytesPerSecond ends the pass sooner on a host with little data.
 	minScrubBytesPerSecond = 4 << 20
 )
@@ -36,8 +37,9 @@ func (s *Store) runScrub() {
 		return
 	}
 	s.compareWithPeers(loaded)
-	for start := time.Now().Add(firstScrubDelay - firstComparisonDelay); workqueue.Sleep(s.ctx, time.Until(start)) == nil; {
-		start = time.Now().Add(scrubInterval)
+	interval := cmp.Or(s.config.ScrubInterval, defaultScrubInterval)
+	for start := time.Now().Add(min(firstScrubDelay, interval) - firstComparisonDelay); workqueue.Sleep(s.ctx, time.Until(start)) == nil; {
+		start = time.Now().Add(interval)
 		replicas, storedBytes := s.engine.ListReplicas(), int64(0)
 		for _, replica := range replicas {
 			byteCount, _ := replica.GetStoredBytes() // A failed replica is not read.

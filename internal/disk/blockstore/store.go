@@ -69,6 +69,8 @@ type Config struct {
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	JournalSegmentBytes int64
+	// ScrubInterval is the time between the starts of two passes of the scrub. Zero selects 6 hours.
+	ScrubInterval time.Duration
 	// ReportDamage, if set, is called when a replica has damaged extents, at most once per
 	// damageReportInterval and disk.
 	ReportDamage func(ctx context.Context, disk ids.VMID, extentCount int64)
