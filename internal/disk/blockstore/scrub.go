@@ -45,6 +45,9 @@ func (s *Store) runScrub() {
 			byteCount, _ := replica.GetStoredBytes() // A failed replica is not read.
 			storedBytes += byteCount
 		}
+		if len(replicas) > 0 {
+			s.engine.RequestTableCommit()
+		}
 		s.compareWithPeers(replicas)
 		// The position is not stored, so a fixed order could keep the last disks from being reached.
 		for _, index := range rand.Perm(len(replicas)) {
@@ -65,6 +68,9 @@ func computeScrubRate(storedBytes int64) float64 {
 
 // scrubReplica ends early if the replica is deleted or its storage fails, which its worker handles.
 func (s *Store) scrubReplica(replica *replicastore.Replica, bytesPerSecond float64) {
+	if replica.VerifyIndex() != nil {
+		return
+	}
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), 8*extentBytes)
 	for first := int64(0); first < replica.GetExtentCount(); {
 		summary, err := replica.SummarizeExtents(first, minSummaryExtentCount)

@@ -29,6 +29,8 @@ type pageWrite struct {
 // commitTables stores replicas under content, whose start precedes every record that has not been
 // applied. Calls must not overlap.
 func (e *Engine) commitTables(replicas []*Replica, content manifest) error {
+	e.commitPhase.Add(1)
+	defer e.commitPhase.Add(1)
 	snapshots := make([]*tableSnapshot, len(replicas))
 	var commits errgroup.Group
 	commits.SetLimit(commitConcurrency)

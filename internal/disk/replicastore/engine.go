@@ -51,6 +51,8 @@ type Engine struct {
 	copyWrites copyWriteLimiter
 	// damagedExtentCount counts the extents in which damage has been found.
 	damagedExtentCount atomic.Int64
+	// commitPhase counts the starts and the ends of table commits, so it is odd during one.
+	commitPhase atomic.Uint64
 
 	mu            sync.Mutex
 	journal       *journal

@@ -27,6 +27,8 @@ type replicaFiles struct {
 	index      *storageFile
 	chunkCount int64
 	journalKey cipher.Block
+	// header is the first block of index.
+	header []byte
 }
 
 func selectDataFileCount(sizeBytes int64) int {
@@ -73,6 +75,7 @@ func (f *replicaFiles) loadJournalKey() (err error) {
 			return err
 		}
 	}
+	f.header = header
 	f.journalKey, err = aes.NewCipher(key)
 	return err
 }
