@@ -50,7 +50,9 @@ func (r DiskRequest) getTriple(host ids.HostID) (triple hostTriple, ok bool) {
 // IsUrgent reports whether the replica is one of the first two of an existing disk.
 func (r DiskRequest) IsUrgent() bool { return !r.IsNew && len(r.Keep) < diskrecord.MinCopyCount }
 
-func (r DiskRequest) isLastCopy() bool { return !r.IsNew && len(r.Keep) == 0 }
+// overridesCordons is true for the first two copies, so that a cordon never leaves a disk with one. A new disk
+// needs one host without a cordon.
+func (r DiskRequest) overridesCordons() bool { return r.IsUrgent() || len(r.Keep) == 1 }
 
 // DiskLoadRequest holds the fields of a DiskRequest on which a DiskLoad depends.
 type DiskLoadRequest struct {
@@ -96,7 +98,7 @@ func (r DiskRequest) hasRoom(candidate diskCandidate) bool {
 }
 
 func (r DiskRequest) isOpen(candidate diskCandidate) bool {
-	return !candidate.load.IsLeaving && (!candidate.load.IsCordoned || r.isLastCopy())
+	return !candidate.load.IsLeaving && (!candidate.load.IsCordoned || r.overridesCordons())
 }
 
 func (r DiskRequest) isSuitable(candidate diskCandidate) bool {
@@ -152,7 +154,7 @@ func convertToInt(condition bool) int {
 
 // listDiskClasses groups the hosts by what gossip shows, best class first. In order of importance, a
 // host should:
-//   - not be cordoned; such a host takes only a last copy;
+//   - not be cordoned; such a host takes only a first or second copy;
 //   - not put all three replicas in one zone;
 //   - have no advisory cordon;
 //   - be in a zone with few replicas;
@@ -164,7 +166,7 @@ func (p *Placer) listDiskClasses(request DiskRequest) (ordered [][]membership.Me
 		hasOnDemand = hasOnDemand || member.OnDemand
 	}
 	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
-		member.Cordoned = member.Cordoned && !request.isLastCopy()
+		member.Cordoned = member.Cordoned && !request.overridesCordons()
 		return !IsUsable(member) || slices.Contains(request.Keep, member.ID) || slices.Contains(request.Excluded, member.ID)
 	})
 	ShuffleHosts(hosts, p.Members.ListMembers(), request.Disk)
@@ -233,7 +235,8 @@ func (p *Placer) announceDisk(ctx context.Context, candidate diskCandidate, requ
 
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
-	replicaCount := max(1, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
+	minCount := max(1, min(diskrecord.MinCopyCount, len(membership.ListAgents(p.Members))))
+	replicaCount := max(minCount, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
 	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, sharedBytes: map[hostTriple]int64{}}, int64(0)
 	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
 	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {
