@@ -163,6 +163,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),
 			ids.KindAddress: addressrecord.Type.GetMachine(), ids.KindCatalog: catalog.Machine{},
 		},
+		GetGenerationBound: func(group ids.GroupID) multiraft.Generation { return catalog.GetGenerationBound(config.Members, group) },
 		Locate: func(ctx context.Context, group ids.GroupID) []ids.HostID {
 			return catalog.LocateGroup(ctx, config.Transport, config.Members, group)
 		},

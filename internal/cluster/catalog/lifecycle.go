@@ -151,9 +151,7 @@ func (s shardState) setEntryState(request stateCommand) error {
 // removeEntry also applies to a shard that has only lent the VM an address.
 func (s shardState) removeEntry(key entryKey) error {
 	s.addTombstone(key.VM)
-	for _, address := range s.listClaimedAddresses(key.VM) {
-		s.Delete(addressPrefix + address.String())
-	}
+	s.releaseAddresses(key.VM)
 	entry, err := s.getEntryByID(key.VM)
 	if errors.Is(err, ErrNotFound) {
 		return nil
@@ -167,6 +165,12 @@ func (s shardState) removeEntry(key entryKey) error {
 		s.appendVMEvent(entry.Record, vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventDeleted, Epoch: entry.Record.Epoch})
 	}
 	return nil
+}
+
+func (s shardState) releaseAddresses(vm ids.VMID) {
+	for _, address := range s.listClaimedAddresses(vm) {
+		s.Delete(addressPrefix + address.String())
+	}
 }
 
 func (s shardState) hasTombstone(vm ids.VMID) bool { return s.Get(tombstonePrefix+vm.String()) != nil }

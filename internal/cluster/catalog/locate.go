@@ -3,7 +3,9 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,6 +62,14 @@ func LocateGroup(ctx context.Context, t *transport.Transport, members membership
 	return LocateVM(ctx, t, members, ids.VMID(group.Key)).Voters
 }
 
+// GetGenerationBound implements multiraft.Config.GetGenerationBound.
+func GetGenerationBound(members membership.Directory, group ids.GroupID) multiraft.Generation {
+	if group.Kind != ids.KindCatalog {
+		return 0
+	}
+	return multiraft.Generation(membership.FindCatalogGeneration(members))
+}
+
 // LocateVM returns the zero Location if no shard replica that answers knows vm.
 func LocateVM(ctx context.Context, t *transport.Transport, members membership.Directory, vm ids.VMID) Location {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
@@ -80,6 +90,15 @@ func LocateVM(ctx context.Context, t *transport.Transport, members membership.Di
 	}
 	calls.Wait()
 	return found
+}
+
+// IsUnlisted reports whether a linearizable read of every shard finds no entry of vm.
+func (c *Client) IsUnlisted(ctx context.Context, vm ids.VMID) bool {
+	_, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Entry, error) {
+		_, err := runQuery[Entry](ctx, c, shard, query{VM: vm})
+		return nil, err
+	})
+	return !slices.ContainsFunc(errs[:], func(err error) bool { return !errors.Is(err, ErrNotFound) })
 }
 
 func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {

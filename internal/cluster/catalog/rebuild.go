@@ -159,6 +159,11 @@ func (s shardState) adoptVM(request adoptCommand) error {
 	if s.hasTombstone(record.ID) {
 		return nil
 	}
+	// No live agent knows the group of this unfinished creation. If the lost generation has acknowledged it,
+	// the VM restores its entry when its hosts return, so it must not get a tombstone.
+	if record.Revision == 0 {
+		return s.forgetCreation(record.ID)
+	}
 	if request.OwnsAddress && request.Shard.allocatesAddress(record.Address) {
 		s.putClaim(record.Address, record.ID)
 	}
@@ -188,6 +193,18 @@ func (s shardState) adoptVM(request adoptCommand) error {
 	}
 	s.putEntry(entry)
 	return nil
+}
+
+func (s shardState) forgetCreation(vm ids.VMID) error {
+	entry, err := s.getEntryByID(vm)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err == nil && entry.State == EntryCreating {
+		s.releaseAddresses(vm)
+		s.deleteEntry(entry)
+	}
+	return err
 }
 
 func (s shardState) finishRebuild(request finishCommand) error {

@@ -50,6 +50,8 @@ type Member struct {
 	Cordoned      bool   `cbor:"12,keyasint,omitempty"`
 	// FenceDigest identifies the forced recoveries that the node knows of.
 	FenceDigest uint64 `cbor:"27,keyasint,omitempty"`
+	// CatalogGeneration is the newest generation of any catalog shard that the node has heard of.
+	CatalogGeneration uint32 `cbor:"28,keyasint,omitempty"`
 	// Release names the node's binary. Versions holds the cluster versions that it supports.
 	Release  string        `cbor:"30,keyasint,omitempty"`
 	Versions version.Range `cbor:"31,keyasint,omitzero"`

@@ -215,6 +215,11 @@ func (n *Node) FetchFences(ctx context.Context, host ids.HostID) error {
 	return nil
 }
 
+// GetNewestGeneration returns the newest generation of group that this host has heard of.
+func (n *Node) GetNewestGeneration(group ids.GroupID) Generation {
+	return n.fences.getGeneration(group)
+}
+
 // GetFenceDigest returns a value that is equal on hosts with equal fences, and 0 without any.
 func (n *Node) GetFenceDigest() uint64 { return n.fences.getKnowledge(0).Digest }
 

@@ -29,8 +29,11 @@ type Config struct {
 	Locate func(ctx context.Context, group ids.GroupID) []ids.HostID
 	// ListAgents returns the hosts that a restarted one asks for evidence of a rollback. It may be nil.
 	ListAgents func() []ids.HostID
-	Removals   removal.Gate
-	Logger     *slog.Logger
+	// GetGenerationBound returns a generation that group may have reached on hosts that are all down. A forced
+	// recovery starts a higher one. It may be nil.
+	GetGenerationBound func(group ids.GroupID) Generation
+	Removals           removal.Gate
+	Logger             *slog.Logger
 }
 
 // bootID identifies one call of Open. It is random, because a counter repeats after a rollback.

@@ -118,8 +118,11 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 	if found.isDestroyed() {
 		return ErrGroupNotFound
 	}
-	request := createRequest{Group: group, Token: lock.Token}
-	if request.Generation, err = found.getNewestGeneration().drawSuccessor(); err != nil || ctx.Err() != nil {
+	request, newest := createRequest{Group: group, Token: lock.Token}, found.getNewestGeneration()
+	if n.config.GetGenerationBound != nil {
+		newest = max(newest, n.config.GetGenerationBound(group))
+	}
+	if request.Generation, err = newest.drawSuccessor(); err != nil || ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
 	if request.Hosts, request.Items, err = plan(found, request.Generation); err != nil {

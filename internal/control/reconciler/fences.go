@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 )
 
@@ -14,6 +15,9 @@ func (r *Reconciler) exchangeFences(ctx context.Context, _ struct{}) error {
 	digest, local := r.Groups.GetFenceDigest(), r.Transport.GetHost()
 	if member, _ := r.Placer.Members.GetMember(local); member.FenceDigest != digest {
 		r.Placer.Members.UpdateLocal(func(member *membership.Member) { member.FenceDigest = digest })
+	}
+	for _, group := range catalog.ListGroups() {
+		membership.RaiseCatalogGeneration(r.Placer.Members, local, uint32(r.Groups.GetNewestGeneration(group)))
 	}
 	var sources []membership.Member
 	merged := map[uint64]bool{0: true, digest: true}

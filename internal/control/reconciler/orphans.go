@@ -2,9 +2,14 @@ package reconciler
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // resolveOrphans handles the local replicas that no leader of a VM group may be reconciling: those
@@ -37,7 +42,7 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) {
 	location := catalog.LocateVM(ctx, r.Transport, r.Placer.Members, vm)
 	r.Groups.AddHints(vm.GetGroup(ids.KindVM), location.Voters)
-	if !location.IsRemoved {
+	if !location.IsRemoved && (len(location.Voters) > 0 || !r.isUnlistedRemainder(ctx, vm)) {
 		return
 	}
 	for _, kind := range vmGroupKinds {
@@ -45,4 +50,25 @@ func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) {
 			r.Logger.Debug("the replica of a deleted VM stays until the next pass", "error", err)
 		}
 	}
+}
+
+// isUnlistedRemainder reports whether vm is what a deletion or a failed creation has left, although a recovery
+// of the catalog has lost the tombstone or the entry that says so.
+func (r *Reconciler) isUnlistedRemainder(ctx context.Context, vm ids.VMID) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
+	defer cancel()
+	if !r.Catalog.IsUnlisted(ctx, vm) {
+		return false
+	}
+	group := vm.GetGroup(ids.KindVM)
+	// Any agent may have a tombstone of the group.
+	r.Groups.AddHints(group, slices.Concat(r.Groups.GetHints(group), []ids.HostID{r.Transport.GetHost()}, membership.ListAgents(r.Placer.Members)))
+	if _, err := r.Groups.GetGroupInfo(ctx, group); !errors.Is(err, multiraft.ErrGroupUnknown) {
+		return errors.Is(err, multiraft.ErrGroupNotFound)
+	}
+	// Every voter of the local groups has answered that it never had the VM group. They are the voters that the
+	// creation chose, because only the leader of the VM group changes them.
+	disk, _, hasDiskGroup := diskrecord.Type.GetLocal(r.Groups, vm)
+	_, hasAddressGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindAddress))
+	return (hasDiskGroup || hasAddressGroup) && disk.Epoch == 0
 }

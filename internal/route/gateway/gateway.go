@@ -152,6 +152,10 @@ func Run(ctx context.Context, config Config) error {
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return versions.FollowVersion(workerCtx) })
 	workers.Go(func() error {
+		membership.RelayCatalogGeneration(workerCtx, members, host)
+		return nil
+	})
+	workers.Go(func() error {
 		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
 	})
 	for _, shard := range f.shards {
