@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/control/provision"
 	"evac/internal/operator/apiserver"
 )
 
@@ -56,6 +59,8 @@ func (h *Host) changeVM(operation, name string, outcome expectation, call func()
 	switch previous := cmp.Or(c.expectations[name], expectAbsent); {
 	case errors.Is(err, errAlreadyCreated):
 		outcome, err = cmp.Or(previous&^expectAbsent, expectRunning), nil
+	case errors.Is(err, provision.ErrExists):
+		outcome = previous
 	case err != nil:
 		outcome |= previous
 	}
@@ -72,12 +77,36 @@ func (h *Host) CreateVM(spec *evacv1.VMSpec) error {
 		if err == nil && !response.Created {
 			return errAlreadyCreated
 		}
+		h.cluster.oracle.recordCreation(response.GetVm())
 		return err
 	})
 }
 
+// ReplaceVM deletes a VM and creates another under its name, through the host.
+func (h *Host) ReplaceVM(vm *evacv1.VM) error {
+	h.cluster.AllowDeletion(vm.Spec.Name)
+	return h.changeVM("replace", vm.Spec.Name, expectAbsent|expectRunning, func() error {
+		response, err := CallAPI(h, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: vm.Spec, VmId: vm.Id, Revision: vm.Revision})
+		h.cluster.oracle.recordCreation(response.GetVm()) // This excludes expectAbsent after a success.
+		return err
+	})
+}
+
+// IncrementLabel adds 1 to the label updateCountLabel of vm, through the host, unless vm has changed.
+func (h *Host) IncrementLabel(vm *evacv1.VM) error {
+	spec := proto.CloneOf(vm.Spec)
+	spec.Labels = map[string]string{updateCountLabel: strconv.Itoa(getUpdateCount(spec.Labels) + 1)}
+	_, err := CallAPI(h, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: spec, VmId: vm.Id, Revision: vm.Revision})
+	h.cluster.Logf("update %s of revision %d to %v through %s returned %v", spec.Name, vm.Revision, spec.Labels, h.Name, err)
+	if err == nil {
+		h.cluster.oracle.recordUpdate(vm)
+	}
+	return err
+}
+
 // DeleteVM deletes a VM through the host.
 func (h *Host) DeleteVM(name string) error {
+	h.cluster.AllowDeletion(name)
 	return h.changeVM("delete", name, expectAbsent, func() error {
 		_, err := CallAPI(h, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: name})
 		return err

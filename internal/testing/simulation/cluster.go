@@ -10,6 +10,8 @@
 //   - A block never returns a value older than one that was acknowledged or read.
 //   - No packet or disk request of an epoch succeeds after one of a higher epoch has.
 //   - A VM restarts only if a fault affected a host that had one of its guests.
+//   - Two VMs never run under one name or address, except for the fenced guest of a deleted one.
+//   - No removal takes an acknowledged write or a group of a VM that was not deleted; see stored_data.go.
 //   - No host holds more memory or disk than its capacity.
 //
 // Cluster.WaitUntilConverged checks the rest: see convergence.go.
@@ -99,9 +101,13 @@ type Cluster struct {
 	stepCount      atomic.Int64
 	groupSize      atomic.Int32
 	trigger        atomic.Pointer[Trigger]
+	// interceptViolation, if set, takes the violations that a test has planted.
+	interceptViolation atomic.Pointer[func(message string)]
 
 	mu    sync.Mutex
 	hosts []*Host
+	// addedHostCount includes the terminated hosts.
+	addedHostCount int
 	// blocked and isolated mirror the state of network, for the simulated packet path.
 	blocked  map[[2]ids.HostID]bool
 	isolated map[ids.HostID]bool
@@ -144,6 +150,7 @@ func (c *Cluster) closeCluster() {
 		host.Crash()
 	}
 	for _, g := range c.gateways {
+		g.stopRelay()
 		g.client.Close()
 	}
 	c.tasks.Wait()
@@ -186,7 +193,9 @@ func (c *Cluster) Logf(format string, arguments ...any) {
 
 func (c *Cluster) reportViolation(format string, arguments ...any) {
 	c.Logf("VIOLATION "+format, arguments...)
-	if c.violationCount.Add(1) <= maxViolationCount {
+	if intercept := c.interceptViolation.Load(); intercept != nil {
+		(*intercept)(fmt.Sprintf(format, arguments...))
+	} else if c.violationCount.Add(1) <= maxViolationCount {
 		c.t.Errorf("seed %d at %s: %s", c.options.Seed, formatTime(time.Now()), fmt.Sprintf(format, arguments...))
 	}
 }

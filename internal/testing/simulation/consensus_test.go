@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -132,15 +131,7 @@ func TestRandomPowerLossWithOneLostDirectory(t *testing.T) {
 						host.Crash()
 					}
 				})
-				var running sync.WaitGroup
-				for _, action := range e.actions {
-					delay := e.drawDuration(100 * time.Millisecond)
-					running.Go(func() {
-						time.Sleep(delay)
-						action()
-					})
-				}
-				running.Wait()
+				e.runActions(100 * time.Millisecond)
 				restoreCluster(c)
 			})
 		})

@@ -30,6 +30,7 @@ var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
 // WaitUntilConverged fails the test fatally unless, within ConvergenceTimeout:
 //   - Every VM is in a state that the results of the API calls allow, in GetVM and in ListVMs.
+//   - Every acknowledged VM has its ID and its acknowledged updates, and a name and an address of its own.
 //   - A running VM has exactly one guest, whose packets pass and whose disk requests complete.
 //   - Every VM that should run does, or, with Options.AllowWaitingVMs, says why not and fits nowhere.
 //   - Every boot of a VM has an event.
@@ -54,7 +55,7 @@ func (c *Cluster) WaitUntilConverged() {
 		g.verifyMemory()
 		c.RequireNoError(g.verifyDisk())
 	}
-	c.oracle.recordConvergence()
+	c.oracle.recordConvergence(snapshot.records)
 	c.Logf("converged")
 	if c.violationCount.Load() > 0 {
 		c.t.FailNow()
@@ -72,6 +73,7 @@ type clusterSnapshot struct {
 	replicas  map[ids.GroupID]map[ids.HostID]multiraft.GroupInfo
 
 	// The checks of the VMs fill in what the hosts are expected to hold.
+	records      []vmrecord.Record
 	guests       []*guest
 	diskReplicas map[ids.HostID][]ids.VMID
 }
@@ -128,7 +130,6 @@ func (s *clusterSnapshot) findDrift() error {
 			return err
 		}
 	}
-	var records []vmrecord.Record
 	for group := range s.replicas {
 		if group.Kind == ids.KindCatalog {
 			continue
@@ -141,13 +142,13 @@ func (s *clusterSnapshot) findDrift() error {
 			if names[record.Spec.Name], err = s.checkVM(record); err != nil {
 				return fmt.Errorf("VM %s (%s): %w", record.Spec.Name, record.ID, err)
 			}
-			records = append(records, record)
+			s.records = append(s.records, record)
 		}
 	}
-	if err := errors.Join(s.checkHosts(), s.checkExpectations(names)); err != nil {
+	if err := errors.Join(s.checkHosts(), s.checkExpectations(names), s.oracle.checkRecords(s.records)); err != nil {
 		return err
 	}
-	return s.checkCatalog(records)
+	return s.checkCatalog(s.records)
 }
 
 // checkPlacement requires hosts to be the given number of staying hosts, in as many zones as possible.
@@ -353,7 +354,7 @@ func (s *clusterSnapshot) checkCatalog(records []vmrecord.Record) error {
 			return fmt.Errorf("the catalog lists VM %s of epoch %d as %v", record.Spec.Name, record.Epoch, vm)
 		}
 		for _, boot := range cmp.Or(s.oracle.vms[record.ID], &vmModel{}).boots {
-			if !reportedBoots[boot.id.String()] {
+			if !reportedBoots[boot.id.String()] && !boot.mayLackEvent {
 				return fmt.Errorf("boot %s of VM %s has no event", boot.id, record.Spec.Name)
 			}
 		}

@@ -34,6 +34,12 @@ func (v blockValue) encodeBlock(block int) []byte {
 	return bytes.Repeat(unit, driver.BlockSize/len(unit))
 }
 
+// decodeBlock returns the value in data, and whether data is exactly the encoding of that value for block.
+func decodeBlock(data []byte, block int) (blockValue, bool) {
+	value := blockValue{epoch: ids.Epoch(binary.BigEndian.Uint64(data)), sequence: binary.BigEndian.Uint64(data[8:])}
+	return value, bytes.Equal(data, value.encodeBlock(block))
+}
+
 type blockModel struct {
 	// current is the highest value that has been acknowledged or read.
 	current blockValue
@@ -42,19 +48,58 @@ type blockModel struct {
 	epoch ids.Epoch
 }
 
+// allowsValue reports whether value is current, or a later write that may still take effect.
+func (m blockModel) allowsValue(value blockValue) bool {
+	return value == m.current || m.current.isBefore(value) && value.epoch >= m.epoch
+}
+
+// diskChange is a write of one block, or a discard of the blocks from first up to end.
+type diskChange struct {
+	value      blockValue
+	first, end int
+}
+
 type diskModel struct {
 	blocks []blockModel
 	// epoch is the highest epoch that has completed a request.
 	epoch ids.Epoch
+	// discards holds those that have been sent, acknowledged or not. It only grows.
+	discards []diskChange
 }
 
+// resolveValue returns the change that has left the decoded value in a block. For zeros that is the first
+// discard that model allows, if there is one.
+func (d *diskModel) resolveValue(block int, decoded blockValue, model blockModel) (resolved blockValue) {
+	if decoded != (blockValue{}) || decoded == model.current {
+		return decoded
+	}
+	for _, discard := range d.discards {
+		if discard.first <= block && block < discard.end && model.allowsValue(discard.value) && (resolved == blockValue{} || discard.value.isBefore(resolved)) {
+			resolved = discard.value
+		}
+	}
+	return resolved
+}
+
+// runDiskWorkload ignores errors. They mean that the instance has lost the disk, and a stale one keeps trying.
 func (g *guest) runDiskWorkload() {
-	random := g.oracle.cluster.NewRandom(uint64(g.config.Epoch))
+	random, blockCount := g.oracle.cluster.NewRandom(uint64(g.config.Epoch)), len(g.vm.disk.blocks)
+	if !g.config.IsMigrationTarget {
+		_ = g.verifyDisk() // A write would hide the loss of its block.
+	}
 	for {
 		workload, isRunning := g.getWorkload()
-		if isRunning {
-			// An error means that the instance has lost the disk. A stale one keeps trying.
-			_ = g.accessBlock(random.IntN(len(g.vm.disk.blocks)), random.IntN(3) > 0)
+		// The last blocks are seldom written, so their values have to outlast several faults.
+		switch block, kind := random.IntN(1+random.IntN(blockCount)), random.IntN(300); {
+		case !isRunning:
+		case kind == 0:
+			g.changeBlocks(0, blockCount, true)
+		case kind < 20:
+			g.changeBlocks(block, min(block+1+random.IntN(3), blockCount), true)
+		case kind < 200:
+			g.changeBlocks(block, block+1, false)
+		default:
+			_ = g.readBlock(block)
 		}
 		if workqueue.Sleep(g.ctx, addJitter(workload.Interval, random)) != nil {
 			return
@@ -62,55 +107,86 @@ func (g *guest) runDiskWorkload() {
 	}
 }
 
-// accessBlock writes or reads block, and checks the outcome against the model.
-func (g *guest) accessBlock(block int, isWrite bool) (err error) {
-	o, disk, epoch := g.oracle, &g.vm.disk, g.config.Epoch
+// changeBlocks sends a diskChange, and checks the outcome against the model.
+func (g *guest) changeBlocks(first, end int, isDiscard bool) {
+	o, disk := g.oracle, &g.vm.disk
 	o.mu.Lock()
-	before, epochBefore := disk.blocks[block], disk.epoch
 	g.writeCount++
-	value := blockValue{epoch: epoch, sequence: g.writeCount}
+	change, epochBefore := diskChange{blockValue{epoch: g.config.Epoch, sequence: g.writeCount}, first, end}, disk.epoch
+	if isDiscard {
+		disk.discards = append(disk.discards, change)
+	}
 	o.mu.Unlock()
 
-	data, offset := value.encodeBlock(block), int64(block)*driver.BlockSize
-	if isWrite {
-		err = g.config.Disk.WriteAt(g.ctx, data, offset)
-	} else if err = g.config.Disk.ReadAt(g.ctx, data, offset); err == nil {
-		value = blockValue{epoch: ids.Epoch(binary.BigEndian.Uint64(data)), sequence: binary.BigEndian.Uint64(data[8:])}
+	var err error
+	if offset := int64(first) * driver.BlockSize; isDiscard {
+		err = g.config.Disk.DiscardRange(g.ctx, offset, int64(end-first)*driver.BlockSize)
+	} else {
+		err = g.config.Disk.WriteAt(g.ctx, change.value.encodeBlock(first), offset)
 	}
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	model := &disk.blocks[block]
 	switch {
 	case g.ctx.Err() != nil:
-		return errGuestEnded
 	case err != nil:
-		if isWrite {
-			g.vm.stats.FailedWriteCount++
+		g.vm.stats.FailedWriteCount++
+	default:
+		g.vm.stats.AcknowledgedWriteCount++
+		for block := first; block < end; block++ {
+			g.recordValueLocked(block, change.value, epochBefore)
 		}
+	}
+}
+
+// readBlock reads block, and checks the outcome against the model.
+func (g *guest) readBlock(block int) error {
+	o, disk := g.oracle, &g.vm.disk
+	o.mu.Lock()
+	before, epochBefore := disk.blocks[block], disk.epoch
+	o.mu.Unlock()
+
+	data := blockValue{sequence: 1}.encodeBlock(-1) // A read that leaves it unchanged is not valid.
+	err := g.config.Disk.ReadAt(g.ctx, data, int64(block)*driver.BlockSize)
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if g.ctx.Err() != nil {
+		return errGuestEnded
+	} else if err != nil {
 		return err
-	case epoch < epochBefore:
-		g.reportViolation("a disk request succeeded that began after one of epoch %d had completed", epochBefore)
-	case !bytes.Equal(data, value.encodeBlock(block)):
+	}
+	value, isValid := decodeBlock(data, block)
+	switch value = disk.resolveValue(block, value, before); {
+	case !isValid:
 		g.reportViolation("block %d is torn or misplaced: it starts with %x", block, data[:24])
-	case !isWrite && value.isBefore(before.current):
+	case value.isBefore(before.current):
 		g.reportViolation("block %d holds %v, expected at least the acknowledged or read value %v", block, value, before.current)
-	case model.current.isBefore(value) && value.epoch < model.epoch:
-		g.reportViolation("value %v of block %d took effect after epoch %d saw %v", value, block, model.epoch, model.current)
+	default:
+		g.recordValueLocked(block, value, epochBefore)
+	}
+	return nil
+}
+
+// recordValueLocked completes a request that began while epochBefore was the epoch of the disk.
+func (g *guest) recordValueLocked(block int, value blockValue, epochBefore ids.Epoch) {
+	disk, epoch := &g.vm.disk, g.config.Epoch
+	model := &disk.blocks[block]
+	if epoch < epochBefore {
+		g.reportViolation("a disk request succeeded that began after one of epoch %d had completed", epochBefore)
 	}
 	if model.current.isBefore(value) {
+		if !model.allowsValue(value) {
+			g.reportViolation("value %v of block %d took effect after epoch %d saw %v", value, block, model.epoch, model.current)
+		}
 		model.current = value
 	}
-	if isWrite {
-		g.vm.stats.AcknowledgedWriteCount++
-	}
 	model.epoch, disk.epoch, g.lastDiskTime = max(model.epoch, epoch), max(disk.epoch, epoch), time.Now()
-	return nil
 }
 
 func (g *guest) verifyDisk() error {
 	for block := range len(g.vm.disk.blocks) {
-		if err := g.accessBlock(block, false); err != nil {
+		if err := g.readBlock(block); err != nil {
 			return err
 		}
 	}

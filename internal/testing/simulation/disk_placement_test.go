@@ -176,3 +176,15 @@ func TestCordonedHostTakesLastCopy(t *testing.T) {
 		})
 	})
 }
+
+func TestDiskCreatedBesideCordonsSurvivesLossOfOnlyOpenHost(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 3}, func(_ *testing.T, c *Cluster) {
+		hosts := c.ListHosts()
+		setCordoned(c, true, hosts[1:]...)
+		c.RequireNoError(hosts[0].CreateVM(newSubjectSpec()))
+		time.Sleep(2 * time.Second)
+		hosts[0].EraseData()
+		setCordoned(c, false, hosts[1:]...)
+		restoreCluster(c)
+	})
+}

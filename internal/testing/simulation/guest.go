@@ -129,6 +129,7 @@ func (g *guest) runLocked(boot *bootModel) {
 		g.oracle.cluster.tasks.Go(g.runDiskWorkload)
 	}
 	g.boot, boot.running = boot, g
+	g.checkIdentityLocked()
 }
 
 func (g *guest) Pause(ctx context.Context) ([]byte, error) {

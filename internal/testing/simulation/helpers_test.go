@@ -134,7 +134,7 @@ func setCordoned(c *Cluster, isCordoned bool, hosts ...*Host) {
 	for _, host := range hosts {
 		if p := host.process.Load(); p != nil {
 			p.node.Controller.ApplyChange(hostcontrol.Change{Cordon: isCordoned, Uncordon: !isCordoned})
+			c.Logf("%s is cordoned: %t", host.Name, isCordoned)
 		}
 	}
-	c.Logf("%d hosts cordoned: %t", len(hosts), isCordoned)
 }

@@ -1,12 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +16,7 @@ import (
 	"evac/internal/agent/datadir"
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/placement"
@@ -27,10 +28,13 @@ import (
 )
 
 const (
-	dataDirectory = "/data"
-	driverName    = "simulated"
+	dataDirectory       = "/data"
+	driverName          = "simulated"
+	journalSegmentBytes = 128 << 10
 	// gossipTimeout is how long membership shows a crashed host as alive.
 	gossipTimeout = 14 * time.Second
+	// scrubInterval lets the scrub find damage within ConvergenceTimeout.
+	scrubInterval = 20 * time.Second
 )
 
 // Host is one machine. Its name and zone outlast restarts; its ID follows its data directory.
@@ -39,10 +43,11 @@ type Host struct {
 	cluster    *Cluster
 	// process is nil while the host is down.
 	process atomic.Pointer[process]
+	// files is replaced under mu, at each crash.
+	files atomic.Pointer[vfs.MemFS]
 
 	// mu serializes starts and crashes, neither of which waits for the clock.
 	mu sync.Mutex
-	fs *vfs.MemFS
 	id ids.HostID
 }
 
@@ -54,9 +59,9 @@ type process struct {
 	node       *agent.Node
 	failpoints failpoint.Set
 	// ctx ends at the crash. The node then shuts down without any effect on the cluster.
-	ctx                                               context.Context
-	crash                                             context.CancelFunc
-	isLogStalled, areReplicasStalled, areReplicasFull atomic.Bool
+	ctx          context.Context
+	crash        context.CancelFunc
+	storageFault atomic.Pointer[StorageFault]
 	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
 	lastStepTime, simultaneousStepCount atomic.Int64
 	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
@@ -66,21 +71,37 @@ type process struct {
 	mu      sync.Mutex
 	regions []*memory.Region
 	ports   map[*port]struct{}
+	// removedIndexes names the index files of the disk replicas whose removal has been authorized.
+	removedIndexes []string
 }
 
 // AddHost starts a new host in the next zone.
-func (c *Cluster) AddHost() *Host {
+func (c *Cluster) AddHost() *Host { return c.AddHostInZone("") }
+
+// AddHostInZone starts a new host in zone, or in the next one if zone is empty.
+func (c *Cluster) AddHostInZone(zone string) *Host {
 	c.mu.Lock()
-	index := len(c.hosts)
-	h := &Host{Name: fmt.Sprintf("host-%d", index), Zone: fmt.Sprintf("zone-%d", index%c.options.ZoneCount), cluster: c, fs: vfs.NewCrashableMem()}
+	index := c.addedHostCount
+	c.addedHostCount++
+	h := &Host{Name: fmt.Sprintf("host-%d", index), Zone: cmp.Or(zone, fmt.Sprintf("zone-%d", index%c.options.ZoneCount)), cluster: c}
+	h.files.Store(vfs.NewCrashableMem())
 	c.hosts = append(c.hosts, h)
 	c.mu.Unlock()
 	if index == 0 {
-		_, err := datadir.CreateCluster(h.fs, dataDirectory, c.network.GetAuthority())
+		_, err := datadir.CreateCluster(h.files.Load(), dataDirectory, c.network.GetAuthority())
 		c.RequireNoError(err)
 	}
 	h.Start()
 	return h
+}
+
+// Terminate crashes the host, destroys its data and takes it out of ListHosts.
+func (h *Host) Terminate() {
+	h.EraseData()
+	c := h.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hosts = slices.DeleteFunc(c.hosts, func(other *Host) bool { return other == h })
 }
 
 // IsRunning reports whether the host is up.
@@ -127,7 +148,7 @@ func (h *Host) Crash() {
 func (h *Host) CopyData() *vfs.MemFS {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.fs.CrashClone(vfs.CrashCloneCfg{})
+	return h.files.Load().CrashClone(vfs.CrashCloneCfg{})
 }
 
 // ReplaceData crashes the host and replaces its data directory by a copy of data.
@@ -136,26 +157,12 @@ func (h *Host) ReplaceData(data *vfs.MemFS) {
 	defer h.mu.Unlock()
 	h.crashLocked()
 	h.cluster.Logf("replace the data of %s", h.Name)
-	h.fs = data.CrashClone(vfs.CrashCloneCfg{})
+	h.cluster.oracle.recordDataFault(h)
+	h.files.Store(data.CrashClone(vfs.CrashCloneCfg{}))
 }
 
 // EraseData crashes the host and empties its data directory.
 func (h *Host) EraseData() { h.ReplaceData(vfs.NewCrashableMem()) }
-
-// SetDiskStalled blocks or unblocks the syncs of a running host's Raft log and disk replicas.
-func (h *Host) SetDiskStalled(isStalled bool) {
-	h.cluster.Logf("Raft log of %s stalled: %t", h.Name, isStalled)
-	h.process.Load().isLogStalled.Store(isStalled)
-	h.SetReplicasStalled(isStalled)
-}
-
-// SetReplicasStalled is SetDiskStalled for the disk replicas alone.
-func (h *Host) SetReplicasStalled(isStalled bool) {
-	h.cluster.Logf("disk replicas of %s stalled: %t", h.Name, isStalled)
-	if p := h.process.Load(); p != nil {
-		p.areReplicasStalled.Store(isStalled)
-	}
-}
 
 func (h *Host) crashLocked() {
 	p, c := h.process.Swap(nil), h.cluster
@@ -165,10 +172,10 @@ func (h *Host) crashLocked() {
 	c.Logf("crash %s", h.Name)
 	c.network.Crash(p.id)
 	c.oracle.recordCrash(p)
-	h.fs = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * int(c.options.Seed%3), RNG: c.NewRandom(uint64(time.Now().UnixNano()))})
-	startCount := c.oracle.getStartCount(h)
+	h.files.Store(h.files.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * int(c.options.Seed%3), RNG: c.NewRandom(uint64(time.Now().UnixNano()))}))
+	startCount := c.oracle.getStartCount(p.id)
 	c.tasks.Go(func() {
-		if c.sleepUnlessClosed(gossipTimeout) && c.oracle.getStartCount(h) == startCount {
+		if c.sleepUnlessClosed(gossipTimeout) && c.oracle.getStartCount(p.id) == startCount {
 			c.members.SetAlive(p.id, false)
 			c.notifyFleetChange()
 		}
@@ -195,14 +202,16 @@ func (h *Host) tryStartLocked() error {
 
 func (h *Host) startProcessLocked() error {
 	c := h.cluster
-	opened, err := datadir.Open(h.fs, dataDirectory, c.network.GetAuthority())
+	opened, err := datadir.Open(h.files.Load(), dataDirectory, c.network.GetAuthority())
 	if err != nil {
 		return err
 	}
 	defer opened.Close() // A simulated file system has no mounts and no other processes.
 	id := opened.Host
 	c.Logf("start %s with ID %s", h.Name, id)
-	c.members.SetAlive(h.id, false)
+	if c.findProcess(h.id) == nil { // Another host may have been started on the former directory.
+		c.members.SetAlive(h.id, false)
+	}
 	h.id = id
 	member := membership.Member{
 		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported,
@@ -217,16 +226,17 @@ func (h *Host) startProcessLocked() error {
 		return err
 	}
 	p := &process{host: h, cluster: c, id: id, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
+	p.storageFault.Store(&StorageFault{})
 	p.ctx, p.crash = context.WithCancel(context.Background())
-	c.oracle.recordStart(h)
+	c.oracle.recordStart(id)
 	directory := c.members.Join(member)
 	config := agent.NodeConfig{
-		FS: errorfs.Wrap(h.fs, errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
+		FS: errorfs.Wrap(h.files.Load(), errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
 		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion,
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
-		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: 128 << 10,
-		Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
+		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: journalSegmentBytes,
+		ScrubInterval: scrubInterval, Removals: removal.Gate{Observer: p.checkRemoval}, Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
 	}
 	if c.options.ConfigureNode != nil {
 		c.options.ConfigureNode(h, &config)
@@ -255,6 +265,16 @@ func (h *Host) startProcessLocked() error {
 	return nil
 }
 
+// findProcess returns the running agent with id, or nil.
+func (c *Cluster) findProcess(id ids.HostID) *process {
+	for _, host := range c.ListHosts() {
+		if p := host.process.Load(); p != nil && p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
 // waitUntilStopped crashes a host whose consensus node fails, as agent.Run would exit.
 func (p *process) waitUntilStopped() {
 	select {
@@ -270,28 +290,6 @@ func (p *process) waitUntilStopped() {
 	}
 	p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, p.node.Groups.Err())
 	h.crashLocked()
-}
-
-// observeFileOperation reports the steps of a host's storage and injects its faults.
-func (p *process) observeFileOperation(operation errorfs.Op) error {
-	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
-	isRaft := strings.HasPrefix(operation.Path, dataDirectory+"/raft/")
-	isRaftLog := isRaft && strings.HasSuffix(operation.Path, ".log")
-	switch {
-	case isSync && isRaftLog:
-		p.recordStep("Raft sync")
-	case !isRaft && (operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpRemoveAll):
-		p.recordStep("replica file change")
-	}
-	// Pebble holds a mutex during its other syncs, so a delay there would stop the clock.
-	isReplicaSync := !isRaft && operation.Kind == errorfs.OpFileSyncData
-	for p.ctx.Err() == nil && (isSync && isRaftLog && p.isLogStalled.Load() || isReplicaSync && p.areReplicasStalled.Load()) {
-		time.Sleep(50 * time.Millisecond)
-	}
-	if operation.Kind == errorfs.OpFileWriteAt && p.areReplicasFull.Load() && strings.HasPrefix(operation.Path, dataDirectory+"/disks/") {
-		return syscall.ENOSPC
-	}
-	return nil
 }
 
 // createRegion checks the host's memory independently of its ledger.

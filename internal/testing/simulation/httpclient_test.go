@@ -59,7 +59,13 @@ func startAPINetwork(c *Cluster) *apiNetwork {
 	for _, host := range c.ListHosts() {
 		listener := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 		n.listeners[host.Name] = listener
-		_, handler := host.GetNode().API.NewHandler()
+		_, apiHandler := host.GetNode().API.NewHandler()
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if path := request.URL.Path; path == evacv1connect.EvacServiceDeleteVMProcedure || path == evacv1connect.EvacServiceReplaceVMProcedure {
+				c.AllowDeletion(subjectVM)
+			}
+			apiHandler.ServeHTTP(writer, request)
+		})
 		server := &http.Server{Handler: handler, TLSConfig: authority.GetAPIServerTLSConfig(), ErrorLog: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug)}
 		stopTracking := apiserver.TrackConnections(server)
 		c.tasks.Go(func() { _ = server.ServeTLS(listener, "", "") })

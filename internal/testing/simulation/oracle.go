@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory"
 	"evac/internal/route/routelease"
 	"evac/internal/vm/driver"
@@ -26,9 +27,15 @@ type oracle struct {
 	mu          sync.Mutex
 	vms         map[ids.VMID]*vmModel
 	workloads   map[string]Workload
-	startCounts map[*Host]int
+	startCounts map[ids.HostID]int
 	// faulty holds the processes that a fault has affected since the last convergence.
 	faulty map[*process]bool
+	// dataFaults holds the hosts whose files a fault has changed since the last convergence.
+	dataFaults map[*Host]bool
+	// retained holds the names of the acknowledged VMs whose deletion has not been requested.
+	retained map[ids.VMID]string
+	// updateCounts counts the acknowledged calls of Host.IncrementLabel.
+	updateCounts map[ids.VMID]int
 }
 
 // vmModel is the expected state of one VM. It exists from the start of the VM's first guest.
@@ -39,6 +46,8 @@ type vmModel struct {
 	disk   diskModel
 	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
 	mayRestart bool
+	// successors have run under the name or the address of this VM after its deletion.
+	successors []*vmModel
 	// ignoresPause makes Pause wait until its context ends.
 	ignoresPause atomic.Bool
 
@@ -55,6 +64,8 @@ type bootModel struct {
 	running      *guest
 	// pauseCount identifies the only device state from which the boot may continue.
 	pauseCount uint64
+	// mayLackEvent is set by AllowLostChanges.
+	mayLackEvent bool
 }
 
 // VMStats describes a VM as its guests and the gateways saw it.
@@ -70,7 +81,8 @@ type VMStats struct {
 func newOracle(c *Cluster) *oracle {
 	o := &oracle{
 		cluster: c, noise: make([]byte, 256*memory.PageSize), vms: map[ids.VMID]*vmModel{},
-		workloads: map[string]Workload{}, startCounts: map[*Host]int{}, faulty: map[*process]bool{},
+		workloads: map[string]Workload{}, startCounts: map[ids.HostID]int{}, faulty: map[*process]bool{},
+		dataFaults: map[*Host]bool{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID]int{},
 	}
 	random := c.NewRandom(0)
 	for index := range o.noise {
@@ -79,13 +91,13 @@ func newOracle(c *Cluster) *oracle {
 	return o
 }
 
-func (o *oracle) recordStart(host *Host) {
+func (o *oracle) recordStart(host ids.HostID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.startCounts[host]++
 }
 
-func (o *oracle) getStartCount(host *Host) int {
+func (o *oracle) getStartCount(host ids.HostID) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.startCounts[host]
@@ -111,6 +123,12 @@ func (o *oracle) recordFault(p *process) {
 	}
 }
 
+func (o *oracle) recordDataFault(host *Host) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.dataFaults[host] = true
+}
+
 // recordCrash ends p and its guests in one step.
 func (o *oracle) recordCrash(p *process) {
 	o.mu.Lock()
@@ -122,10 +140,17 @@ func (o *oracle) recordCrash(p *process) {
 	}
 }
 
-func (o *oracle) recordConvergence() {
+func (o *oracle) recordConvergence(records []vmrecord.Record) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	clear(o.faulty)
+	clear(o.dataFaults)
+	for _, record := range records {
+		o.retained[record.ID] = record.Spec.Name
+		if vm := o.vms[record.ID]; vm != nil {
+			vm.name = record.Spec.Name // A conflict after a recovery renames a VM.
+		}
+	}
 	for _, vm := range o.vms {
 		vm.mayRestart = len(vm.guests) == 0
 	}
@@ -145,6 +170,7 @@ func (o *oracle) recordPacket(id ids.VMID, epoch ids.Epoch, verdict routelease.V
 			vm.stats.MaxPacketGap = max(vm.stats.MaxPacketGap, time.Since(vm.lastPacketTime))
 		}
 		vm.packetEpoch, vm.lastPacketTime = epoch, time.Now()
+		o.checkSenderLocked(vm)
 	}
 }
 

@@ -22,8 +22,9 @@ import (
 // gateway has the real route leases, over the simulated network. Packets reach its table by a
 // function call, without latency. Only guest output is simulated, since only that is fenced.
 type gateway struct {
-	id     ids.HostID
-	client *routelease.Client
+	id        ids.HostID
+	client    *routelease.Client
+	stopRelay context.CancelFunc
 }
 
 func (c *Cluster) startGateway() *gateway {
@@ -31,7 +32,9 @@ func (c *Cluster) startGateway() *gateway {
 	peers, err := c.network.NewTransport(id)
 	c.RequireNoError(err)
 	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
-	return &gateway{id: id, client: routelease.StartClient(peers, directory)}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.tasks.Go(func() { membership.RelayCatalogGeneration(ctx, directory, id) })
+	return &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory)}
 }
 
 // endpoint implements agent.Network.

@@ -2,10 +2,13 @@ package simulation
 
 import "time"
 
-// planSilentDamage always picks the same host of a cluster, because damage that nobody reads outlasts
-// the episode. A later episode may take the data of a second host.
+// planSilentDamage damages the replicas of one host, while it runs or while it is down.
 func (e *episode) planSilentDamage() {
-	host, outage, random := e.ListHosts()[e.options.Seed%uint64(e.options.HostCount)], e.drawOutage(), e.NewRandom(e.random.Uint64())
+	if e.drawOneIn(2) {
+		e.planDamageOfRunningHost()
+		return
+	}
+	host, outage, random := e.drawHost(), e.drawOutage(), e.NewRandom(e.random.Uint64())
 	e.addAction(func() {
 		host.Crash()
 		host.DamageReplicas(random, e.backups[host])
@@ -14,28 +17,41 @@ func (e *episode) planSilentDamage() {
 	})
 }
 
-// planStorageFaults makes the replica storage of many hosts full or stalled, on and off.
+func (e *episode) planDamageOfRunningHost() {
+	host, random := e.drawHost(), e.NewRandom(e.random.Uint64())
+	e.addAction(func() { host.DamageReplicas(random, e.backups[host]) })
+}
+
+func (e *episode) planDamageAndCrashes() {
+	e.planSilentDamage()
+	e.planCrashes()
+}
+
+// planDamageAndDataLoss leaves some disks with one intact copy, so no third fault may make that one stale.
+func (e *episode) planDamageAndDataLoss() {
+	e.isBudgetExhausted = true
+	e.planDamageOfRunningHost()
+	e.planDataLoss()
+}
+
+// planStorageFaults makes the storage of many hosts full, stalled or slow, on and off.
 func (e *episode) planStorageFaults() {
-	setFault := []func(*Host, bool){(*Host).SetReplicasFull, (*Host).SetReplicasStalled}[e.random.IntN(2)]
+	fault := drawElement(e, []StorageFault{
+		{IsFullAtWrite: true}, {IsFullAtWrite: true}, {IsFullAtSync: true}, {AreReplicasStalled: true},
+		{AreReplicasStalled: true, IsLogStalled: true}, {SyncDelay: e.drawDuration(100 * time.Millisecond)}, {SyncDelay: e.drawDuration(3 * time.Second)},
+	})
 	for _, host := range e.ListHosts() {
 		periods := make([]time.Duration, 2*e.random.IntN(3))
 		for index := range periods {
-			periods[index] = e.drawDuration(6 * time.Second)
+			periods[index] = e.drawDuration(maxOutage / time.Duration(len(periods)-1))
 		}
 		e.addAction(func() {
-			for index, period := range periods {
-				setFault(host, index%2 == 0)
-				time.Sleep(period)
+			for index := 0; index < len(periods); index += 2 {
+				time.Sleep(periods[index] * time.Duration(index/2))
+				host.SetStorageFault(fault)
+				time.Sleep(periods[index+1])
+				host.SetStorageFault(StorageFault{})
 			}
 		})
 	}
-}
-
-func (e *episode) planCordons() {
-	hosts, duration := append(e.listZoneHosts(e.drawHost().Zone), e.drawHost(), e.drawHost()), e.drawOutage()
-	e.addAction(func() {
-		setCordoned(e.Cluster, true, hosts...)
-		time.Sleep(duration)
-		setCordoned(e.Cluster, false, hosts...)
-	})
 }

@@ -3,79 +3,138 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path"
+	"reflect"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/failpoint"
+	"evac/internal/base/ids"
 )
 
 const (
-	episodeCount = 4
+	episodeCount   = 4
+	initialVMCount = 4
 	// nameCount VMs would need more memory than the hosts offer to new VMs.
 	nameCount = 14
+	// The actions of an episode start within maxWindow. A fault that ends by itself lasts at most maxOutage.
+	maxWindow = 8 * time.Second
+	maxOutage = 20 * time.Second
 )
 
 // TestRandomFaultsKeepInvariants runs EVAC_SIMULATION_SEED_COUNT seeds from EVAC_SIMULATION_SEED.
+// EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of each seed, to repeat a failure sooner.
 // Membership changes, partitions and pauses together gave split brain and stale reads in
 // https://jepsen.io/analyses/redis-raft-1b3fbf6.
 func TestRandomFaultsKeepInvariants(t *testing.T) {
 	t.Parallel()
+	selection := os.Getenv("EVAC_SIMULATION_EPISODES")
 	for offset := range getSetting(t, "EVAC_SIMULATION_SEED_COUNT", 2) {
 		seed := getFirstSeed(t) + uint64(offset)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			// A host admits two new VMs and a third displaced one, and a zone has room for every disk.
-			options := Options{Seed: seed, AllowWaitingVMs: true, HostCount: 6, MemoryBytes: 3 * DefaultMemoryBytes, DiskBytes: (nameCount/2 + 1) * DefaultDiskBytes}
-			options.GroupSize = chooseGroupSize(t, seed)
-			RunCluster(t, options, func(_ *testing.T, c *Cluster) {
-				createVMs(c, 4)
+			options := drawOptions(seed, chooseGroupSize(t, seed))
+			RunCluster(t, options, func(t *testing.T, c *Cluster) {
+				t.Logf("%d hosts with room for %d disks, groups of %d", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize)
+				createVMs(c, initialVMCount)
 				backups := map[*Host]*vfs.MemFS{}
-				for index := range uint64(episodeCount) {
-					e := &episode{Cluster: c, random: c.NewRandom(1<<32 + index), backups: backups, busyNames: map[string]bool{}}
-					e.runEpisode()
+				for index := range episodeCount {
+					if selection == "" || slices.Contains(strings.Split(selection, ","), strconv.Itoa(index)) {
+						e := &episode{Cluster: c, random: c.NewRandom(1<<32 + uint64(index)), backups: backups, busyNames: map[string]bool{}}
+						e.runEpisode(index)
+					}
 				}
 			})
 		})
 	}
 }
 
-// episode is a set of overlapping actions, after which the cluster must converge. All random
-// choices are made before the first action starts, so that they depend only on the seed.
+// drawOptions returns a fleet in which a host admits two new VMs and a third displaced one, and a zone has
+// room for every disk.
+func drawOptions(seed uint64, groupSize int) Options {
+	random := rand.New(rand.NewPCG(seed, 1<<33))
+	options := Options{
+		Seed: seed, GroupSize: groupSize, AllowWaitingVMs: true, HostCount: min(3+random.IntN(5), 6),
+		MemoryBytes: 3 * DefaultMemoryBytes, DiskBytes: (nameCount + 2) * DefaultDiskBytes,
+	}
+	if options.HostCount == 6 && random.IntN(2) == 0 {
+		options.DiskBytes /= 2
+	}
+	return options
+}
+
+// episode is a set of overlapping actions, after which the cluster must converge. Its random choices
+// are made on one goroutine, so that they depend only on the seed.
 //
-// Either any hosts crash with their data intact, or the hosts of one zone lose theirs. Both
-// together can leave a group without a verifiable majority, which needs RecoverGroups.
+// An episode has one kind of host fault. Crashes with intact data beside the loss of a host can leave a
+// group without a verifiable majority, which only planRecovery repairs.
 type episode struct {
 	*Cluster
 	random  *rand.Rand
 	backups map[*Host]*vfs.MemFS
 	actions []func()
+	// finish, unless it is nil, runs on the test's goroutine after the actions.
+	finish func()
 	// busyNames holds the VMs that already have a call which changes their intent.
 	busyNames map[string]bool
+	// isBudgetExhausted excludes the other faults that can cost a disk its third copy.
+	isBudgetExhausted bool
+
+	mu sync.Mutex
+	// lostIDs holds the hosts that were erased before their release.
+	lostIDs []ids.HostID
 }
 
-func (e *episode) runEpisode() {
+func (e *episode) runEpisode(index int) {
 	for _, host := range e.ListHosts() {
 		host.SetFailpoint(failpoint.StaleInstance, &failpoint.Rule{MaxHold: e.drawDuration(5 * time.Second)})
-		if e.random.IntN(2) == 0 || e.backups[host] == nil {
+		if e.drawOneIn(2) || e.backups[host] == nil {
 			e.backups[host] = host.CopyData()
 		}
 	}
-	hostFaults := []func(){e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, e.planSilentDamage, func() {}}
-	hostFaults[e.random.IntN(len(hostFaults))]()
-	others := []func(){
-		e.planNetworkFault, e.planNetworkFault, e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planCreates, e.planDelete,
-		e.planStorageFaults, e.planCordons,
+	plans := []string{e.drawPlan(
+		e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, e.planNoHostFault,
+		e.planSilentDamage, e.planDamageAndCrashes, e.planDamageAndDataLoss, e.planWave, e.planWave, e.planRecovery, e.planRecovery,
+		e.planRefusedDirectories, e.planSwappedDirectories, e.planAcceptedDirectory, e.planAcceptedDirectory,
+	)}
+	others := []func(){e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planCreates, e.planDelete, e.planReplace, e.planUpdates}
+	if !e.isBudgetExhausted {
+		others = append(others, e.planNetworkFault, e.planNetworkFault, e.planNetworkFault, e.planStorageFaults, e.planStorageFaults, e.planCordons)
 	}
-	for range 1 + e.random.IntN(5) {
-		others[e.random.IntN(len(others))]()
+	for range 1 + e.random.IntN(6) {
+		plans = append(plans, e.drawPlan(others...))
 	}
 	// A short window makes the actions meet within one protocol run.
-	window := []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, 8 * time.Second}[e.random.IntN(3)]
+	window := drawElement(e, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxWindow})
+	e.t.Logf("episode %d at %s: %v within %v", index, formatTime(time.Now()), plans, window)
+	e.Logf("episode %d: %v", index, plans)
+	e.runActions(window)
+	if e.finish != nil {
+		e.finish()
+	}
+	e.restoreHosts()
+}
+
+// drawPlan calls one of plans, and returns its name.
+func (e *episode) drawPlan(plans ...func()) string {
+	plan := drawElement(e, plans)
+	plan()
+	name := runtime.FuncForPC(reflect.ValueOf(plan).Pointer()).Name()
+	return strings.TrimSuffix(strings.TrimPrefix(path.Ext(name), ".plan"), "-fm")
+}
+
+func (e *episode) addAction(action func()) { e.actions = append(e.actions, action) }
+
+// runActions starts the planned actions within window, and waits for them.
+func (e *episode) runActions(window time.Duration) {
 	var running sync.WaitGroup
 	for _, action := range e.actions {
 		delay := e.drawDuration(window)
@@ -84,13 +143,25 @@ func (e *episode) runEpisode() {
 			action()
 		})
 	}
+	e.actions = nil
 	running.Wait()
+}
+
+func (e *episode) restoreHosts() {
+	e.t.Helper()
 	for _, host := range e.ListHosts() {
 		host.Start()
 	}
 	setCordoned(e.Cluster, false, e.ListHosts()...) // A host that was down has kept its cordon.
 	restoreCluster(e.Cluster)
+	e.WaitUntilReplicasIntact()
 }
+
+func drawElement[Element any](e *episode, elements []Element) Element {
+	return elements[e.random.IntN(len(elements))]
+}
+
+func (e *episode) drawOneIn(count int) bool { return e.random.IntN(count) == 0 }
 
 func (e *episode) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(1 + e.random.Int64N(int64(limit)))
@@ -98,141 +169,18 @@ func (e *episode) drawDuration(limit time.Duration) time.Duration {
 
 // drawOutage returns durations on both sides of failure detection.
 func (e *episode) drawOutage() time.Duration {
-	return e.drawDuration([]time.Duration{time.Second, 6 * time.Second, 20 * time.Second}[e.random.IntN(3)])
+	return e.drawDuration(drawElement(e, []time.Duration{time.Second, 6 * time.Second, maxOutage}))
 }
 
-func (e *episode) drawHost() *Host { return e.ListHosts()[e.random.IntN(e.options.HostCount)] }
+func (e *episode) drawHost() *Host { return drawElement(e, e.ListHosts()) }
+
+// drawHostOrder returns all hosts in random order.
+func (e *episode) drawHostOrder() []*Host {
+	hosts := e.ListHosts()
+	e.random.Shuffle(len(hosts), reflect.Swapper(hosts))
+	return hosts
+}
 
 func (e *episode) listZoneHosts(zone string) []*Host {
 	return slices.DeleteFunc(e.ListHosts(), func(host *Host) bool { return host.Zone != zone })
-}
-
-// drawName prefers the VMs that were created first.
-func (e *episode) drawName() string {
-	return fmt.Sprintf("vm-%d", e.random.IntN([]int{4, 4, nameCount}[e.random.IntN(3)]))
-}
-
-func (e *episode) claimName(name string) bool {
-	isFree := !e.busyNames[name]
-	e.busyNames[name] = true
-	return isFree
-}
-
-func (e *episode) addAction(action func()) { e.actions = append(e.actions, action) }
-
-func (e *episode) planCrashes() {
-	for range 1 + e.random.IntN(3) {
-		host, outage := e.drawHost(), e.drawOutage()
-		e.addAction(func() {
-			host.Crash()
-			time.Sleep(outage)
-			host.Start()
-		})
-	}
-}
-
-func (e *episode) planPowerLoss() {
-	outages := make([]time.Duration, e.options.HostCount)
-	for index := range outages {
-		outages[index] = e.drawOutage()
-	}
-	e.addAction(func() {
-		var starts sync.WaitGroup
-		for index, host := range e.ListHosts() {
-			host.Crash()
-			starts.Go(func() {
-				time.Sleep(outages[index])
-				host.Start()
-			})
-		}
-		starts.Wait()
-	})
-}
-
-func (e *episode) planDataLoss() {
-	host, outage, isRollback := e.drawHost(), e.drawOutage(), e.random.IntN(2) == 0
-	e.addAction(func() {
-		if isRollback {
-			host.ReplaceData(e.backups[host])
-		} else {
-			host.EraseData()
-		}
-		time.Sleep(outage)
-		host.Start()
-	})
-}
-
-func (e *episode) planRevocation() {
-	hosts := e.listZoneHosts(e.drawHost().Zone)
-	for _, host := range hosts[:1+e.random.IntN(len(hosts))] {
-		notice, outage := e.drawOutage(), e.drawOutage()
-		e.addAction(func() {
-			host.AllowRestarts()
-			if err := host.Revoke(notice); err != nil {
-				e.reportViolation("revoke %s: %v", host.Name, err)
-			}
-			time.Sleep(notice)
-			host.EraseData()
-			time.Sleep(outage)
-			host.Start()
-		})
-	}
-}
-
-func (e *episode) planNetworkFault() {
-	host, outage := e.drawHost(), e.drawOutage()
-	faults := []func(){host.Isolate, host.BlockInput, host.BlockOutput, func() { e.Partition(e.listZoneHosts(host.Zone)...) }}
-	inject := faults[e.random.IntN(len(faults))]
-	e.addAction(func() {
-		inject()
-		time.Sleep(outage)
-		e.Heal()
-	})
-}
-
-// The API calls below may fail. The cluster records which states their results allow.
-
-func (e *episode) planMigration() {
-	caller, name, moveCount := e.drawHost(), e.drawName(), 1+e.random.IntN(3)
-	workload := []Workload{BusyWorkload, HotWorkload}[e.random.IntN(2)]
-	e.addAction(func() {
-		setWorkload(e.Cluster, name, workload)
-		defer e.SetWorkload(name, IdleWorkload)
-		defer time.AfterFunc(2*time.Second, func() { e.SetWorkload(name, IdleWorkload) }).Stop()
-		for range moveCount {
-			_ = caller.MigrateVM(name, nil)
-		}
-	})
-}
-
-func (e *episode) planGuestExit() {
-	name := e.drawName()
-	e.addAction(func() { e.KillGuests(name, nil) })
-}
-
-func (e *episode) planStopAndStart() {
-	caller, name, pause, staysStopped := e.drawHost(), e.drawName(), e.drawDuration(time.Second), e.random.IntN(4) == 0
-	if e.claimName(name) {
-		e.addAction(func() {
-			e.stopWithDelayedCopy(caller, name)
-			if !staysStopped {
-				time.Sleep(pause)
-				_ = caller.StartVM(name)
-			}
-		})
-	}
-}
-
-func (e *episode) planCreates() {
-	for index := range nameCount {
-		if caller, name := e.drawHost(), fmt.Sprintf("vm-%d", index); e.random.IntN(3) > 0 && e.claimName(name) {
-			e.addAction(func() { _ = caller.CreateVM(&evacv1.VMSpec{Name: name}) })
-		}
-	}
-}
-
-func (e *episode) planDelete() {
-	if caller, name := e.drawHost(), e.drawName(); e.claimName(name) {
-		e.addAction(func() { e.deleteWithDelayedCopy(caller, name) })
-	}
 }

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/addressrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
+	"evac/internal/control/notice"
+)
+
+// A creator has crashed before it created the VM group. The recovery finds its entry, or no replica of the shard.
+func TestUnfinishedCreationLeavesNothingAfterCatalogRecovery(t *testing.T) {
+	for name, survivorCount := range map[string]int{"survivor": 1, "no-survivor": 0} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+				hosts, vm := c.ListHosts(), ids.New[ids.VMID]()
+				node, voters := hosts[0].GetNode(), listHostIDs(hosts)
+				entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}}, Voters: voters})
+				c.RequireNoError(err)
+				c.RequireNoError(node.Disks.CreateDisk(t.Context(), vm, DefaultDiskBytes, voters, voters...))
+				c.RequireNoError(addressrecord.Type.Create(t.Context(), node.Groups, vm, voters, addressrecord.Record{Address: entry.Record.Address}))
+				for _, host := range hosts[survivorCount:] {
+					host.Crash()
+				}
+				c.AddHost()
+				time.Sleep(gossipTimeout)
+				requireRecovery(c, "")
+				restoreCluster(c)
+			})
+		})
+	}
+}
+
+// Only the gateways know of the earlier recoveries. The returning VM was stopped cleanly, so it waits for no lease.
+func TestVMThatReturnsAfterLossOfAllAgentsDoesNotBootUnderReusedName(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 1, GroupSize: 3, AllowWaitingVMs: true}, func(t *testing.T, c *Cluster) {
+		replaceAllHosts := func() *Host {
+			for _, host := range c.ListHosts() {
+				host.Crash()
+			}
+			added := c.AddHost()
+			time.Sleep(gossipTimeout)
+			requireRecovery(c, "")
+			time.Sleep(3 * time.Second)
+			return added
+		}
+		c.ListHosts()[0].Terminate()
+		former := replaceAllHosts()
+		c.RequireNoError(former.CreateVM(newSubjectSpec()))
+		c.RequireNoError(former.StopVM(subjectVM))
+		former.GetNode().Controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Drain: true}}) // A restart ends it.
+		c.RequireNoError(former.StartVM(subjectVM))
+
+		current := replaceAllHosts()
+		c.RequireNoError(current.CreateVM(&evacv1.VMSpec{Name: subjectVM}))
+		expectedID := getSubjectID(c)
+		restoreCluster(c)
+		if id := getSubjectID(c); id != expectedID {
+			t.Errorf("VM %s has the name, expected %s", id, expectedID)
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/operator/apiserver"
+)
+
+// planRecovery crashes half, most or all of the hosts, which is beyond the fault budget. An operator recovers
+// the cluster and creates VMs, and then the hosts return with their data.
+func (e *episode) planRecovery() {
+	hosts := e.drawHostOrder()
+	lost := hosts[e.random.IntN(len(hosts)/2+1):]
+	// Hosts that fail one by one may leave a stale survivor.
+	batchSize := drawElement(e, []int{1, len(lost)})
+	for index := 0; index < len(lost); index += batchSize {
+		e.addAction(func() {
+			for _, host := range lost[index:][:batchSize] {
+				host.Crash()
+			}
+		})
+	}
+	e.finish = func() {
+		var added []*Host
+		for len(hosts)-len(lost)+len(added) < drawElement(e, []int{1, 3}) {
+			added = append(added, e.AddHost())
+		}
+		time.Sleep(drawElement(e, []time.Duration{gossipTimeout, e.drawDuration(gossipTimeout)}))
+		e.recoverCluster()
+		e.planCreatesAfterRecovery()
+		e.runActions(time.Second)
+		for _, host := range lost {
+			e.addAction(host.Start)
+		}
+		e.runActions(e.drawOutage())
+		e.restoreHosts()
+		e.deleteConflictedVMs()
+		for _, host := range added {
+			e.addAction(func() { e.revokeAndTerminate(host) })
+		}
+		e.runActions(time.Second)
+	}
+}
+
+func (e *episode) recoverCluster() {
+	e.AllowWritesLostWithStoppedHosts()
+	e.AllowLostChanges()
+	for index := range nameCount {
+		e.AllowRestart(fmt.Sprintf("vm-%d", index))
+	}
+	// The survivors may lack the changes of intent of this episode.
+	e.Cluster.mu.Lock()
+	for name := range e.busyNames {
+		e.expectations[name] = expectAbsent | expectRunning | expectStopped
+	}
+	e.Cluster.mu.Unlock()
+	caller := drawElement(e, e.ListRunningHosts())
+	e.Logf("recover the cluster through %s", caller.Name)
+	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
+	e.Logf("the recovery returned %v and error %v", response, err)
+	e.RequireNoError(err)
+}
+
+// planCreatesAfterRecovery may take the names and addresses of VMs that only the lost hosts know.
+func (e *episode) planCreatesAfterRecovery() {
+	for range e.random.IntN(4) {
+		if caller, name := drawElement(e, e.ListRunningHosts()), e.drawName(); e.claimName(name) {
+			e.addAction(func() { _ = caller.CreateVM(&evacv1.VMSpec{Name: name}) })
+		}
+	}
+}
+
+// deleteConflictedVMs restores the limit of nameCount disks.
+func (e *episode) deleteConflictedVMs() {
+	listing, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
+	e.RequireNoError(err)
+	for _, vm := range listing.Vms {
+		if strings.Contains(vm.Spec.Name, "-conflict-") {
+			e.RequireNoError(getAPIHost(e.Cluster).DeleteVM(vm.Spec.Name))
+		}
+	}
+}

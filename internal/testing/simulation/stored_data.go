@@ -1,0 +1,204 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
+	"evac/internal/cluster/placement"
+	"evac/internal/disk/replicastore"
+)
+
+// This file compares the synced files of the hosts with the writes that the guests saw acknowledged.
+// It reads no record, and believes neither the evidence of a removal nor the status of a replica.
+
+const (
+	diskDirectory = dataDirectory + "/disks"
+	// remainingCopyCount is the number of copies of each write that a removal leaves if no fault takes one.
+	remainingCopyCount = 2
+)
+
+// copyRetainedDisks returns the models of the disks of the VMs that must be kept, as of now.
+func (o *oracle) copyRetainedDisks(include func(ids.VMID) bool) map[ids.VMID]diskModel {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	disks := map[ids.VMID]diskModel{}
+	for id := range o.retained {
+		if vm := o.vms[id]; vm != nil && include(id) {
+			disks[id] = diskModel{blocks: slices.Clone(vm.disk.blocks), discards: vm.disk.discards}
+		}
+	}
+	return disks
+}
+
+// listIndexFiles returns the names that identify the replicas of disk in files.
+func listIndexFiles(files vfs.FS, disk ids.VMID) []string {
+	names, _ := files.List(diskDirectory) // An erased host has no such directory.
+	suffix := "-" + disk.String()
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
+// hasReplicaFiles ignores a replica that the running agent is about to remove.
+func (h *Host) hasReplicaFiles(disk ids.VMID) bool {
+	names := listIndexFiles(h.files.Load(), disk)
+	if p := h.process.Load(); p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(p.removedIndexes, name) })
+	}
+	return len(names) > 0
+}
+
+// storedCopy is a replica as a host would find it after a power loss.
+type storedCopy struct {
+	isRebuilding bool
+	// hasValue is true for each block that is intact and has a value that its model allows.
+	hasValue []bool
+}
+
+// readStoredCopies returns the host's copies of disks. The host may be down.
+func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]storedCopy {
+	stored := slices.DeleteFunc(slices.Collect(maps.Keys(disks)), func(disk ids.VMID) bool { return !h.hasReplicaFiles(disk) })
+	if len(stored) == 0 {
+		return nil
+	}
+	engine, err := replicastore.Open(replicastore.Config{FS: h.files.Load().CrashClone(vfs.CrashCloneCfg{}), Directory: diskDirectory, SegmentBytes: journalSegmentBytes})
+	if err != nil {
+		h.cluster.Logf("the disk replicas of %s are unreadable: %v", h.Name, err)
+		return nil
+	}
+	defer engine.Close()
+	copies := map[ids.VMID]storedCopy{}
+	for _, disk := range stored {
+		if replica, err := engine.GetReplica(disk); err == nil {
+			copies[disk] = compareReplica(replica, disks[disk])
+		}
+	}
+	return copies
+}
+
+func compareReplica(replica *replicastore.Replica, disk diskModel) storedCopy {
+	result := storedCopy{hasValue: make([]bool, len(disk.blocks))}
+	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
+		// A failed read returns no blocks.
+		blocks, status, _ := replica.ReadBlocks(int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
+		result.isRebuilding = status.Rebuilding
+		for _, block := range blocks {
+			index, value, isValid := int(block.Index), blockValue{}, block.IsIntact()
+			if len(block.Data) > 0 {
+				value, isValid = decodeBlock(block.Data, index)
+			}
+			model := disk.blocks[index]
+			result.hasValue[index] = isValid && model.allowsValue(disk.resolveValue(index, value, model))
+		}
+	}
+	return result
+}
+
+// listStoredCopies returns the copies of disks on hosts.
+func listStoredCopies(hosts []*Host, disks map[ids.VMID]diskModel) map[ids.VMID][]storedCopy {
+	copies := map[ids.VMID][]storedCopy{}
+	for _, host := range hosts {
+		for disk, stored := range host.readStoredCopies(disks) {
+			copies[disk] = append(copies[disk], stored)
+		}
+	}
+	return copies
+}
+
+func countCopiesOfBlock(copies []storedCopy, block int) (count int) {
+	for _, stored := range copies {
+		if stored.hasValue[block] {
+			count++
+		}
+	}
+	return count
+}
+
+// checkRemoval implements removal.Gate.Observer.
+func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidence) {
+	if p.ctx.Err() != nil || subject.Group.Kind == ids.KindCatalog {
+		return // A crashed process no longer reaches the files of its host.
+	}
+	c, vm := p.cluster, ids.VMID(subject.Group.Key)
+	c.oracle.mu.Lock()
+	name := c.oracle.retained[vm]
+	c.oracle.mu.Unlock()
+	description := fmt.Sprintf("%s removes the %s of %s on the evidence %T%+v", p.host.Name, subject.Kind, subject.Group, evidence, evidence)
+	if _, isDeletion := evidence.(removal.Deletion); isDeletion && name != "" {
+		c.reportViolation("%s, although the deletion of VM %s was not requested", description, name)
+	}
+	if subject.Kind == removal.KindRaftReplica {
+		return
+	}
+	c.Logf("%s", description)
+	if err := p.checkRemainingCopies(vm); err != nil {
+		c.reportViolation("%s: VM %s: %v", description, name, err)
+	}
+}
+
+// checkRemainingCopies requires other copies of each write that the local replica of disk holds. From then
+// on that replica counts as removed, so that concurrent removals cannot rely on each other.
+func (p *process) checkRemainingCopies(disk ids.VMID) error {
+	o := p.cluster.oracle
+	disks := o.copyRetainedDisks(func(id ids.VMID) bool { return id == disk })
+	removed := p.host.readStoredCopies(disks)[disk]
+	// Of several, the subject may be one that the manifest does not name.
+	if names := listIndexFiles(p.host.files.Load(), disk); len(names) == 1 {
+		p.mu.Lock()
+		p.removedIndexes = append(p.removedIndexes, names[0])
+		p.mu.Unlock()
+	}
+	otherHosts := slices.DeleteFunc(p.cluster.ListHosts(), func(host *Host) bool { return host == p.host })
+	remaining := listStoredCopies(otherHosts, disks)[disk]
+	o.mu.Lock()
+	requiredCount := max(1, remainingCopyCount-len(o.dataFaults))
+	o.mu.Unlock()
+	for block, hasValue := range removed.hasValue {
+		value := disks[disk].blocks[block].current
+		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < requiredCount {
+			return fmt.Errorf("%d other hosts store the acknowledged value %v of block %d, expected at least %d", count, value, block, requiredCount)
+		}
+	}
+	return nil
+}
+
+// WaitUntilReplicasIntact fails the test fatally unless, within ConvergenceTimeout, the files of a full
+// set of hosts hold every block of every VM. That includes stopped VMs and damage that no guest reads.
+func (c *Cluster) WaitUntilReplicasIntact() {
+	c.t.Helper()
+	c.WaitUntil(ConvergenceTimeout, c.checkReplicasIntact)
+}
+
+func (c *Cluster) checkReplicasIntact() error {
+	disks, hosts := c.oracle.copyRetainedDisks(func(ids.VMID) bool { return true }), c.ListRunningHosts()
+	copies := listStoredCopies(hosts, disks)
+	for id, disk := range disks {
+		for block, model := range disk.blocks {
+			if count, expected := countCopiesOfBlock(copies[id], block), min(placement.DiskReplicaCount, len(hosts)); count < expected {
+				return fmt.Errorf("%d hosts store value %v of block %d of disk %s, expected %d", count, model.current, block, id, expected)
+			}
+		}
+	}
+	return nil
+}
+
+// AllowWritesLostWithStoppedHosts precedes a forced recovery. It is AllowLostWrites for each disk of which the
+// running hosts have whole copies, but none with every acknowledged write.
+func (c *Cluster) AllowWritesLostWithStoppedHosts() {
+	disks := c.oracle.copyRetainedDisks(func(ids.VMID) bool { return true })
+	for id, copies := range listStoredCopies(c.ListRunningHosts(), disks) {
+		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
+		if len(copies) > 0 && !slices.ContainsFunc(copies, func(stored storedCopy) bool { return !slices.Contains(stored.hasValue, false) }) {
+			c.Logf("every surviving copy of disk %s is stale", id)
+			c.oracle.mu.Lock()
+			clear(c.oracle.vms[id].disk.blocks)
+			c.oracle.mu.Unlock()
+		}
+	}
+}
