@@ -44,6 +44,9 @@ type VoterRequest struct {
 	Sticky bool
 	// IsShard is false if Key is a VM, whose neighborhood is then preferred.
 	IsShard bool
+	// IsNew lets a group that is being created reach MinVoterCount with the leaving hosts that the catalog has
+	// kept for the same reason.
+	IsNew bool
 	// Excluded hosts are known to be failed or leaving.
 	Excluded []ids.HostID
 }
@@ -67,7 +70,7 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 		excludedCount := len(request.Excluded)
 		for _, member := range unconfirmed {
 			if !slices.ContainsFunc(answers, func(answer Candidate) bool {
-				return answer.ID == member.ID && (answer.Load.Memory.ClosedReason == "" || member.Cordoned)
+				return answer.ID == member.ID && (answer.Load.Memory.ClosedReason == "" || member.Cordoned || member.Leaving)
 			}) {
 				request.Excluded = append(request.Excluded, member.ID)
 			}
@@ -94,7 +97,8 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	}
 	members := p.Members.ListMembers()
 	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
-		return member.Role != membership.RoleAgent || !member.Alive || member.Leaving || !isEligible(member) || isCurrent(member)
+		isAvailable := !member.Leaving || request.IsNew && member.CatalogShards != 0
+		return member.Role != membership.RoleAgent || !member.Alive || !isAvailable || !isEligible(member) || isCurrent(member)
 	})
 	for _, host := range request.Current {
 		member, _ := p.Members.GetMember(host)
@@ -111,6 +115,7 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
 			return cmp.Or(
 				preferTrue(isOpen(a), isOpen(b)),
+				preferTrue(isOpen(a) || !a.Leaving, isOpen(b) || !b.Leaving),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
 				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
 				preferTrue(!a.LastResort, !b.LastResort),

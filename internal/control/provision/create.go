@@ -117,7 +117,7 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	groupSize, _ := p.GetGroupSize()
 	summary := catalog.Summary{
 		Record: vmrecord.Record{ID: c.vm, Spec: c.Spec},
-		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: groupSize, Required: diskHosts}),
+		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: groupSize, Required: diskHosts, IsNew: true}),
 	}
 	summary.Record.Spec.Name = c.entryName
 	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))

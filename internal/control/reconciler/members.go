@@ -44,6 +44,14 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 		return nil
 	}
 	voters, shortage := r.chooseVoters(ctx, request, info)
+	// A failed voter cannot be added again to a group that has already removed it.
+	for _, kind := range vmGroupKinds[1:] {
+		if sibling, ok := r.Groups.GetLocalInfo(vm.GetGroup(kind)); ok {
+			voters = slices.DeleteFunc(slices.Clone(voters), func(host ids.HostID) bool {
+				return !slices.Contains(sibling.Voters, host) && r.Liveness.GetStatus(host).Failed
+			})
+		}
+	}
 	// The VM group goes last: this host reconciles the other two only while it leads that one.
 	var changes sync.WaitGroup
 	var errs [2]error
@@ -163,10 +171,12 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 		return info.Voters, errShortOfVoters
 	}
 	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
-	// for one of them beside an even number of running voters. A leaving one will not return.
+	// for one of them beside an even number of running voters. A leaving one returns only during its notice.
 	runningCount := len(voters)
 	for _, host := range info.Voters {
-		if !slices.Contains(voters, host) && !r.Liveness.GetStatus(host).Leaving && len(voters) < min(request.Count, runningCount|1) {
+		status := r.Liveness.GetStatus(host)
+		mayReturn := !status.Leaving || time.Until(status.Deadline) > voteReleaseMargin
+		if !slices.Contains(voters, host) && mayReturn && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}
 	}

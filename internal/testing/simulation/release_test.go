@@ -8,6 +8,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/control/hostcontrol"
 )
 
@@ -130,4 +131,52 @@ func TestClusterRecoversFromSimultaneousShutdown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two hosts stay, and one of them crashes before a successor arrives.
+func TestRevokedHostIsThirdVoter(t *testing.T) {
+	for name, prepareGroups := range map[string]func(*Cluster, *Host){
+		"of-new-VM": func(c *Cluster, revoked *Host) {
+			c.RequireNoError(getAPIHost(c, revoked).CreateVM(&evacv1.VMSpec{Name: "new"}))
+		},
+		"after-its-outage": func(c *Cluster, revoked *Host) {
+			revoked.Isolate()
+			time.Sleep(restartLimit)
+			c.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(_ *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				hosts := c.ListHosts()
+				c.RequireNoError(hosts[0].Revoke(2 * time.Minute))
+				time.Sleep(2 * time.Second)
+				prepareGroups(c, hosts[0])
+				time.Sleep(3 * time.Second)
+				hosts[1].Terminate()
+				c.AddHost()
+				c.AddHost()
+				waitUntilReleased(c, time.Minute, hosts[0])
+				hosts[0].Terminate()
+				c.WaitUntilConverged()
+			})
+		})
+	}
+}
+
+func TestFailedVoterThatOneGroupHasRemovedLeavesAllThree(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts, vm := c.ListHosts(), getSubjectID(c)
+		hosts[2].Crash()
+		time.Sleep(restartLimit)
+		groups := hosts[0].GetNode().Groups
+		c.RequireNoError(groups.SetMembers(t.Context(), vm.GetGroup(ids.KindAddress), listHostIDs(hosts[:2])))
+		c.WaitUntil(time.Minute, func() error {
+			if info, _ := groups.GetLocalInfo(vm.GetGroup(ids.KindVM)); len(info.Voters) != 2 {
+				return fmt.Errorf("the VM group has voters %v, expected the two of the address group", info.Voters)
+			}
+			return nil
+		})
+	})
 }
