@@ -124,12 +124,8 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	if remaining := computeRestartDelay(record, time.Now()); remaining > 0 {
 		return fmt.Errorf("VM %s has failed %d times and restarts in %v", record.Spec.Name, record.FailureCount, remaining)
 	}
-	// A catalog that was recovered while the VM's hosts were down may have given its name or address away.
-	if record.AddressGeneration < r.Groups.GetNewestGeneration(catalog.GetShard(record.Spec.Name).GetGroup()) {
-		info, _ := r.Groups.GetLocalInfo(record.ID.GetGroup(ids.KindVM))
-		if err := r.Catalog.PublishVM(ctx, r.buildSummary(ctx, record, info)); err != nil {
-			return fmt.Errorf("confirm the name and address of VM %s: %w", record.Spec.Name, err)
-		}
+	if err := r.confirmIdentity(ctx, record); err != nil {
+		return fmt.Errorf("confirm the name and address of VM %s: %w", record.Spec.Name, err)
 	}
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced))

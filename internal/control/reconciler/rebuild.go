@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"evac/internal/base/ids"
@@ -49,6 +50,25 @@ func (r *Reconciler) handleRepublish(_ context.Context, _ ids.HostID, shard cata
 		}
 	}
 	return struct{}{}, nil
+}
+
+// confirmIdentity precedes a boot. A catalog that was recovered while the VM's hosts were down may have given
+// its name or address away, and then stops the VM. Otherwise the catalog is not asked.
+func (r *Reconciler) confirmIdentity(ctx context.Context, record vmrecord.Record) error {
+	// exchangeFences may not have run yet on a host that has just returned.
+	members, digest := r.Placer.Members.ListMembers(), r.Groups.GetFenceDigest()
+	if index := slices.IndexFunc(members, func(member membership.Member) bool {
+		return member.FenceDigest != 0 && member.FenceDigest != digest && member.ID != r.Transport.GetHost() && !r.Liveness.GetStatus(member.ID).Suspect
+	}); index >= 0 {
+		fetchCtx, cancel := context.WithTimeout(ctx, syncTimeout)
+		defer cancel()
+		_ = r.Groups.FetchFences(fetchCtx, members[index].ID) // An unreachable host must not keep the VM down.
+	}
+	if record.AddressGeneration >= r.Groups.GetNewestGeneration(catalog.GetShard(record.Spec.Name).GetGroup()) {
+		return nil
+	}
+	info, _ := r.Groups.GetLocalInfo(record.ID.GetGroup(ids.KindVM))
+	return r.Catalog.PublishVM(ctx, r.buildSummary(ctx, record, info))
 }
 
 func isAddressOutdated(address addressrecord.Record, record vmrecord.Record) bool {

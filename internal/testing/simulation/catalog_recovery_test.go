@@ -229,6 +229,7 @@ func TestReturningVMYieldsNameAndAddressAndKeepsDisk(t *testing.T) {
 	runParallelCluster(t, newSmallNetworkOptions(t, 3), func(t *testing.T, c *Cluster) {
 		createVMs(c, 1)
 		original := requireUniqueRoutes(c)[subjectVM]
+		c.AllowDeletion(subjectVM) // The cluster converges without it.
 		for _, host := range c.ListHosts() {
 			host.Crash()
 		}

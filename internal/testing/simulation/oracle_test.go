@@ -145,6 +145,7 @@ func TestOracleReportsLostUpdate(t *testing.T) {
 		c.RequireNoError(host.IncrementLabel(vm))
 		c.WaitUntilConverged()
 		c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: vm.Spec})))
+		time.Sleep(time.Second)
 		requireErrorText(t, c.takeSnapshot().findDrift(), "has 0 updates")
 	})
 }
