@@ -45,6 +45,12 @@ func (e *episode) planRecovery() {
 	}
 }
 
+func (c *Cluster) setExpectation(name string, allowed expectation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expectations[name] = allowed
+}
+
 func (e *episode) recoverCluster() {
 	e.AllowWritesLostWithStoppedHosts()
 	e.AllowLostChanges()
@@ -52,11 +58,9 @@ func (e *episode) recoverCluster() {
 		e.AllowRestart(fmt.Sprintf("vm-%d", index))
 	}
 	// The survivors may lack the changes of intent of this episode.
-	e.Cluster.mu.Lock()
 	for name := range e.busyNames {
-		e.expectations[name] = expectAbsent | expectRunning | expectStopped
+		e.setExpectation(name, expectAbsent|expectRunning|expectStopped)
 	}
-	e.Cluster.mu.Unlock()
 	caller := drawElement(e, e.ListRunningHosts())
 	e.Logf("recover the cluster through %s", caller.Name)
 	response, err := CallAPI(caller, (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
@@ -80,6 +84,7 @@ func (e *episode) deleteConflictedVMs() {
 	for _, vm := range listing.Vms {
 		if strings.Contains(vm.Spec.Name, "-conflict-") {
 			e.RequireNoError(getAPIHost(e.Cluster).DeleteVM(vm.Spec.Name))
+			e.setExpectation(vm.Spec.Name, expectAbsent|expectStopped) // A later conflict may choose the same name.
 		}
 	}
 }
