@@ -19,12 +19,12 @@ a drill of their own.
 | One window of one stream counted as congestion | The noise threshold covers a window | Estimates of 500–595 rose to 555–610 kB/s |
 | Deadlines were judged by the whole link | The scheduler reports what the higher classes leave | Needed by the next row |
 | The receiver's link was too slow | A late last copy starts over on a host that is 1.5 times as fast | 24 to 39 s on a 25 Gbit/s host, from all three uplinks |
-| Two disks had the same three holders, in 3 of 3 runs | Creations announce their hosts, and choose again | One last copy in each later run |
+| Two disks had the same three holders, in three of three runs | Creations announce their hosts, and choose again | One last copy in each later run |
 | Pre-copies stayed on the receiver for 80 s | Hosts report urgent copies, and sources change target | They leave within about 2 s |
 | 750 ms of a busy uplink hold a few frames, so the target was blamed and the migration restarted | A sample spans 512 KiB of available link | Up to 3 false restarts per host fell to 1 in 5 runs |
 | A starved copy ended and dropped its extents in flight | It stays open unless an urgent copy needs its slot | Stored per sent byte rose from 0.48–0.78 to 0.94 |
 
-Before the last four changes, no run of two at scale 2048 kept every VM. With all but the last, five of five did, and the slowest
+Before the last four changes, both runs at scale 2048 lost VMs. With all but the last, five of five did, and the slowest
 hosts were empty after 56 to 101 s.
 
 ## Tried and dropped

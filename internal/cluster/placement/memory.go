@@ -178,7 +178,7 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if candidate.LastResort {
 		needed |= concedeLastResort
 	}
-	if copyTime := candidate.Load.UrgentCopyTime; copyTime > 0 {
+	if copyTime := candidate.Load.UrgentCopyTime; candidate.Load.isLinkBusy() {
 		needed |= concedeBusyLink
 		if deadline := s.demand.LinkDeadline; !deadline.IsZero() && s.startTime.Add(copyTime).After(deadline) {
 			needed |= concedeLinkDeadline
