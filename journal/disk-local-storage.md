@@ -1,5 +1,7 @@
 # Local storage of disk replicas: sparse files behind one shared journal
 
+This is format 1. [replica-format.md](replica-format.md) has its successor.
+
 ## Problem
 
 A block, its stamp and its checksum must change together across a power loss, with one sync per

@@ -1,5 +1,7 @@
 # Disk replication: one chain of batches per disk
 
+[disk-data-path.md](disk-data-path.md) extends this design to several batches in flight.
+
 ## Problem
 
 Three operations must decide which replica is right: an attachment after a crash, the detection of
