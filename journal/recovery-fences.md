@@ -28,3 +28,8 @@ returned leader publishes to the catalog, so a host also refuses a request until
 - The first recovery made the source the only voter and told the other survivors to delete their replicas, so a crash of the source lost
   everything. The new generation is now created on all survivors, by the code that creates any group.
 - The low 12 bits of a generation are random. Two recoveries that know nothing of each other collide once in 4,096.
+- A caller that did not reach a group took that for its loss. An agent that was cut from five healthy voters replaced all 16 shards
+  with empty ones, and one cut link made `evac status` report 7 of 16 shards as available. Recovery now waits until each member has
+  answered or is dead in gossip, and members relay requests to their leader. A relay starts only after a failed probe of the path:
+  starting it for any slow request would double the proposals of an overloaded group.
+- A deletion whose voters were all down purged the groups without looking at its revision. It is now compared with the catalog's copy.

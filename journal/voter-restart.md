@@ -90,3 +90,13 @@ The earlier release comes from a timer in place of the queue's backoff. Without 
 
 The two voters without a disk replica are taken from the VM's neighborhood. Chosen from the whole fleet, as before, they would have made a
 host's number of peers grow with the fleet, and all of them would have gone to the few on-demand hosts.
+
+## Two assumptions that did not hold
+
+A detected rollback was forgotten at the next start. Three old copies that were restarted while their only witness was down then verified
+each other and served the old value. The lost boots are now stored, in the old copy only, so the current directory stays valid.
+
+The rule also assumes that earlier boots have ended. A copy that starts while its original is cut off is verified like any restart, and
+the original later voted without the entries that the copy had acknowledged. Letting the original learn of the copy from gossip leaves a
+window. Instead, a reporter drops the batches of the host's other boots, and every quorum contains such a reporter. The original exits,
+because its disk replicas need a new verification too. Reporters keep this only in memory.

@@ -96,6 +96,7 @@ type router struct {
 	candidates []*candidate
 	leaderHint ids.HostID
 	results    chan attemptResult
+	relayed    chan response
 	// hedgeTime is when the latest attempt stops blocking others.
 	hedgeTime time.Time
 	latest    *candidate
@@ -114,7 +115,7 @@ func (n *Node) routeRequest(ctx context.Context, request groupRequest) (response
 	defer cancel()
 	r := &router{
 		node: n, request: request, startTime: time.Now(), lastErr: errors.New("no leader answered"),
-		results: make(chan attemptResult), located: make(chan []ids.HostID, 1),
+		results: make(chan attemptResult), relayed: make(chan response, 1), located: make(chan []ids.HostID, 1),
 	}
 	result, err := r.findResponse(ctx)
 	switch {
@@ -131,6 +132,7 @@ func (n *Node) routeRequest(ctx context.Context, request groupRequest) (response
 func (r *router) findResponse(ctx context.Context) (response, error) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
+	defer time.AfterFunc(hedgeDelay, func() { r.relayUntilAnswered(ctx) }).Stop()
 	for {
 		r.addCandidates(r.node.GetHints(r.request.Group))
 		timer.Reset(r.startAttempt(ctx))
@@ -140,6 +142,8 @@ func (r *router) findResponse(ctx context.Context) (response, error) {
 		case <-r.node.lifetime.Done():
 			return response{}, context.Cause(r.node.lifetime)
 		case <-timer.C:
+		case result := <-r.relayed:
+			return result, nil
 		case hosts := <-r.located:
 			r.isLocating = false
 			r.node.AddHints(r.request.Group, hosts)

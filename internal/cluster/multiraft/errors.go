@@ -22,6 +22,8 @@ var (
 	ErrSuperseded = wire.NewError("multiraft.superseded", "membership change was superseded")
 	// ErrHasQuorum is returned by ForceRecover for a group that is available.
 	ErrHasQuorum = wire.NewError("multiraft.has-quorum", "group has a quorum")
+	// ErrMemberSilent refuses a recovery that would discard the replica of a host that may be running.
+	ErrMemberSilent = wire.NewError("multiraft.member-silent", "a live member does not answer")
 	// ErrInvalidRequest means that an argument is malformed or exceeds a limit.
 	ErrInvalidRequest = wire.NewError("multiraft.invalid-request", "invalid request")
 	// ErrClosed means that the node has stopped.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,9 @@ func (c *testCluster) setLinkBlocked(first, second int, isBlocked bool) {
 }
 
 func (c *testCluster) recreateRegister(callerIndex, value int, voters ...int) error {
-	return register.Recreate(c.newContext(time.Minute), c.getNode(callerIndex), testVM, c.getIDs(listIndexes(len(c.hosts))...), c.getIDs(voters...), value)
+	ctx, caller := c.newContext(time.Minute), c.getNode(callerIndex)
+	liveAgents := slices.Collect(maps.Keys(callEachHost(ctx, caller, getBootMethod, c.listHostIDs(), struct{}{})))
+	return register.Recreate(ctx, caller, testVM, liveAgents, c.getIDs(voters...), value)
 }
 
 // runWithPartitionedGeneration runs body while hosts 0 to 2 run the first generation behind a partition,

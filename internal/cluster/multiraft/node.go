@@ -51,6 +51,8 @@ type Node struct {
 	hints   hintCache
 	views   viewRegistry
 	stats   statCounters
+	// probeAnswerTimes maps an ids.HostID to the time.Time of its last answer to listUnreachableHosts.
+	probeAnswerTimes sync.Map
 
 	// lifetime ends when the node fails or is closed.
 	lifetime    context.Context
@@ -105,7 +107,8 @@ func Open(config Config) (*Node, error) {
 	})
 	n.tombstones = contents.tombstones
 	for host, witnessed := range contents.watermarks {
-		n.getPeer(host).watermark = witnessed
+		p := n.getPeer(host)
+		p.watermark, p.displacers[witnessed.Boot] = witnessed, 0
 	}
 	for group, generation := range contents.fences {
 		n.fences.insertFence(fence{group, generation}, false)
@@ -120,6 +123,7 @@ func Open(config Config) (*Node, error) {
 	getBootMethod.Handle(config.Transport, n.serveGetBoot)
 	createMethod.Handle(config.Transport, n.serveCreate)
 	witnessMethod.Handle(config.Transport, n.serveWitness)
+	displacementMethod.Handle(config.Transport, n.serveDisplacement)
 	fetchFencesMethod.Handle(config.Transport, n.serveFetchFences)
 	addFencesMethod.Handle(config.Transport, n.mergeFences)
 	purgeMethod.Handle(config.Transport, n.servePurge)
@@ -162,7 +166,7 @@ func (n *Node) Close() error {
 // Failed is closed when the node stops by itself. The caller must still call Close.
 func (n *Node) Failed() <-chan struct{} { return n.failed }
 
-// Err returns the storage error once Failed is closed, and nil before.
+// Err returns the cause once Failed is closed, and nil before.
 func (n *Node) Err() error {
 	select {
 	case <-n.failed:

@@ -27,12 +27,16 @@ type peer struct {
 	// watermark is the latest one witnessed of the peer. confirmedBoot is for witnessHeader.Confirmed.
 	watermark     watermark
 	confirmedBoot bootID
+
+	// displacers has a key for each known boot of the peer. Its value is the boot that has displaced it, or 0.
+	displacers             map[bootID]bootID
+	displacementNoticeTime time.Time
 }
 
 func (n *Node) getPeer(host ids.HostID) *peer {
 	p := n.peers[host]
 	if p == nil {
-		p = &peer{}
+		p = &peer{displacers: map[bootID]bootID{}}
 		n.peers[host] = p
 	}
 	return p

@@ -30,7 +30,7 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 		return
 	}
 	n.postTask(func() {
-		if !n.recordSender(from, batch.Boot) {
+		if !n.admitBoot(from, batch.Boot) || !n.recordSender(from, batch.Boot) {
 			return
 		}
 		n.recordWitnessHeader(from, batch.Boot, batch.Witness)

@@ -40,7 +40,7 @@ type exportRequest struct {
 // ForceRecover rebuilds a group that has lost its majority from the most advanced replica among
 // agents, the hints and the members that they name. The reachable replicas become the voters of a new
 // generation, and every one of agents that answers gets its fence. It returns ErrGroupUnknown if none
-// has a replica.
+// has a replica. agents must be the live ones: it returns ErrMemberSilent if a member among them does not answer.
 //
 // Commands that only the lost members stored are lost, and uncommitted ones in the survivor's log
 // take effect. commands are applied after those, before the new generation answers any request.
@@ -118,6 +118,11 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 	if found.isDestroyed() {
 		return ErrGroupNotFound
 	}
+	for _, host := range found.listMembers(n.GetHints(group)) {
+		if _, hasAnswered := found[host]; !hasAnswered && slices.Contains(agents, host) {
+			return fmt.Errorf("host %s: %w", host, ErrMemberSilent)
+		}
+	}
 	request, newest := createRequest{Group: group, Token: lock.Token}, found.getNewestGeneration()
 	if n.config.GetGenerationBound != nil {
 		newest = max(newest, n.config.GetGenerationBound(group))
@@ -189,6 +194,14 @@ func (n *Node) inspectGroup(ctx context.Context, group ids.GroupID, hosts []ids.
 // listHolders returns the hosts that have a replica or a tombstone.
 func (i inspection) listHolders() []ids.HostID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(i)), func(host ids.HostID) bool { return i[host].Config == nil })
+}
+
+// listMembers returns hints and the hosts that any report names.
+func (i inspection) listMembers(hints []ids.HostID) []ids.HostID {
+	for _, holder := range i.listHolders() {
+		hints = appendMissing(hints, i[holder].Config.listAllHosts()...)
+	}
+	return hints
 }
 
 func (i inspection) getNewestGeneration() (newest Generation) {

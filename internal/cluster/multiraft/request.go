@@ -49,6 +49,9 @@ type groupRequest struct {
 	Generation Generation `cbor:"20,keyasint,omitempty"`
 	// KnownFences, unless nil, makes a host that has further fences return those instead of a result.
 	KnownFences *fenceKnowledge `cbor:"21,keyasint,omitempty"`
+	// RelayTargets are hosts that the caller cannot reach. If there are any, the recipient only forwards
+	// the request, and only if one of them is its leader.
+	RelayTargets []ids.HostID `cbor:"22,keyasint,omitempty"`
 }
 
 func (q groupRequest) validateFields() error {
@@ -107,6 +110,9 @@ func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupReq
 		if update := n.fences.createUpdate(*received.KnownFences); update != nil {
 			return response{MissingFences: update}, nil
 		}
+	}
+	if len(received.RelayTargets) > 0 {
+		return n.forwardRequest(ctx, received)
 	}
 	now := time.Now()
 	result, err := callOnLoop(ctx, n, func(respond func(response)) {

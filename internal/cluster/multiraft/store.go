@@ -49,6 +49,8 @@ type hostRecord struct {
 	// RolledBack occurs only in version 1, and is ignored.
 	RolledBack bool   `cbor:"4,keyasint,omitempty" v1:"RolledBack"`
 	Cluster    string `cbor:"5,keyasint,omitempty"`
+	// LostBoots have witnessed writes that the store lacks. They join Boots once it has caught up.
+	LostBoots []bootID `cbor:"6,keyasint,omitempty"`
 }
 
 type replicaRecord struct {

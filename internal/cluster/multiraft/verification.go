@@ -189,6 +189,9 @@ func (r *replica) canSupportCandidate(last logPosition) bool {
 
 // answerVerification syncs the requested term, and then reports to the given boot of host.
 func (n *Node) answerVerification(host ids.HostID, boot bootID, e *envelope) {
+	if e.verifyRequest.Term != 0 {
+		n.getPeer(host).displaceOtherBoots(boot)
+	}
 	reporter, syncedTerm := n.replicas[e.Group], uint64(0)
 	if reporter != nil {
 		reporter.runGuarded(func() { syncedTerm = reporter.handleVerifyRequest(e) })

@@ -20,6 +20,8 @@ const (
 	discoveryDuration = time.Second
 	// witnessTimeout bounds the time for which hosts that restarted together do not verify each other.
 	witnessTimeout = 2 * time.Second
+	// adoptedSequence marks a boot that joined the history through adoptLostBoots.
+	adoptedSequence = math.MaxUint64
 )
 
 // watermark states that a host had synced the batch with this sequence number in this boot.
@@ -51,8 +53,6 @@ type witnessState struct {
 	// isRolledBack stays true for the rest of the boot. No peer keeps a watermark of such a boot, so the
 	// current store does not appear rolled back if it returns.
 	isRolledBack bool
-	// lostBoots have witnessed writes that the store lacks. They join its history once it has caught up.
-	lostBoots []bootID
 }
 
 func (s *witnessState) mayBeRolledBack() bool { return s.isRolledBack || s.isAskingWitnesses }
@@ -60,6 +60,7 @@ func (s *witnessState) mayBeRolledBack() bool { return s.isRolledBack || s.isAsk
 // beginBoot durably appends the current boot to the history. sequence ends the previous one.
 func (n *Node) beginBoot(sequence uint64) error {
 	record := &n.store.host
+	n.isRolledBack = len(record.LostBoots) > 0
 	if count := len(record.Boots); count > 0 {
 		record.Boots[count-1].Sequence = sequence
 		n.isAskingWitnesses = n.config.ListAgents != nil
@@ -105,20 +106,21 @@ func (n *Node) serveWitness(ctx context.Context, from ids.HostID, witnessed wate
 func (n *Node) checkWatermark(witness ids.HostID, witnessed watermark) {
 	p := n.getPeer(witness)
 	switch p.confirmedBoot = 0; {
-	case witnessed.Boot == 0, witnessed.Boot == n.boot, slices.Contains(n.lostBoots, witnessed.Boot):
+	case witnessed.Boot == 0, witnessed.Boot == n.boot, slices.Contains(n.store.host.LostBoots, witnessed.Boot):
 	case slices.ContainsFunc(n.store.host.Boots, func(own watermark) bool { return own.Boot == witnessed.Boot && own.Sequence >= witnessed.Sequence }):
 		p.confirmedBoot = witnessed.Boot
 	default:
 		n.logger.Warn("the data directory is an old copy; its replicas catch up, except in groups that have too few voters with current data",
 			"witness", witness, "sequence", witnessed.Sequence)
-		n.isRolledBack, n.lostBoots = true, append(n.lostBoots, witnessed.Boot)
+		n.isRolledBack, n.store.host.LostBoots = true, append(n.store.host.LostBoots, witnessed.Boot)
+		n.pending.setHostRecord(n.store.host)
 		n.adoptLostBoots()
 	}
 }
 
 // adoptLostBoots ends a rollback for later boots if every replica has caught up.
 func (n *Node) adoptLostBoots() {
-	if len(n.lostBoots) == 0 {
+	if len(n.store.host.LostBoots) == 0 {
 		return
 	}
 	for _, r := range n.replicas {
@@ -126,10 +128,10 @@ func (n *Node) adoptLostBoots() {
 			return
 		}
 	}
-	for _, boot := range n.lostBoots {
-		n.store.host.Boots = slices.Insert(n.store.host.Boots, 0, watermark{Boot: boot, Sequence: math.MaxUint64})
+	for _, boot := range n.store.host.LostBoots {
+		n.store.host.Boots = slices.Insert(n.store.host.Boots, 0, watermark{Boot: boot, Sequence: adoptedSequence})
 	}
-	n.lostBoots = nil
+	n.store.host.LostBoots = nil
 	n.pending.setHostRecord(n.store.host)
 }
 

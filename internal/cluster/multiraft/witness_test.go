@@ -58,3 +58,22 @@ func TestStoresThatHaveCaughtUpAfterRollbacksSurvivePowerLoss(t *testing.T) {
 		c.incrementRegister(0, 3)
 	})
 }
+
+func TestRollbackIsRememberedAcrossRestartWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		old := []*vfs.MemFS{c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+		c.incrementRegister(0, 0)
+		c.requireSuccess(c.getNode(3).CreateGroup(c.newContext(requestTimeout), testShard, c.getIDs(3, 0, 1, 2), nil))
+		c.requireQuiescence()
+		current := c.replaceDisks(old...)
+		c.requireUnavailable(0)
+		c.crashHost(3)
+		c.replaceDisks(c.copyDisk(0), c.copyDisk(1), c.copyDisk(2))
+		c.requireUnavailable(0)
+		c.replaceDisks(current...)
+		c.incrementRegister(0, 1)
+	})
+}

@@ -26,6 +26,9 @@ const (
 	// all of which each recovery calls.
 	maxRecoveryFanout   = 50_000
 	rebuildPollInterval = 100 * time.Millisecond
+	// silentMemberTimeout exceeds the time that gossip needs to report a crash.
+	silentMemberTimeout      = 30 * time.Second
+	silentMemberPollInterval = time.Second
 )
 
 // Recovery is the result of RecoverAll.
@@ -129,7 +132,7 @@ func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID,
 			if _, err := p.Groups.GetGroupInfo(probeCtx, group); err == nil {
 				return
 			}
-			groupErr := startGeneration(group, membership.ListAgents(p.Placer.Members))
+			groupErr := p.retryWhileMemberIsSilent(ctx, func(agents []ids.HostID) error { return startGeneration(group, agents) })
 			mu.Lock()
 			defer mu.Unlock()
 			if groupErr == nil {
@@ -142,6 +145,20 @@ func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID,
 	recoveries.Wait()
 	sortGroups(recovered)
 	return recovered, err
+}
+
+// retryWhileMemberIsSilent waits until each member has answered or gossip has reported it as dead. One that
+// other agents still reach may have a majority, or the only copy of a commit.
+func (p *Provisioner) retryWhileMemberIsSilent(ctx context.Context, startGeneration func(agents []ids.HostID) error) error {
+	for start := time.Now(); ; {
+		err := startGeneration(membership.ListAgents(p.Placer.Members))
+		if !errors.Is(err, multiraft.ErrMemberSilent) {
+			return err
+		}
+		if time.Since(start) >= silentMemberTimeout || workqueue.Sleep(ctx, silentMemberPollInterval) != nil {
+			return fmt.Errorf("%w; send the request to another agent, or stop that host", err)
+		}
+	}
 }
 
 func sortGroups(groups []ids.GroupID) {

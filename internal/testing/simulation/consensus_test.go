@@ -239,3 +239,19 @@ func TestLostVotersThatReturnAfterRecoveryAreFenced(t *testing.T) {
 		})
 	})
 }
+
+// WaitUntilConverged accepts a group without cordoned hosts, so it would not notice their removal.
+func TestCordonedVotersKeepTheirVotes(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		setCordoned(c, true, c.ListHosts()...)
+		time.Sleep(time.Minute)
+		for _, host := range c.ListHosts() {
+			for _, info := range host.GetNode().Groups.ListLocalGroups() {
+				if len(info.Voters) != 5 {
+					t.Errorf("group %s has voters %v, expected 5", info.Group, info.Voters)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// The restart rule assumes that earlier boots of a host have ended. That is false if a copy of its store
+// is started while the original is cut off: each then lacks what the other has acknowledged. A host that
+// helps to verify one boot therefore drops the batches of the others, and tells them to stop.
+
+// displacementNoticeTimeout bounds a displacementNotice, and is the minimum time between two to one host.
+const displacementNoticeTimeout = time.Second
+
+var errDisplaced = errors.New("another process has run with a copy of this data directory; this one must restart to catch up")
+
+type displacementNotice struct {
+	Displaced bootID `cbor:"1,keyasint"`
+	Verified  bootID `cbor:"2,keyasint"`
+}
+
+// displacementMethod returns true if Displaced is running and is a successor of Verified, whose request
+// was only delayed.
+var displacementMethod = transport.Method[displacementNotice, bool]{Name: "multiraft.report-displacement", Class: linksched.ClassControl}
+
+// displaceOtherBoots precedes a report that can verify the boot verified of p.
+func (p *peer) displaceOtherBoots(verified bootID) {
+	for boot, displacer := range p.displacers {
+		if boot != verified && displacer == 0 {
+			p.displacers[boot] = verified
+		}
+	}
+}
+
+// admitBoot returns false, and notifies host, if its boot has been displaced.
+func (n *Node) admitBoot(host ids.HostID, boot bootID) bool {
+	p := n.getPeer(host)
+	notice := displacementNotice{Displaced: boot, Verified: p.displacers[boot]}
+	if notice.Verified == 0 {
+		p.displacers[boot] = 0
+		return true
+	}
+	if time.Since(p.displacementNoticeTime) >= displacementNoticeTimeout {
+		p.displacementNoticeTime = time.Now()
+		n.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(n.lifetime, displacementNoticeTimeout)
+			defer cancel()
+			if isSuccessor, err := displacementMethod.Call(ctx, n.config.Transport, host, notice); err == nil && isSuccessor {
+				n.postTask(func() { p.displacers[boot] = 0 })
+			}
+		})
+	}
+	return false
+}
+
+func (n *Node) serveDisplacement(ctx context.Context, _ ids.HostID, notice displacementNotice) (bool, error) {
+	if notice.Displaced != n.boot {
+		return false, nil
+	}
+	return callOnLoop(ctx, n, func(respond func(bool)) {
+		if slices.ContainsFunc(n.store.host.Boots, func(own watermark) bool { return own.Boot == notice.Verified && own.Sequence != adoptedSequence }) {
+			respond(true)
+		} else {
+			n.reportFailure(errDisplaced)
+		}
+	})
+}

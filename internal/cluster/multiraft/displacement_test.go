@@ -1,0 +1,62 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/format/wire"
+)
+
+// deliverFenceRequest gives each of recipients the last round of the verification of a boot of host 1.
+func (c *testCluster) deliverFenceRequest(boot bootID, recipients ...int) {
+	for _, index := range recipients {
+		node := c.getNode(index)
+		term := inspectReplica(c, index, func(r *replica) uint64 { return r.storage.replicaRecord.Term })
+		node.receiveBatch(c.hosts[1].id, wire.Encode(messageBatch{Version: protocolVersion, Cluster: node.cluster, Boot: boot, Envelopes: []envelope{
+			{Kind: kindVerify, Group: testGroup, From: 2, Payload: wire.Encode(verifyRequest{Term: term + 1})},
+		}}))
+	}
+}
+
+// The copy may have acknowledged entries, so the original is in the position of a rolled-back voter.
+func TestProcessDoesNotVoteAfterCopyOfItsStoreWasVerified(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		original := c.getNode(1)
+		c.network.Isolate(c.hosts[1].id)
+		c.deliverFenceRequest(original.boot+1, 0, 2)
+		time.Sleep(time.Minute)
+		c.crashHost(0)
+		c.network.Heal()
+		c.requireUnavailable(2)
+		c.waitUntil(requestTimeout, "the original has stopped", func() bool { return original.Err() != nil })
+		c.crashHost(1)
+		c.startHost(1)
+		c.startHost(0)
+		c.incrementRegister(1, 0)
+		c.waitUntilSettled(1, 0, 1, 2)
+	})
+}
+
+func TestDelayedVerificationOfEarlierBootDoesNotStopHost(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		c.network.Isolate(c.hosts[1].id)
+		c.crashHost(1)
+		c.startHost(1)
+		earlierBoot := c.getNode(1).boot
+		c.crashHost(1)
+		c.network.Heal()
+		c.startHost(1)
+		c.waitUntilSettled(0, 0, 1, 2)
+		c.deliverFenceRequest(earlierBoot, 0, 2)
+		time.Sleep(time.Minute)
+		c.crashHost(0)
+		c.incrementRegister(1, 0)
+		c.requireSuccess(c.getNode(1).Err())
+	})
+}

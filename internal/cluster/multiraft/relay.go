@@ -1,0 +1,82 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+)
+
+const (
+	// pathProbeTimeout is the time after which a host counts as unreachable. A wrong result costs a
+	// repeated proposal.
+	pathProbeTimeout = 300 * time.Millisecond
+	// pathProbeValidity is the time for which one answered probe serves all requests.
+	pathProbeValidity = time.Second
+	// relayInterval is the time between two attempts to relay one request.
+	relayInterval = 500 * time.Millisecond
+)
+
+// relayUntilAnswered asks other members to forward the request if their leader is a host that this one
+// cannot reach. It runs beside the direct attempts. A leader that is only slow to commit answers the
+// probe, and so gets no second copy of the request.
+func (r *router) relayUntilAnswered(ctx context.Context) {
+	n, request := r.node, r.request
+	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = relayInterval {
+		hosts := slices.DeleteFunc(n.GetHints(request.Group), func(host ids.HostID) bool { return host == n.host })
+		if request.RelayTargets = n.listUnreachableHosts(ctx, hosts); len(request.RelayTargets) == 0 {
+			continue
+		}
+		for _, relay := range hosts {
+			if slices.Contains(request.RelayTargets, relay) {
+				continue
+			}
+			request.Age = time.Since(r.startTime)
+			if result, err := n.callHost(ctx, relay, request); err == nil && result.Done {
+				r.relayed <- result
+				return
+			}
+		}
+	}
+}
+
+// listUnreachableHosts does not use liveness, whose datagrams can pass where connections do not.
+func (n *Node) listUnreachableHosts(ctx context.Context, hosts []ids.HostID) []ids.HostID {
+	ctx, cancel := context.WithTimeout(ctx, pathProbeTimeout)
+	defer cancel()
+	validityStart := time.Now().Add(-pathProbeValidity)
+	hasAnswered := func(host ids.HostID) bool {
+		answerTime, found := n.probeAnswerTimes.Load(host)
+		return found && answerTime.(time.Time).After(validityStart)
+	}
+	var probes sync.WaitGroup
+	probed := slices.DeleteFunc(slices.Clone(hosts), hasAnswered)
+	for _, host := range probed {
+		probes.Go(func() {
+			if _, err := getBootMethod.Call(ctx, n.config.Transport, host, struct{}{}); err == nil {
+				n.probeAnswerTimes.Store(host, time.Now())
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(probed, hasAnswered)
+}
+
+// forwardRequest serves a request that has RelayTargets. If the leader has further fences, the request is
+// not repeated here, because its caller must merge them first.
+func (n *Node) forwardRequest(ctx context.Context, request groupRequest) (response, error) {
+	info, _ := n.GetLocalInfo(request.Group)
+	if !slices.Contains(request.RelayTargets, info.Leader) {
+		return response{}, nil
+	}
+	request.RelayTargets, request.KnownFences = nil, new(n.fences.getKnowledge(info.Leader))
+	result, err := requestMethod.Call(ctx, n.config.Transport, info.Leader, request)
+	if err == nil && result.MissingFences != nil {
+		_, err = n.mergeFences(ctx, info.Leader, *result.MissingFences)
+		return response{}, err
+	}
+	return result, err
+}
