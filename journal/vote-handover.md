@@ -31,4 +31,5 @@ It used to mean "no local files and no local Raft replicas", which is also true 
 | Search the catalog for the host | Summaries are postponed by up to 7.5 s during a notice. |
 | Remember the disks whose local record named the host, and read those records until they do not | Chosen. |
 
-The list is in memory. A host that loses its files, then its votes, and then restarts, reports `released` too early.
+At first the list was only in memory, so a host that had lost its files and its votes reported `released` after a restart. A leaving
+host now stores it in its state file. Other hosts need not: a recorded holder that stays is always a voter.

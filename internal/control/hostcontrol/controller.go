@@ -132,6 +132,9 @@ func (c *Controller) restoreState() {
 		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
 	}
 	c.outbox.addEvents(saved.pendingEvents)
+	for _, disk := range saved.recordedDisks {
+		c.recordedDisks.followDisk(disk)
+	}
 	if saved.getState() != (State{}) || saved.Reported != (reportedState{}) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -146,6 +149,9 @@ func (c *Controller) saveState() {
 	c.mu.Lock()
 	current := savedState{stateInputs: c.inputs, pendingEvents: extractEvents(c.outbox.listPending())}
 	c.mu.Unlock()
+	if current.getState().IsLeaving() {
+		current.recordedDisks = c.recordedDisks.listDisks()
+	}
 	if err := saveState(c.FS, c.DataDirectory, current); err != nil {
 		c.Logger.Error("the host state will not survive a restart", "error", err)
 	}

@@ -32,11 +32,23 @@ func startRecordedDisks(config Config) *recordedDisks {
 	d.unsubscribe = d.groups.OnChange(ids.KindDisk, func(group ids.GroupID) { d.localQueue.Add(ids.VMID(group.Key)) })
 	for _, info := range d.groups.ListLocalGroups() {
 		if info.Group.Kind == ids.KindDisk {
-			d.disks.Store(ids.VMID(info.Group.Key), nil)
-			d.localQueue.Add(ids.VMID(info.Group.Key))
+			d.followDisk(ids.VMID(info.Group.Key))
 		}
 	}
 	return d
+}
+
+// followDisk assumes that the record of disk names the host, until it has been read.
+func (d *recordedDisks) followDisk(disk ids.VMID) {
+	d.disks.Store(disk, nil)
+	d.localQueue.Add(disk)
+}
+
+func (d *recordedDisks) listDisks() (disks []ids.VMID) {
+	for key := range d.disks.Range {
+		disks = append(disks, key.(ids.VMID))
+	}
+	return disks
 }
 
 func (d *recordedDisks) stopFollowing() {
@@ -85,8 +97,8 @@ func (d *recordedDisks) confirmRemoval(ctx context.Context, disk ids.VMID) bool 
 
 // countWithoutFiles counts the recorded disks that are not among replicas, and reads their records again.
 func (d *recordedDisks) countWithoutFiles(replicas []ids.VMID) (diskCount int) {
-	for key := range d.disks.Range {
-		if disk := key.(ids.VMID); !slices.Contains(replicas, disk) {
+	for _, disk := range d.listDisks() {
+		if !slices.Contains(replicas, disk) {
 			diskCount++
 			d.remoteQueue.Add(disk)
 		}

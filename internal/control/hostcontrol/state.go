@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/durable"
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/control/notice"
 	"evac/internal/format/wire"
@@ -132,12 +133,15 @@ func (s stateInputs) dropPastDeadlines(now time.Time) stateInputs {
 type savedState struct {
 	stateInputs
 	pendingEvents []catalog.Event
+	recordedDisks []ids.VMID
 }
 
 type stateFile struct {
 	stateInputs
 	// PendingEvents is the wire encoding of a []catalog.Event.
 	PendingEvents []byte `json:"pending_events,omitempty"`
+	// RecordedDisks holds the disks whose records may name the host while it is leaving.
+	RecordedDisks []ids.VMID `json:"recorded_disks,omitempty"`
 }
 
 // loadState drops deadlines that have passed: a host that starts after one has outlived it.
@@ -158,6 +162,9 @@ func loadState(files vfs.FS, directory string, now time.Time) (savedState, error
 		return savedState{}, fmt.Errorf("%s has version %d, expected 1 to %d", path, content.Version, stateFileVersion)
 	}
 	saved := savedState{stateInputs: content.dropPastDeadlines(now)}
+	if saved.getState().IsLeaving() {
+		saved.recordedDisks = content.RecordedDisks
+	}
 	if len(content.PendingEvents) > 0 {
 		saved.pendingEvents, err = wire.Decode[[]catalog.Event](content.PendingEvents)
 	}
@@ -166,7 +173,7 @@ func loadState(files vfs.FS, directory string, now time.Time) (savedState, error
 
 // saveState replaces the state file atomically and durably.
 func saveState(files vfs.FS, directory string, state savedState) error {
-	content := stateFile{stateInputs: state.stateInputs}
+	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks}
 	if content.Version = stateFileVersion; len(state.pendingEvents) > 0 {
 		content.PendingEvents = wire.Encode(state.pendingEvents)
 	}

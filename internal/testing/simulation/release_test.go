@@ -180,3 +180,42 @@ func TestFailedVoterThatOneGroupHasRemovedLeavesAllThree(t *testing.T) {
 		})
 	})
 }
+
+func TestRecordedLastHolderIsNotReleasedAfterRestartWithoutVotes(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		loseDisk(c)
+		holder := getVMHosts(c, subjectVM).replicas[0]
+		drainHost(holder)
+		time.Sleep(time.Minute)
+		if groups := holder.GetNode().Groups.ListLocalGroups(); len(groups) > 0 || isReleased(holder) {
+			t.Fatalf("%s has groups %v and released is %t, expected neither", holder.Name, groups, isReleased(holder))
+		}
+		holder.Crash()
+		holder.Start()
+		time.Sleep(restartLimit)
+		if isReleased(holder) {
+			t.Errorf("%s is released after a restart, although the disk's record names it", holder.Name)
+		}
+		c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+		waitUntilReleased(c, restartLimit, holder)
+	})
+}
+
+// The groups shrink to three voters, so two crashes end their majority.
+func TestTwoCrashesAfterReleaseOfTwoOfFiveHostsLoseNoWrite(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := c.ListHosts()
+		for _, host := range hosts[3:] {
+			c.RequireNoError(host.Revoke(2 * time.Minute))
+		}
+		waitUntilReleased(c, time.Minute, hosts[3:]...)
+		for _, host := range hosts[1:] {
+			host.EraseData()
+			host.Start()
+		}
+		requireRecovery(c, "")
+		requireRecovery(c, subjectVM)
+		c.WaitUntilConverged()
+	})
+}
