@@ -40,7 +40,9 @@ With SIGSTOP on one of five real agents, the new VM survived all three cases, an
 | curl, waiting in the kernel's accept queue | 3.7 s | The connection's age, from `TCP_INFO` |
 
 Not covered without IDs: a proxy that terminates TLS, and a delay in the network on a used connection, unless it meets a
-reused VM name. `CreateVM` has no ID to name, so such a delay can bring back an empty VM. Hosts have an ID but no revision.
+reused VM name or would erase a disk. The second exception came later: a script that deletes a name before it creates it lost its
+new VM, because no earlier VM had the name. A pool now pays one refusal for deleting a VM younger than an idle connection.
+`CreateVM` has no ID to name, so such a delay can bring back an empty VM. Hosts have an ID but no revision.
 
 ## Revisions
 

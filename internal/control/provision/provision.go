@@ -104,14 +104,16 @@ func (p *Provisioner) purgeGroups(ctx context.Context, groups []ids.GroupID, hos
 // SetIntent returns the record with the new intent. A VM that has lost every voter, and so cannot be
 // recovered, can still be deleted: its groups are purged, and the result is ErrGroupNotFound.
 func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecord.Intent) (vmrecord.Record, error) {
-	return p.SetIntentIf(ctx, vm, intent, 0, func(vmrecord.Record) error { return nil })
+	return p.SetIntentIf(ctx, vmrecord.Record{ID: vm}, intent, 0, func(vmrecord.Record) error { return nil })
 }
 
 // Precondition returns an error unless a change may be applied to the record.
 type Precondition func(vmrecord.Record) error
 
-// SetIntentIf is SetIntent for a record that precondition accepts or that it would not change.
-func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
+// SetIntentIf is SetIntent for a record that precondition accepts or that it would not change. lastKnown
+// identifies the VM, and stands in for its record if every voter is gone.
+func (p *Provisioner) SetIntentIf(ctx context.Context, lastKnown vmrecord.Record, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
+	vm := lastKnown.ID
 	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
 		if record.Intent != intent || shutdownTimeout < record.ShutdownTimeout {
 			err = precondition(record)
@@ -132,6 +134,9 @@ func (p *Provisioner) SetIntentIf(ctx context.Context, vm ids.VMID, intent vmrec
 		}
 		// The tombstone on the owner ends its guest, which no leader is left to stop.
 		if location := catalog.LocateVM(ctx, p.Placer.Transport, p.Placer.Members, vm); p.areAllGone(location.Voters) {
+			if err := precondition(lastKnown); err != nil && lastKnown.Intent != intent {
+				return record, err
+			}
 			if err := p.purgeGroups(ctx, listVMGroups(vm), append(p.Groups.GetHints(vm.GetGroup(ids.KindVM)), location.Owner)); err != nil {
 				return record, err
 			}
@@ -166,8 +171,9 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 }
 
 // DeleteVM deletes a VM whose record precondition accepts, and returns when its name is free.
-func (p *Provisioner) DeleteVM(ctx context.Context, name string, vm ids.VMID, precondition Precondition) error {
-	_, err := p.SetIntentIf(ctx, vm, vmrecord.IntentDeleted, 0, precondition)
+func (p *Provisioner) DeleteVM(ctx context.Context, lastKnown vmrecord.Record, precondition Precondition) error {
+	name, vm := lastKnown.Spec.Name, lastKnown.ID
+	_, err := p.SetIntentIf(ctx, lastKnown, vmrecord.IntentDeleted, 0, precondition)
 	if errors.Is(err, multiraft.ErrGroupNotFound) {
 		err = p.DestroyVM(ctx, name, vm)
 	}

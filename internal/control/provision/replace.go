@@ -31,7 +31,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	renewalCtx, cancelRenewals := context.WithCancel(ctx)
 	defer cancel()
 	renewals.Go(func() { p.renewReservation(renewalCtx, c) })
-	err := p.DeleteVM(ctx, name, replaced.ID, precondition)
+	err := p.DeleteVM(ctx, replaced, precondition)
 	cancelRenewals()
 	renewals.Wait()
 	if err != nil {

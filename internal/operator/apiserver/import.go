@@ -67,7 +67,7 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequest) (vmrecord.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
+	entry, err := s.findVMToErase(ctx, request.Name, request.VmId)
 	if err != nil {
 		return entry.Record, err
 	}

@@ -35,6 +35,15 @@ type conditionalRequest interface {
 // findTargetVM returns the VM that a change is meant for: the one with expectedID or, if that is
 // empty, the one that had the name when the request was sent.
 func (s *Server) findTargetVM(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
+	return s.resolveName(ctx, name, expectedID, getArrival(ctx).isConnectionNew)
+}
+
+// findVMToErase is findTargetVM for a change that destroys the contents of the disk.
+func (s *Server) findVMToErase(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
+	return s.resolveName(ctx, name, expectedID, true)
+}
+
+func (s *Server) resolveName(ctx context.Context, name, expectedID string, isStrict bool) (catalog.Entry, error) {
 	arrival := getArrival(ctx)
 	entry, err := s.findVM(ctx, name)
 	switch {
@@ -43,7 +52,7 @@ func (s *Server) findTargetVM(ctx context.Context, name, expectedID string) (cat
 	case expectedID != "":
 		return entry, validateID("vm_id", name, entry.Record.ID, expectedID)
 	}
-	return entry, s.validateCreatedBefore(ctx, entry.Record, arrival)
+	return entry, s.validateCreatedBefore(ctx, entry.Record, arrival, isStrict)
 }
 
 // readTargetVM is findTargetVM with the VM's current record.
@@ -67,13 +76,13 @@ func validateID[ID ~uint64](field, name string, actual ID, expectedText string) 
 }
 
 // validateCreatedBefore refuses a VM that may be younger than the request. On a connection that was
-// idle, the request is most likely new, and is refused only if it could be meant for a deleted VM.
-func (s *Server) validateCreatedBefore(ctx context.Context, record vmrecord.Record, arrival arrival) error {
+// idle, the request is most likely new. Unless isStrict, it is refused only if it could be meant for a deleted VM.
+func (s *Server) validateCreatedBefore(ctx context.Context, record vmrecord.Record, arrival arrival, isStrict bool) error {
 	createTime := record.CreateTime.Add(-s.measureClockOffset(ctx, record.Creator))
 	if !createTime.After(arrival.earliestSendTime) {
 		return nil
 	}
-	if !arrival.isConnectionNew && !createTime.After(arrival.time) {
+	if !isStrict && !createTime.After(arrival.time) {
 		history, shardErrors := s.Catalog.ListEvents(ctx, record.Spec.Name, catalog.Cursor{})
 		events, err := history.Events, shardErrors.ToError()
 		if err != nil || !slices.ContainsFunc(events, func(event catalog.Event) bool { return event.Type == vmrecord.EventDeleted }) {

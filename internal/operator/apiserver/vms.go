@@ -121,7 +121,7 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	if err != nil {
 		return nil, err
 	}
-	entry, err := s.findTargetVM(ctx, spec.Name, request.VmId)
+	entry, err := s.findVMToErase(ctx, spec.Name, request.VmId)
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +236,7 @@ func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, i
 		return nil, err
 	}
 	vm := entry.Record.ID
-	entry.Record, err = s.Provisioner.SetIntentIf(ctx, vm, intent, shutdownTimeout, requireRevision(ctx, request.GetRevision()))
+	entry.Record, err = s.Provisioner.SetIntentIf(ctx, entry.Record, intent, shutdownTimeout, requireRevision(ctx, request.GetRevision()))
 	for err == nil && entry.Record.Intent == intent && !isSettled(entry.Record) {
 		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
 			entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
@@ -260,11 +260,11 @@ func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.
 func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
-	entry, err := s.findTargetVM(ctx, request.Name, request.VmId)
+	entry, err := s.findVMToErase(ctx, request.Name, request.VmId)
 	if err != nil {
 		return nil, err
 	}
-	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, request.Name, entry.Record.ID, requireRevision(ctx, request.Revision))
+	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, entry.Record, requireRevision(ctx, request.Revision))
 }
 
 // readOwnedVM is readTargetVM for a VM that has an owner under expectedEpoch, or under any if that is zero.

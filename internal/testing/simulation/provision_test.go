@@ -12,6 +12,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/operator/apiserver"
 )
 
 // singleVMHosts describes three hosts, each of which has room for one new VM.
@@ -78,6 +79,22 @@ func TestReplacementReusesMemoryAndOutlivesItsCaller(t *testing.T) {
 		c.WaitUntilConverged()
 		if vm := readSubjectVM(c, api); vm.Spec.MemoryBytes != spec.MemoryBytes || vm.State != evacv1.VMState_VM_STATE_RUNNING {
 			t.Errorf("the VM is %v, expected a running one with the spec %v", vm, spec)
+		}
+	})
+}
+
+// A crash can leave the name free. It never leaves the staged VM's resources, or a damaged VM.
+func TestAgentCrashDuringReplacementLeavesOneWholeVMOrNone(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 5}, func(_ *testing.T, c *Cluster) {
+		host := getAPIHost(c)
+		for delay := 2 * time.Millisecond; delay < 200*time.Millisecond; delay *= 2 {
+			createVMs(c, 1)
+			time.AfterFunc(delay, host.Crash)
+			_ = host.changeVM("replace", subjectVM, expectAbsent|expectRunning, func() error {
+				return getError(CallAPI(host, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: newSubjectSpec()}))
+			})
+			time.Sleep(time.Second)
+			restoreCluster(c)
 		}
 	})
 }

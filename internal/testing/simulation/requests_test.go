@@ -10,6 +10,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/operator/apiserver"
 )
 
 func newSubjectSpec() *evacv1.VMSpec {
@@ -24,7 +25,7 @@ func readSubjectVM(c *Cluster, api evacv1connect.EvacServiceClient) *evacv1.VM {
 }
 
 func TestDelayedRequestWithoutIDMissesLaterVM(t *testing.T) {
-	for _, test := range []struct{ isConnectionReused, hasEarlierVM bool }{{false, false}, {false, true}, {true, true}} {
+	for _, test := range []struct{ isConnectionReused, hasEarlierVM bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
 				network, gate, other := startAPINetwork(c), &sendGate{}, c.ListHosts()[1]
@@ -33,7 +34,7 @@ func TestDelayedRequestWithoutIDMissesLaterVM(t *testing.T) {
 				}
 				api := network.newPlainClient(gate, c.ListHosts()[0])
 				if test.isConnectionReused {
-					readSubjectVM(c, api)
+					c.RequireNoError(getError(api.ListVMs(t.Context(), &evacv1.ListVMsRequest{})))
 				}
 				deleteVM := func() error { return getError(api.DeleteVM(t.Context(), &evacv1.DeleteVMRequest{Name: subjectVM})) }
 				release, result := gate.holdWrites(), make(chan error, 1)
@@ -57,6 +58,7 @@ func TestTimelyRequestsWithoutIDSucceed(t *testing.T) {
 		c.RequireNoError(getError(api.GetStatus(t.Context(), &evacv1.GetStatusRequest{})))
 		createVMs(c, 1)
 		time.Sleep(5 * time.Second)
+		c.RequireNoError(getError(api.StopVM(t.Context(), &evacv1.StopVMRequest{Name: subjectVM})))
 		for range 3 {
 			c.RequireNoError(getError(api.DeleteVM(t.Context(), &evacv1.DeleteVMRequest{Name: subjectVM})))
 			c.RequireNoError(getError(api.CreateVM(t.Context(), &evacv1.CreateVMRequest{Spec: newSubjectSpec()})))
@@ -163,5 +165,23 @@ func TestClientLeavesIsolatedAgent(t *testing.T) {
 		}
 		// Without a better agent, an isolated one answers.
 		c.RequireNoError(getError(network.newClient(&sendGate{}, hosts[:2]...).ListHosts(t.Context(), &evacv1.ListHostsRequest{})))
+	})
+}
+
+// No group can evaluate the revision, and the deletion would purge the groups without consensus.
+func TestOutdatedDeletionKeepsVMWhoseVotersAreDown(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		caller := getAPIHost(c)
+		old, err := caller.GetVM(subjectVM)
+		c.RequireNoError(err)
+		c.RequireNoError(caller.StopVM(subjectVM))
+		for _, host := range getVMHosts(c, subjectVM).voters {
+			host.Crash()
+		}
+		time.Sleep(gossipTimeout)
+		request := &evacv1.DeleteVMRequest{Name: subjectVM, VmId: old.Id, Revision: old.Revision}
+		requireErrorCode(c, connect.CodeAborted, getError(CallAPI(caller, (*apiserver.Server).DeleteVM, request)))
+		restoreCluster(c)
 	})
 }
