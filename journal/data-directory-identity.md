@@ -82,3 +82,10 @@ stopped by then.
 
 Go exits with status 2 on a panic, which is also the usage error, and the units did not restart after it. Daemons now
 abort instead, and the units restart after every status: a configuration file can appear late, like a volume.
+
+## Volumes that return after a refill
+
+A host without `disks` keeps its ID and can be refilled. When the volumes of all holders then returned, their old replicas agreed with each
+other, and the guest read old data. Refusing a returning volume would need an operator for the harmless case too. Raising the record's stamp
+at each promotion would miss a disk that was idle until then. A replica whose fence is older than its host's addition to the set now counts
+as no witness. Copies of `disks` from the same membership, restored on several holders beside current Raft stores, still go unnoticed.

@@ -42,6 +42,8 @@ type recordMessage struct {
 type sealRequest struct {
 	Disk    ids.VMID           `cbor:"1,keyasint"`
 	Version diskrecord.Version `cbor:"2,keyasint,omitzero"`
+	// JoinVersion is for predatesJoin. Such a replica is not sealed, because its fence is the evidence.
+	JoinVersion uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type verifyRequest struct {
@@ -109,6 +111,9 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
 		return replicastore.Status{}, err
+	}
+	if status, err := replica.GetStatus(); err == nil && predatesJoin(status, request.JoinVersion) {
+		return status, nil
 	}
 	return replica.Seal(ctx, request.Version)
 }

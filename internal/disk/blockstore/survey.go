@@ -46,7 +46,7 @@ func (s *Store) surveyReplicas(ctx context.Context, disk ids.VMID, record diskre
 		calls.Go(func() {
 			ctx, cancel := s.cancelOnSuspicion(ctx, host)
 			defer cancel()
-			status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk, Version: version})
+			status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk, Version: version, JoinVersion: getJoinVersion(record, host)})
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -60,6 +60,21 @@ func (s *Store) surveyReplicas(ctx context.Context, disk ids.VMID, record diskre
 	return compareReplicas(record, statuses, missing)
 }
 
+// getJoinVersion returns the set version at which the complete replica on host was added to the
+// initial ones. It returns zero if the record has the final stamp, which is better evidence.
+func getJoinVersion(record diskrecord.Record, host ids.HostID) uint64 {
+	if replica, _ := record.GetReplica(host); replica.Complete && replica.JoinVersion > 1 && !record.IsAcknowledgedFinal() {
+		return replica.JoinVersion
+	}
+	return 0
+}
+
+// predatesJoin reports whether the files are from an earlier membership of their host, as on a volume
+// that returns after the host was refilled. Any number of such replicas can agree on old data.
+func predatesJoin(status replicastore.Status, joinVersion uint64) bool {
+	return !status.Verified && status.Fence.SetVersion < joinVersion
+}
+
 // compareReplicas decides which replicas have every acknowledged write, assuming that at most
 // one of those that answered has been rolled back without evidence.
 func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicastore.Status, missing []ids.HostID) survey {
@@ -69,14 +84,23 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		result.committed = replicastore.GetLaterStamp(result.committed, status.Acknowledged)
 		result.latest = replicastore.GetLaterStamp(result.latest, status.Progress)
 	}
-	completeHosts := record.ListCompleteHosts()
+	completeHosts := filterHosts(record.ListCompleteHosts(), func(host ids.HostID) bool {
+		_, hasAnswered := statuses[host]
+		return hasAnswered
+	})
+	predating := filterHosts(completeHosts, func(host ids.HostID) bool { return predatesJoin(statuses[host], getJoinVersion(record, host)) })
+	// Without any other they stay current, but only for an operator to trust.
+	hasOnlyPredating := len(predating) > 0 && len(predating) == len(completeHosts)
+	result.hasAllAnswers = result.hasAllAnswers && !hasOnlyPredating
 	answerCount, hasVerified := 0, false
 	for _, host := range completeHosts {
-		status, ok := statuses[host]
-		if !ok {
+		status := statuses[host]
+		if !slices.Contains(predating, host) {
+			answerCount++
+		} else if !hasOnlyPredating {
+			result.invalid = append(result.invalid, host)
 			continue
 		}
-		answerCount++
 		// A verified replica is behind committed only if it answered before concurrent writes.
 		if status.Rebuilding || status.Progress.IsBefore(record.Acknowledged) ||
 			!status.Verified && status.Progress.IsBefore(result.committed) {
