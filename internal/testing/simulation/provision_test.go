@@ -12,7 +12,6 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/operator/apiserver"
 )
 
 // singleVMHosts describes three hosts, each of which has room for one new VM.
@@ -89,10 +88,10 @@ func TestAgentCrashDuringReplacementLeavesOneWholeVMOrNone(t *testing.T) {
 		host := getAPIHost(c)
 		for delay := 2 * time.Millisecond; delay < 200*time.Millisecond; delay *= 2 {
 			createVMs(c, 1)
+			vm, err := host.GetVM(subjectVM)
+			c.RequireNoError(err)
 			time.AfterFunc(delay, host.Crash)
-			_ = host.changeVM("replace", subjectVM, expectAbsent|expectRunning, func() error {
-				return getError(CallAPI(host, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: newSubjectSpec()}))
-			})
+			_ = host.ReplaceVM(vm) // restoreCluster checks either outcome.
 			time.Sleep(time.Second)
 			restoreCluster(c)
 		}
