@@ -75,7 +75,6 @@ run, because the leaders' positions vary. A planted loss of dirty bits fails the
 - A replica whose host died less than 1.5 s ago still justifies the removal of the others.
 - A guest of a VM that was deleted without its group keeps running if its host was unreachable at
   that moment. It has no disk and no route.
-- A catalog shard with no surviving replica cannot be rebuilt.
 - Deleting a VM that has lost a majority, but not all, of its voters needs `RecoverGroups` first.
 - A freeze is simulated as isolation: timers keep running. Gossip sees crashes but not partitions.
   Guest input is not simulated, so lossless cutover is left to the gateway's tests and the drill.
