@@ -15,25 +15,50 @@ const (
 	awsTokenTTLSeconds  = "21600"
 )
 
-// awsSource reads EC2 Spot interruption notices and rebalance recommendations through IMDSv2.
+// awsSource reads EC2 Spot interruption notices, scheduled events and rebalance recommendations through IMDSv2.
 type awsSource struct {
 	client          *metadataClient
 	rebalanceAction Action
 	token           string
+	// scheduled is the result of the last successful read of the scheduled events.
+	scheduled observation
 }
 
 func (s *awsSource) pollSource(ctx context.Context) (observation, error) {
 	body, exists, err := s.fetchItem(ctx, awsInterruptionPath)
-	if exists {
-		return parseAWSInterruption(body), nil
-	}
-	if err != nil || s.rebalanceAction == ActionIgnore {
+	if err != nil {
 		return observation{}, err
 	}
-	if _, exists, err = s.fetchItem(ctx, awsRebalancePath); exists {
-		return observation{action: s.rebalanceAction}, nil
+	now := time.Now().Add(s.client.clockOffset)
+	// An interruption waits for no further request.
+	if exists && s.scheduled.deadlineSeconds > now.Add(2*minUsefulNotice).Unix() {
+		return mergeObservations(parseAWSInterruption(body), s.scheduled), nil
+	} else if exists {
+		return parseAWSInterruption(body), nil
 	}
-	return observation{}, err
+	scheduleErr := s.refreshSchedule(ctx, now)
+	if s.rebalanceAction != ActionIgnore {
+		if _, exists, err = s.fetchItem(ctx, awsRebalancePath); exists {
+			return mergeObservations(s.scheduled, observation{action: s.rebalanceAction}), nil
+		}
+	}
+	// The failure of one item must not delay an evacuation that another demands.
+	if scheduleErr == nil && (s.scheduled.deadlineSeconds != 0 || s.scheduled.action == ActionDrain) {
+		return s.scheduled, nil
+	}
+	return s.scheduled, errors.Join(scheduleErr, err)
+}
+
+func (s *awsSource) refreshSchedule(ctx context.Context, now time.Time) error {
+	body, _, err := s.fetchItem(ctx, awsEventsPath)
+	if err != nil {
+		return err
+	}
+	scheduled, err := parseAWSEvents(body, now)
+	if err == nil {
+		s.scheduled = scheduled
+	}
+	return err
 }
 
 // parseAWSInterruption treats terminate, stop and hibernate alike. The item exists only if the

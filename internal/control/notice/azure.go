@@ -77,8 +77,8 @@ func parseAzureEvents(body []byte, vmName string) (observation, error) {
 		// NotBefore is empty once an event has started.
 		case isFreeze || err != nil:
 			result.action = ActionDrain
-		case result.deadlineSeconds == 0 || notBefore.Unix() < result.deadlineSeconds:
-			result.deadlineSeconds = notBefore.Unix()
+		default:
+			result = mergeObservations(result, observation{deadlineSeconds: notBefore.Unix()})
 		}
 	}
 	return result, nil

@@ -211,7 +211,11 @@ func TestValidateRejectsEmptyEndpoint(t *testing.T) {
 func FuzzParseResponses(f *testing.F) {
 	f.Add([]byte(`{"action":"stop","time":"2027-01-04T10:00:00Z"}`))
 	f.Add([]byte(`{"Events":[{"EventType":"Preempt","Resources":["vm"],"NotBefore":"Mon, 4 Jan 2027 10:00:00 GMT"}]}`))
+	f.Add([]byte(`[{"Code":"instance-stop","State":"active","NotBefore":"4 Jan 2027 10:00:00 GMT"}]`))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		if result, err := parseAWSEvents(body, time.Now()); err != nil && result != (observation{}) {
+			t.Errorf("AWS events %q give both %+v and error %v", body, result, err)
+		}
 		if notice := parseAWSInterruption(body).convertToNotice(time.Now(), 0); !notice.Drain && notice.Deadline.IsZero() {
 			t.Errorf("AWS interruption %q starts no evacuation", body)
 		}

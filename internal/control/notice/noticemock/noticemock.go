@@ -1,7 +1,7 @@
 // Package noticemock imitates the notice endpoints of the AWS, GCP and Azure metadata services.
 //
-// Tests call Update. Other processes use POST /mock/revoke?notice=120s, /mock/rebalance and
-// /mock/withdraw.
+// Tests call Update. Other processes use POST /mock/revoke?notice=120s, /mock/schedule?notice=30m,
+// /mock/rebalance and /mock/withdraw.
 package noticemock
 
 import (
@@ -23,6 +23,8 @@ type State struct {
 	// Deadline is on the service's clock. It is zero unless the instance is revoked.
 	Deadline  time.Time
 	Rebalance bool
+	// ScheduledStop is the time of an AWS scheduled event, or zero.
+	ScheduledStop time.Time
 	// ClockOffset is the service's clock minus the local one.
 	ClockOffset time.Duration
 	// FailureStatus, if it is not 0, is the HTTP status of every response.
@@ -79,19 +81,23 @@ func (s *State) handleRequest(request *http.Request) (status int, body string) {
 func formatRoute(request *http.Request) string { return request.Method + " " + request.URL.Path }
 
 func (s *State) handleControl(request *http.Request) (int, string) {
-	switch formatRoute(request) {
-	case "POST /mock/revoke":
+	switch route := formatRoute(request); route {
+	case "POST /mock/revoke", "POST /mock/schedule":
 		notice, err := time.ParseDuration(request.URL.Query().Get("notice"))
 		if err != nil {
 			return http.StatusBadRequest, fmt.Sprintf("parameter notice: %v\n", err)
 		}
-		s.Deadline = time.Now().Add(s.ClockOffset + notice)
+		if deadline := time.Now().Add(s.ClockOffset + notice); route == "POST /mock/revoke" {
+			s.Deadline = deadline
+		} else {
+			s.ScheduledStop = deadline
+		}
 	case "POST /mock/rebalance":
 		s.Rebalance = true
 	case "POST /mock/withdraw":
-		s.Deadline, s.Rebalance = time.Time{}, false
+		s.Deadline, s.ScheduledStop, s.Rebalance = time.Time{}, time.Time{}, false
 	default:
-		return http.StatusNotFound, "use POST /mock/revoke?notice=120s, /mock/rebalance or /mock/withdraw\n"
+		return http.StatusNotFound, "use POST /mock/revoke?notice=120s, /mock/schedule?notice=30m, /mock/rebalance or /mock/withdraw\n"
 	}
 	return http.StatusOK, ""
 }
@@ -110,6 +116,11 @@ func (s *State) handleAWS(request *http.Request) (int, string) {
 		return http.StatusUnauthorized, ""
 	case route == "GET /latest/meta-data/spot/instance-action" && !s.Deadline.IsZero():
 		return http.StatusOK, fmt.Sprintf(`{"action": "terminate", "time": %q}`, s.Deadline.UTC().Format(time.RFC3339))
+	case route == "GET /latest/meta-data/events/maintenance/scheduled":
+		if s.ScheduledStop.IsZero() {
+			return http.StatusOK, "[]"
+		}
+		return http.StatusOK, fmt.Sprintf(`[{"Code": "instance-stop", "State": "active", "NotBefore": %q}]`, s.ScheduledStop.UTC().Format("2 Jan 2006 15:04:05 GMT"))
 	case route == "GET /latest/meta-data/events/recommendations/rebalance" && s.Rebalance:
 		return http.StatusOK, fmt.Sprintf(`{"noticeTime": %q}`, time.Now().UTC().Format(time.RFC3339))
 	}

@@ -1,0 +1,58 @@
+package notice
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"evac/internal/control/notice/noticemock"
+)
+
+func TestParseAWSEvents(t *testing.T) {
+	const early, later, distant = "4 Jan 2027 10:00:00 GMT", "04 Jan 2027 10:20:00 GMT", "21 Jan 2027 10:00:00 GMT"
+	earlyTime := time.Date(2027, 1, 4, 10, 0, 0, 0, time.UTC)
+	formatEvent := func(code, state, notBefore string) string {
+		return fmt.Sprintf(`{"Code":%q,"State":%q,"NotBefore":%q}`, code, state, notBefore)
+	}
+	for events, expected := range map[string]observation{
+		"": {},
+		formatEvent("instance-stop", "canceled", early):       {},
+		formatEvent("system-reboot", "completed", early):      {},
+		formatEvent("instance-stop", "active", early):         {deadlineSeconds: earlyTime.Unix()},
+		formatEvent("instance-retirement", "active", distant): {action: ActionDrain},
+		formatEvent("system-reboot", "active", distant):       {action: ActionCordon},
+		formatEvent("system-maintenance", "active", early):    {action: ActionDrain},
+		formatEvent("instance-reboot", "active", "invalid"):   {action: ActionDrain},
+
+		formatEvent("system-reboot", "active", later) + "," + formatEvent("unknown", "active", early): {deadlineSeconds: earlyTime.Unix()},
+	} {
+		if result, err := parseAWSEvents([]byte("["+events+"]"), earlyTime.Add(-time.Minute)); err != nil || result != expected {
+			t.Errorf("events %s give %+v and error %v, expected %+v", events, result, err, expected)
+		}
+	}
+	if _, err := parseAWSEvents([]byte(`{"error":"throttled"}`), earlyTime); err == nil {
+		t.Error("a document that is no array withdrew the notice")
+	}
+}
+
+func TestScheduledStopCombinesWithSpotInterruption(t *testing.T) {
+	f := startFixture(t, SourceAWS, ActionIgnore)
+	scheduleStop := func(notBefore time.Time) {
+		f.mock.Update(func(state *noticemock.State) { state.ScheduledStop = notBefore })
+	}
+	stopTime, interruptionTime := time.Now().Add(30*time.Minute), time.Now().Add(5*time.Minute)
+	scheduleStop(stopTime)
+	f.expectDeadline(stopTime)
+	f.setDeadline(interruptionTime)
+	f.expectDeadline(interruptionTime)
+	f.setDeadline(time.Time{})
+	f.expectDeadline(stopTime)
+	scheduleStop(time.Time{})
+	f.expectNotice(Notice{})
+
+	// An overdue event must not hide the deadline of an interruption.
+	scheduleStop(time.Now().Add(-time.Hour))
+	f.expectNotice(Notice{Drain: true})
+	f.setDeadline(interruptionTime)
+	f.expectDeadline(interruptionTime)
+}
