@@ -180,9 +180,8 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that limits the size of disks and against which the host reports its slack (default: that of --notice-source, or 2m)")
 	flags.Lookup("expected-notice").DefValue = ""
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
-	flags.StringVar(&config.QEMU.BinaryPath, "qemu-path", "qemu-system-x86_64", "`path` of QEMU 10 or later, for VMs of the qemu driver")
+	addQEMUFlags(command, &config.QEMU)
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
-	addChoiceFlag(command, &config.QEMU.Accelerator, "qemu-accelerator", "", "software emulation, or KVM (untested); equal on all hosts", qemu.AcceleratorTCG, qemu.AcceleratorKVM)
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
 	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for updating standby pages that were written again")
@@ -192,6 +191,11 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 		_ = command.MarkFlagRequired(name)
 	}
 	return command
+}
+
+func addQEMUFlags(command *cobra.Command, settings *qemu.Settings) {
+	command.Flags().StringVar(&settings.BinaryPath, "qemu-path", "qemu-system-x86_64", "`path` of QEMU 10 or later, for VMs of the qemu driver")
+	addChoiceFlag(command, &settings.Accelerator, "qemu-accelerator", "", "software emulation, or KVM (untested); equal on all hosts", qemu.AcceleratorTCG, qemu.AcceleratorKVM)
 }
 
 func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string) error {
@@ -301,16 +305,13 @@ func newGatewayCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			runCtx, cancel := context.WithCancel(command.Context())
-			defer cancel()
 			defer context.AfterFunc(ctx, func() {
 				stop() // A second signal ends the process at once.
 				logger.Info("stopping", "shutdown_delay", shutdownDelay)
-				time.AfterFunc(shutdownDelay, cancel)
 			})()
-			return gateway.Run(runCtx, gateway.Config{
+			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
-				Authority: authority, TUNName: tunName, Logger: logger,
+				Authority: authority, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
 				},

@@ -15,12 +15,13 @@ func newDoctorCommand() *cobra.Command {
 	config := doctor.Config{}
 	command := &cobra.Command{
 		Use: "doctor", Short: "Check whether this machine can run evac", Args: cobra.NoArgs,
-		Long: "Check kernel features, privileges, limits and sysctls, and name the fix for each problem. Run it as the\nuser who will run evac. It changes no setting. The exit status is 8 if a check fails; a warning does not count.",
+		Long: "Check kernel features, privileges, limits, sysctls, the MTU and QEMU, and name the fix for each problem. Run it as the\nuser who will run evac. It changes no setting. The exit status is 8 if a check fails; a warning does not count.\nA problem with QEMU is a warning unless --qemu-path or --qemu-accelerator is given.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.GuestPath, err = resolveGuestPath(config.GuestPath); err != nil {
 				return err
 			}
 			config.Role, results.output = doctor.Role(role), command.OutOrStdout()
+			config.RequiresQEMU = command.Flags().Changed("qemu-path") || command.Flags().Changed("qemu-accelerator")
 			checks := doctor.RunChecks(config)
 			err = results.printResult(map[string]any{"checks": checks}, func(table io.Writer) {
 				for _, check := range checks {
@@ -39,6 +40,7 @@ func newDoctorCommand() *cobra.Command {
 	addChoiceFlag(command, &role, "role", "", "what the machine will run", string(doctor.RoleAgent), string(doctor.RoleGateway), string(doctor.RoleDrill))
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", defaultDataDirectory, "data `directory` to check")
 	command.Flags().StringVar(&config.GuestPath, "guest-path", "", "`path` of evac-guest (default: beside this binary)")
+	addQEMUFlags(command, &config.QEMU)
 	results.registerOutputFlag(command)
 	return command
 }

@@ -47,7 +47,7 @@ func TestRawImageBootsAndConsoleFollowsMigration(t *testing.T) {
 		f.runEvac(0, "vm", "migrate", "image")
 		_, err = io.WriteString(input, "echo $(hostname)-$(cat /sys/class/net/eth0/mtu)\n")
 		requireNoError(t, err)
-		if printed := waitForOutput("image-1380"); bytes.Count(printed, []byte("guest: ready")) != 1 {
+		if printed := waitForOutput("image-1340"); bytes.Count(printed, []byte("guest: ready")) != 1 {
 			t.Fatalf("the boot message was not printed exactly once:\n%s", printed)
 		}
 		_, err = input.Write([]byte{0x1d})

@@ -8,6 +8,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"evac/internal/vm/driver/qemu"
 )
 
 // Role selects the checks.
@@ -49,6 +51,8 @@ type Result struct {
 type Config struct {
 	Role                     Role
 	DataDirectory, GuestPath string
+	QEMU                     qemu.Settings
+	RequiresQEMU             bool
 }
 
 // RunChecks leaves nothing behind.
@@ -64,13 +68,15 @@ func RunChecks(config Config) []Result {
 	if config.Role == RoleDrill {
 		return append(results, checkNamespaces(), checkOpenFileLimit())
 	}
-	if config.Role == RoleGateway {
-		results = append(results, checkNetworkCapability(), checkSysctl(sysctls, "net.ipv4.ip_forward", 1, StatusFail, "the kernel drops packets between clients and VMs"))
+	if config.Role == RoleAgent {
+		results = append(results, checkQEMU(config)...)
+	} else {
+		results = append(results, checkNetworkCapability(), checkSysctl(sysctls, "net.ipv4.ip_forward", 1, StatusWarn, "the gateway will enable it, and is not ready if it cannot"))
 	}
 	for _, name := range []string{"net.core.rmem_max", "net.core.wmem_max"} {
 		results = append(results, checkSysctl(sysctls, name, minSocketBufferBytes, StatusWarn, "without CAP_NET_ADMIN, packets can be dropped at a cutover"))
 	}
-	return append(results, checkDataDirectory(config.DataDirectory), checkOpenFileLimit(), checkClock())
+	return append(results, checkMTU(), checkDataDirectory(config.DataDirectory), checkOpenFileLimit(), checkClock())
 }
 
 // newResult reports detail if err is nil, and otherwise err with severity and fix.

@@ -1,11 +1,14 @@
 package doctor
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"evac/internal/vm/driver/qemu"
 )
 
 func TestSysctlBelowMinimumNamesFix(t *testing.T) {
@@ -38,5 +41,23 @@ func TestFileIsNoDataDirectory(t *testing.T) {
 	}
 	if result := checkDataDirectory(path); result.Status != StatusFail {
 		t.Errorf("a regular file gives %+v, expected a failure", result)
+	}
+}
+
+func TestMissingQEMUAndKVMFailOnlyIfRequired(t *testing.T) {
+	missingPath := filepath.Join(t.TempDir(), "missing")
+	for accelerator, expected := range map[string]Status{qemu.AcceleratorTCG: StatusWarn, qemu.AcceleratorKVM: StatusFail} {
+		config := Config{QEMU: qemu.Settings{BinaryPath: missingPath}, RequiresQEMU: expected == StatusFail}
+		for _, result := range []Result{checkQEMU(config)[0], checkKVM(missingPath, accelerator)} {
+			if result.Status != expected || !strings.Contains(result.Detail, missingPath) {
+				t.Errorf("the result is %+v, expected status %s and the path", result, expected)
+			}
+		}
+	}
+}
+
+func TestSmallMTUNamesInterface(t *testing.T) {
+	if err := validateMTUs([]net.Interface{{Name: "eth0", MTU: 1460}, {Name: "wg0", MTU: 1420}}); err == nil || !strings.HasPrefix(err.Error(), "wg0 has MTU 1420") {
+		t.Errorf("the error is %v, expected one about wg0", err)
 	}
 }

@@ -17,7 +17,11 @@ type Gateway struct {
 
 // CheckReady implements Source.
 func (g Gateway) CheckReady(context.Context) error {
-	if g.GetStats().AgentCount == 0 {
+	stats := g.GetStats()
+	if stats.ForwardingFailure != "" {
+		return errors.New(stats.ForwardingFailure)
+	}
+	if stats.AgentCount == 0 {
 		return errors.New("the gateway knows no live agent")
 	}
 	return nil

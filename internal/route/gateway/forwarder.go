@@ -25,7 +25,7 @@ type forwarder struct {
 	socket, fenceSocket *tunnel.Socket
 	leases              *routelease.Client
 	table               *routelease.Table
-	vmNetwork           netip.Prefix
+	path                *kernelPath
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 
@@ -70,9 +70,9 @@ type shard struct {
 func getShardCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) }
 
 // newForwarder creates a shard for each queue of device.
-func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, probes *probeMonitor, vmNetwork netip.Prefix) *forwarder {
+func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, probes *probeMonitor, path *kernelPath) *forwarder {
 	f := &forwarder{
-		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), vmNetwork: vmNetwork,
+		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), path: path,
 		packetHeld: make(chan struct{}, 1),
 	}
 	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver()
@@ -143,5 +143,7 @@ func (f *forwarder) getStats() Stats {
 		SendFailures:               f.socket.GetSendFailureCount() + f.writeFailureCount.Load(),
 		RouteCount:                 f.table.CountValidRoutes(),
 		FenceBlockedAgentCount:     f.fences.probes.countBlockedAgents(),
+		RepairCount:                f.path.repairCount.Load(),
+		ForwardingFailure:          f.path.getFailure(),
 	}
 }

@@ -21,9 +21,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +52,10 @@ type Config struct {
 	Seeds         []string
 	Authority     *pki.Authority
 	TUNName       string
+	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
+	// least ShutdownDelay more.
+	Drain         <-chan struct{}
+	ShutdownDelay time.Duration
 	// OnStart, unless it is nil, is called when the gateway starts to forward.
 	OnStart func(getStats func() Stats)
 	Logger  *slog.Logger
@@ -77,21 +83,29 @@ type Stats struct {
 	AgentCount int
 	// FenceBlockedAgentCount is the current number of agents that reach the packet socket but not the fence socket.
 	FenceBlockedAgentCount int
+	// RepairCount is how often the gateway has restored its device, its route or IP forwarding.
+	RepairCount int64
+	// ForwardingFailure says why no packets pass between clients and VMs. It is empty while they do.
+	ForwardingFailure string
 }
 
 // StatsMethod returns the Stats of a gateway.
 var StatsMethod = transport.Method[struct{}, Stats]{Name: "gateway.stats", Class: linksched.ClassControl}
 
-// Run runs a gateway until ctx ends, when it returns nil, or until its device or socket fails.
+// Run runs a gateway until ctx ends or it has drained, when it returns nil, or until its device or socket fails.
 func Run(ctx context.Context, config Config) error {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	host, vmNetwork := ids.New[ids.HostID](), config.Authority.GetSettings().VMNetwork
 	tunName := cmp.Or(config.TUNName, DefaultTUNName)
-	device, err := createTUN(tunName, vmNetwork, getShardCount())
+	device, err := createTUN(tunName, getShardCount())
 	if err != nil {
 		return err
 	}
 	defer device.close()
+	path, err := configureKernelPath(device, vmNetwork)
+	if err != nil {
+		return err
+	}
 	scheduler := linksched.New(0)
 	defer scheduler.Close()
 	members, err := membership.Start(membership.Config{
@@ -134,7 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	probes := &probeMonitor{members: members, logger: logger, missedCounts: map[ids.HostID]int{}}
 	defer members.Subscribe(probes.removeAgentIfDead)()
 
-	f := newForwarder(device, socket, fenceSocket, leases, probes, vmNetwork)
+	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
 	getStats := func() Stats {
 		stats := f.getStats()
 		for _, member := range members.ListMembers() {
@@ -169,10 +183,15 @@ func Run(ctx context.Context, config Config) error {
 		f.runRetries(workerCtx)
 		return nil
 	})
+	workers.Go(func() error {
+		path.runChecks(workerCtx, leases, logger)
+		return nil
+	})
+	workers.Go(func() error { return f.drainOnRequest(workerCtx, config) })
 	f.fences.runIdleReads(workerCtx)
 	device.stopReceiving()
 	_ = socket.Close()
-	if err := workers.Wait(); ctx.Err() == nil {
+	if err := workers.Wait(); ctx.Err() == nil && !errors.Is(err, errDrained) {
 		return err
 	}
 	return nil

@@ -13,7 +13,7 @@ func (s *shard) handleDeviceBatch(packets [][]byte) {
 	defer s.inboundMu.Unlock()
 	for _, packet := range packets {
 		// The kernel also sends IPv6 neighbor discovery to the device.
-		if _, destination, ok := tunnel.ParseAddresses(packet); ok && s.vmNetwork.Contains(destination) {
+		if source, destination, ok := tunnel.ParseAddresses(packet); ok && s.path.recordInput(source, destination) {
 			s.routeInboundLocked(destination, tunnel.Message{Record: tunnel.Record{Payload: packet}})
 		}
 	}

@@ -112,7 +112,7 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		s.invalidCount.Add(1)
 		return true
 	}
-	isForGuest := s.vmNetwork.Contains(destination)
+	isForGuest := s.path.network.Contains(destination)
 	route, verdict := s.fences.judgePacket(message)
 	switch {
 	case verdict == routelease.VerdictNoLease:

@@ -2,14 +2,11 @@ package gateway
 
 import (
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"syscall"
 	"time"
 	"unsafe"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/vm/driver"
@@ -33,9 +30,8 @@ type tunQueue struct {
 	raw  syscall.RawConn
 }
 
-// createTUN creates the device, brings it up and routes network to it. Closing the device removes
-// both.
-func createTUN(name string, network netip.Prefix, queueCount int) (device tunDevice, err error) {
+// createTUN creates the device. Closing it removes the device and its routes.
+func createTUN(name string, queueCount int) (device tunDevice, err error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, fmt.Errorf("TUN name %q: %w", name, err)
@@ -53,10 +49,6 @@ func createTUN(name string, network netip.Prefix, queueCount int) (device tunDev
 		}
 		device = append(device, queue)
 	}
-	if err := configureLink(request.Name(), network, queueCount); err != nil {
-		device.close()
-		return nil, fmt.Errorf("configure TUN %s: %w", name, err)
-	}
 	return device, nil
 }
 
@@ -72,27 +64,6 @@ func openQueue(request *unix.Ifreq) (*tunQueue, error) {
 	queue := &tunQueue{fd: fd, file: os.NewFile(uintptr(fd), request.Name())}
 	queue.raw, _ = queue.file.SyscallConn() // It fails only for a nil file.
 	return queue, nil
-}
-
-func configureLink(name string, network netip.Prefix, queueCount int) error {
-	link, err := netlink.LinkByName(name)
-	if err != nil {
-		return err
-	}
-	if err := netlink.LinkSetMTU(link, driver.MTU); err != nil {
-		return fmt.Errorf("set MTU %d: %w", driver.MTU, err)
-	}
-	if err := netlink.LinkSetTxQLen(link, tunQueueLength/queueCount); err != nil {
-		return fmt.Errorf("set queue length %d: %w", tunQueueLength/queueCount, err)
-	}
-	if err := netlink.LinkSetUp(link); err != nil {
-		return fmt.Errorf("bring up: %w", err)
-	}
-	destination := &net.IPNet{IP: network.Masked().Addr().AsSlice(), Mask: net.CIDRMask(network.Bits(), 32)}
-	if err := netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Scope: netlink.SCOPE_LINK}); err != nil {
-		return fmt.Errorf("add route to %s: %w", network, err)
-	}
-	return nil
 }
 
 // receive passes batches of packets to handleBatch until the device fails or stopReceiving is

@@ -9,8 +9,8 @@
 //
 // A gateway acknowledges a redirect behind the last packet that it sent to the source, so Forward
 // ends after one round trip. Guest output returns through the gateway from which its flow's input
-// last arrived, while that gateway's heartbeats are arriving. Other flows are spread over such
-// gateways by rendezvous hashing.
+// last arrived, while that gateway's heartbeats arrive and report it ready. Other flows are spread over
+// such gateways by rendezvous hashing.
 package overlay
 
 import (
@@ -87,12 +87,12 @@ func Start(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e := &Endpoint{socket: socket, ports: make(map[ids.VMID][]*Port)}
-	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID) {
+	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState) {
 		// A new gateway can reach this host before gossip has spread its address.
 		if _, ok := config.Members.GetMember(gateway); !ok {
 			return
 		}
-		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway)
+		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway, state)
 		if isAnnouncementDue {
 			e.announcePorts(gateway)
 		}

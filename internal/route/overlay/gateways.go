@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ const (
 type gatewayContact struct {
 	id                                         ids.HostID
 	lastHeartbeat, lastAnnouncement, lastProbe time.Time
+	state                                      routelease.GatewayState
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
@@ -36,7 +38,7 @@ type gatewaySet struct {
 }
 
 // recordHeartbeat reports whether the gateway is due for announcements, and for a probe.
-func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) (isAnnouncementDue, isProbeDue bool) {
+func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.GatewayState) (isAnnouncementDue, isProbeDue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -50,6 +52,10 @@ func (s *gatewaySet) recordHeartbeat(gateway ids.HostID) (isAnnouncementDue, isP
 		}
 	}
 	current.lastHeartbeat = now
+	// An earlier heartbeat can arrive after the announcement of the stop.
+	if current.state != routelease.GatewayStopping {
+		current.state = state
+	}
 	if isAnnouncementDue = now.Sub(current.lastAnnouncement) >= announcementInterval; isAnnouncementDue {
 		current.lastAnnouncement = now
 	}
@@ -72,16 +78,20 @@ func (s *gatewaySet) appendHeardWithin(gateways []ids.HostID, maxAge time.Durati
 	return gateways
 }
 
-// appendUsable appends the gateways for guest output. If all are silent, as after a local freeze,
-// it appends the one that was heard last.
+// appendUsable appends the gateways for guest output: the live ones with the best state. If all are
+// silent, as after a local freeze, it appends the one that was heard last.
 func (s *gatewaySet) appendUsable(gateways []ids.HostID) []ids.HostID {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	now := time.Now()
+	now, initialCount, bestState := time.Now(), len(gateways), routelease.GatewayState(math.MaxUint8)
 	for i, contact := range s.contacts {
-		if i == len(s.contacts)-1 || now.Sub(contact.lastHeartbeat) < gatewayTimeout {
-			gateways = append(gateways, contact.id)
+		if contact.state > bestState || i < len(s.contacts)-1 && now.Sub(contact.lastHeartbeat) >= gatewayTimeout {
+			continue
 		}
+		if contact.state < bestState {
+			gateways, bestState = gateways[:initialCount], contact.state
+		}
+		gateways = append(gateways, contact.id)
 	}
 	return gateways
 }

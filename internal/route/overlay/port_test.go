@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/route/routelease"
 )
 
 // The tests of package gateway exercise ports over real sockets.
@@ -39,8 +40,8 @@ func TestFlowsSpreadEvenlyAndOnlyLeaveLostGateway(t *testing.T) {
 func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var set gatewaySet
-		set.recordHeartbeat(1)
-		set.recordHeartbeat(2)
+		set.recordHeartbeat(1, routelease.GatewayReady)
+		set.recordHeartbeat(2, routelease.GatewayReady)
 		expectUsable := func(expected ...ids.HostID) {
 			t.Helper()
 			if usable := set.appendUsable(nil); !slices.Equal(usable, expected) {
@@ -49,7 +50,7 @@ func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
 		}
 		expectUsable(1, 2)
 		time.Sleep(gatewayTimeout)
-		set.recordHeartbeat(1)
+		set.recordHeartbeat(1, routelease.GatewayReady)
 		expectUsable(1)
 		time.Sleep(time.Minute)
 		expectUsable(1)
@@ -115,4 +116,27 @@ func TestRepliesReturnThroughTheGatewayOfTheirFlow(t *testing.T) {
 			t.Fatalf("port %d: selected gateway %d after the loss of gateway 3, expected the hashed one", port, selected)
 		}
 	}
+}
+
+func TestOutputUsesGatewaysWithBestState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var set gatewaySet
+		for index, step := range []struct {
+			gateway  ids.HostID
+			state    routelease.GatewayState
+			expected []ids.HostID
+		}{
+			{1, routelease.GatewayFailed, []ids.HostID{1}},
+			{2, routelease.GatewayReady, []ids.HostID{2}},
+			{1, routelease.GatewayReady, []ids.HostID{2, 1}},
+			{2, routelease.GatewayStopping, []ids.HostID{1}},
+			{2, routelease.GatewayReady, []ids.HostID{1}},
+			{1, routelease.GatewayFailed, []ids.HostID{2}},
+		} {
+			set.recordHeartbeat(step.gateway, step.state)
+			if usable := set.appendUsable(nil); !slices.Equal(usable, step.expected) {
+				t.Errorf("after heartbeat %d the gateways are %v, expected %v", index, usable, step.expected)
+			}
+		}
+	})
 }

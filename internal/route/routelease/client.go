@@ -34,7 +34,8 @@ type Client struct {
 	// agentCount is the length of triggers at the latest tick.
 	agentCount atomic.Int64
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	state GatewayState
 	// triggers holds, for each agent with a heartbeat loop, the channel that starts a heartbeat.
 	triggers map[ids.HostID]chan struct{}
 }
@@ -158,10 +159,8 @@ func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 }
 
 func (c *Client) sendHeartbeat(agent ids.HostID) error {
-	ctx, cancel := context.WithTimeout(c.ctx, heartbeatTimeout)
-	defer cancel()
 	sendTime := time.Now()
-	reply, err := heartbeatMethod.Call(ctx, c.transport, agent, c.table.buildRequest(agent))
+	reply, err := c.callAgent(c.ctx, agent)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,8 @@ type cursor struct {
 
 type heartbeatRequest struct {
 	// Known is the Current of the last reply that the gateway applied.
-	Known cursor `cbor:"1,keyasint"`
+	Known cursor       `cbor:"1,keyasint"`
+	State GatewayState `cbor:"2,keyasint,omitempty"`
 }
 
 // heartbeatReply renews every vouch that remains after the delta is applied.

@@ -24,7 +24,7 @@ var errVoucherClosed = errors.New("route voucher is closed")
 type Voucher struct {
 	transport   *transport.Transport
 	groups      *multiraft.Node
-	onHeartbeat func(gateway ids.HostID)
+	onHeartbeat func(gateway ids.HostID, state GatewayState)
 	unsubscribe func()
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -46,7 +46,7 @@ type Voucher struct {
 
 // StartVoucher registers the heartbeat handler on t. If onHeartbeat is not nil, it is called for
 // every heartbeat, possibly concurrently.
-func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat func(gateway ids.HostID)) *Voucher {
+func StartVoucher(t *transport.Transport, groups *multiraft.Node, onHeartbeat func(gateway ids.HostID, state GatewayState)) *Voucher {
 	v := &Voucher{
 		transport:   t,
 		groups:      groups,
@@ -95,7 +95,7 @@ func (v *Voucher) handleHeartbeat(_ context.Context, gateway ids.HostID, request
 	}
 	v.mu.Unlock()
 	if v.onHeartbeat != nil {
-		v.onHeartbeat(gateway)
+		v.onHeartbeat(gateway, request.State)
 	}
 	return reply, nil
 }

@@ -15,8 +15,8 @@ import (
 const BlockSize = 4096
 
 // MTU is the size limit in bytes of an IP packet to or from a guest. With the overlay's headers
-// it fits a 1,500-byte link.
-const MTU = 1380
+// it fits a 1,460-byte link.
+const MTU = 1340
 
 // ErrPoweredOff is the Instance.Err of a guest that has shut itself down.
 var ErrPoweredOff = errors.New("the guest powered off")

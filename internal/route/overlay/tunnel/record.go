@@ -5,7 +5,7 @@
 //
 //	kind (1) | VMID (8) | epoch (8) | payload length (2) | payload        little-endian
 //
-// A datagram fits a 1,500-byte link over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
+// A datagram fits PathMTU over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
 // from one Writer to one host are sent in order. Delivery is best effort.
 //
 // A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
@@ -21,6 +21,9 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/vm/driver"
 )
+
+// PathMTU is the smallest MTU at which no datagram is fragmented. It is the default of GCP.
+const PathMTU = 1460
 
 const (
 	formatVersion    = 1

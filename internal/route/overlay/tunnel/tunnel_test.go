@@ -35,8 +35,8 @@ func listenPair(t *testing.T) (sender, receiver *Socket) {
 	return listen(1), listen(2)
 }
 
-func TestDatagramFitsEthernetOverIPv6(t *testing.T) {
-	if size := maxPlaintextSize + datagram.Overhead + 48; size > 1500 {
+func TestDatagramFitsPathMTUOverIPv6(t *testing.T) {
+	if size := maxPlaintextSize + datagram.Overhead + 48; size > PathMTU {
 		t.Errorf("largest IPv6 packet has %d bytes", size)
 	}
 }

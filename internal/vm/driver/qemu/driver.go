@@ -141,20 +141,26 @@ func (d *qemuDriver) verifyVersion() error {
 	if d.isVersionVerified.Load() {
 		return nil
 	}
+	err := VerifyBinary(d.BinaryPath)
+	d.isVersionVerified.Store(err == nil)
+	return err
+}
+
+// VerifyBinary returns nil if binaryPath runs and is a supported version of QEMU.
+func VerifyBinary(binaryPath string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, d.BinaryPath, "--version").Output()
+	output, err := exec.CommandContext(ctx, binaryPath, "--version").Output()
 	if err != nil {
-		return fmt.Errorf("the qemu driver needs QEMU %d or later on every host: run %s: %w", minMajorVersion, d.BinaryPath, err)
+		return fmt.Errorf("the qemu driver needs QEMU %d or later on every host: run %s: %w", minMajorVersion, binaryPath, err)
 	}
 	match := versionPattern.FindSubmatch(output)
 	if match == nil {
-		return fmt.Errorf("%s --version printed %.80q, expected a QEMU version", d.BinaryPath, output)
+		return fmt.Errorf("%s --version printed %.80q, expected a QEMU version", binaryPath, output)
 	}
 	if major, _ := strconv.Atoi(string(match[1])); major < minMajorVersion {
-		return fmt.Errorf("%s is %s, expected %d or later: version 7.2 corrupts guest memory during migrations", d.BinaryPath, match[0], minMajorVersion)
+		return fmt.Errorf("%s is %s, expected %d or later: version 7.2 corrupts guest memory during migrations", binaryPath, match[0], minMajorVersion)
 	}
-	d.isVersionVerified.Store(true)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"evac/internal/vm/driver"
+	"evac/internal/vm/guest/tcp"
 )
 
 // The guest's link has one other station, the router, which answers ARP for every address but the
@@ -186,16 +187,6 @@ func buildDHCPPacket(payload []byte) []byte {
 		[]byte{0, dhcpServerPort, 0, dhcpClientPort, 0, 0, 0, 0}, payload)
 	binary.BigEndian.PutUint16(packet[2:], uint16(len(packet)))
 	binary.BigEndian.PutUint16(packet[ipHeaderBytes+4:], uint16(len(packet)-ipHeaderBytes))
-	binary.BigEndian.PutUint16(packet[10:], computeChecksum(packet[:ipHeaderBytes]))
+	binary.BigEndian.PutUint16(packet[10:], tcp.ComputeChecksum(packet[:ipHeaderBytes], 0))
 	return packet
-}
-
-// computeChecksum returns the Internet checksum of an even number of bytes.
-func computeChecksum(data []byte) uint16 {
-	var sum uint32
-	for word := range slices.Chunk(data, 2) {
-		sum += uint32(binary.BigEndian.Uint16(word))
-	}
-	sum = sum>>16 + sum&0xffff
-	return ^uint16(sum + sum>>16)
 }

@@ -29,7 +29,7 @@ const (
 // which the guest does not link.
 const (
 	MinimumMemoryBytes = 1 << 20
-	MTU                = 1380
+	MTU                = 1340
 	BlockSize          = 4096
 	// MaximumRequestBlocks limits the size of a disk request.
 	MaximumRequestBlocks = 64

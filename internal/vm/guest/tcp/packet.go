@@ -59,7 +59,7 @@ func (s *Stack) HandlePacket(packet []byte) {
 	headerSize, totalSize := int(packet[0]&0x0f)*4, int(binary.BigEndian.Uint16(packet[2:]))
 	if headerSize < ipHeaderSize || totalSize < headerSize || totalSize > len(packet) ||
 		binary.BigEndian.Uint16(packet[6:])&ipFragmentMask != 0 ||
-		[4]byte(packet[16:20]) != s.config.Address || computeChecksum(packet[:headerSize], 0) != 0 {
+		[4]byte(packet[16:20]) != s.config.Address || ComputeChecksum(packet[:headerSize], 0) != 0 {
 		return
 	}
 	source, body := binary.BigEndian.Uint32(packet[12:]), packet[headerSize:totalSize]
@@ -75,13 +75,13 @@ func (s *Stack) HandlePacket(packet []byte) {
 
 func (s *Stack) handleICMP(source uint32, body []byte) {
 	if len(body) < icmpHeaderSize || ipHeaderSize+len(body) > s.config.MTU ||
-		body[0] != icmpEchoRequest || computeChecksum(body, 0) != 0 {
+		body[0] != icmpEchoRequest || ComputeChecksum(body, 0) != 0 {
 		return
 	}
 	reply := s.packet[ipHeaderSize:][:len(body)]
 	copy(reply, body)
 	reply[0], reply[2], reply[3] = icmpEchoReply, 0, 0
-	binary.BigEndian.PutUint16(reply[2:], computeChecksum(reply, 0))
+	binary.BigEndian.PutUint16(reply[2:], ComputeChecksum(reply, 0))
 	s.sendPacket(source, protocolICMP, len(reply))
 }
 
@@ -153,17 +153,17 @@ func (s *Stack) sendPacket(destination uint32, protocol uint8, bodySize int) {
 	packet[8], packet[9], packet[10], packet[11] = ipTimeToLive, protocol, 0, 0
 	copy(packet[12:], s.config.Address[:])
 	binary.BigEndian.PutUint32(packet[16:], destination)
-	binary.BigEndian.PutUint16(packet[10:], computeChecksum(packet[:ipHeaderSize], 0))
+	binary.BigEndian.PutUint16(packet[10:], ComputeChecksum(packet[:ipHeaderSize], 0))
 	s.config.SendPacket(packet)
 }
 
 func (s *Stack) computeSegmentChecksum(remoteAddress uint32, body []byte) uint16 {
 	localAddress := binary.BigEndian.Uint32(s.config.Address[:])
-	return computeChecksum(body, uint64(localAddress)+uint64(remoteAddress)+protocolTCP+uint64(len(body)))
+	return ComputeChecksum(body, uint64(localAddress)+uint64(remoteAddress)+protocolTCP+uint64(len(body)))
 }
 
-// computeChecksum returns the Internet checksum (RFC 1071) of data, starting from sum.
-func computeChecksum(data []byte, sum uint64) uint16 {
+// ComputeChecksum returns the Internet checksum (RFC 1071) of data, starting from sum.
+func ComputeChecksum(data []byte, sum uint64) uint16 {
 	for ; len(data) >= 8; data = data[8:] {
 		word := binary.BigEndian.Uint64(data)
 		sum += word>>32 + word&0xffffffff

@@ -56,7 +56,7 @@ func (p *testPeer) runStep(step func()) {
 }
 
 func (p *testPeer) recordPacket(packet []byte) {
-	if computeChecksum(packet[:ipHeaderSize], 0) != 0 {
+	if ComputeChecksum(packet[:ipHeaderSize], 0) != 0 {
 		p.t.Fatalf("packet %x has a wrong header checksum", packet)
 	}
 	if packet[9] == protocolTCP {

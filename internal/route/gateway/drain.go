@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"evac/internal/base/workqueue"
+)
+
+// transitAllowance covers the packets that agents sent just before they learned of the stop.
+const transitAllowance = 200 * time.Millisecond
+
+var errDrained = errors.New("the gateway has drained")
+
+// drainOnRequest waits for config.Drain, moves the guests' output to other gateways, and returns
+// errDrained when an exit would lose none of it.
+func (f *forwarder) drainOnRequest(ctx context.Context, config Config) error {
+	select {
+	case <-config.Drain:
+	case <-ctx.Done():
+		return nil
+	}
+	exitTime := time.Now().Add(config.ShutdownDelay)
+	f.leases.AnnounceStop(ctx)
+	_ = workqueue.Sleep(ctx, max(time.Until(exitTime), transitAllowance))
+	// Clients whose route has not moved may keep the queues filled.
+	ctx, cancel := context.WithTimeout(ctx, maxHoldDuration)
+	defer cancel()
+	for f.hasQueuedPackets() && workqueue.Sleep(ctx, minRetryInterval) == nil {
+	}
+	return errDrained
+}
+
+func (f *forwarder) hasQueuedPackets() bool {
+	for _, s := range f.shards {
+		if s.unfinishedBatchCount.Load() > 0 {
+			return true
+		}
+	}
+	return f.retryHeldPackets()
+}
