@@ -49,6 +49,7 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
       anti_affinity_group: lobby
       driver: process              # default
       options: {dirty_rate: 10MiB/s}
+      probe: {port: 6379}          # also http_path, failure_timeout, start_timeout
       state: running               # default; or stopped
 
 A change of memory, disk, driver or options replaces the VM. The old VM is deleted only after the new

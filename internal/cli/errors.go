@@ -58,7 +58,7 @@ var apiErrorClasses = map[connect.Code]struct {
 }{
 	connect.CodeInvalidArgument:    {exitUsage, ""},
 	connect.CodeNotFound:           {exitNotFound, "see evac vm list or evac host list"},
-	connect.CodeAlreadyExists:      {exitConflict, "compare it with evac vm show; evac vm update changes labels, priority and anti-affinity"},
+	connect.CodeAlreadyExists:      {exitConflict, "compare it with evac vm show; evac vm update changes labels, priority, anti-affinity and the probe"},
 	connect.CodeFailedPrecondition: {exitConflict, ""},
 	connect.CodeAborted:            {exitConflict, "see evac events for the cause"},
 	connect.CodeResourceExhausted:  {exitNoCapacity, "add or uncordon hosts, or free some capacity; see evac host list"},

@@ -15,6 +15,14 @@ import (
 )
 
 func TestKilledGuestRestartsWithItsDisk(t *testing.T) {
+	testGuestRestart(t, syscall.SIGKILL, "guest_exit")
+}
+
+func TestFrozenGuestRestartsWithItsDisk(t *testing.T) {
+	testGuestRestart(t, syscall.SIGSTOP, "guest_unresponsive")
+}
+
+func testGuestRestart(t *testing.T, signal syscall.Signal, expectedCause string) {
 	runInSandbox(t, func(directory string) {
 		f := startFixture(t, directory, "")
 		vm, otherVM := f.createVM("ledger"), f.createVM("lobby")
@@ -22,9 +30,9 @@ func TestKilledGuestRestartsWithItsDisk(t *testing.T) {
 		idleConnection.getReply(t, "PING")
 		writer := startDiskWriter(t, vm)
 
-		requireNoError(t, syscall.Kill(f.findGuest(vm).PID, syscall.SIGKILL))
+		requireNoError(t, syscall.Kill(f.findGuest(vm).PID, signal))
 		writer.stopWriting()
-		f.waitUntilRestarted(vm, "guest_exit")
+		f.waitUntilRestarted(vm, expectedCause)
 		writer.verifyBlocks()
 		if _, err := idleConnection.executeCommand(waitTimeout, "PING"); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("a connection to the killed guest returned %v, expected a reset", err)

@@ -286,6 +286,7 @@ type VMSpec struct {
 	// "process" or "qemu". Empty selects "process".
 	Driver        string            `protobuf:"bytes,7,opt,name=driver,proto3" json:"driver,omitempty"`
 	DriverOptions map[string]string `protobuf:"bytes,8,rep,name=driver_options,json=driverOptions,proto3" json:"driver_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Probe         *Probe            `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +377,86 @@ func (x *VMSpec) GetDriverOptions() map[string]string {
 	return nil
 }
 
+func (x *VMSpec) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// The agent connects to the guest every 2 s from 169.254.0.1, and restarts it if that keeps failing.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A TCP port from 1 to 65535.
+	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	// If set, a GET of this path must have a status from 200 to 399.
+	HttpPath string `protobuf:"bytes,2,opt,name=http_path,json=httpPath,proto3" json:"http_path,omitempty"`
+	// How long the probe may fail: 2 s to 24 h. Zero selects 5 s.
+	FailureTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=failure_timeout,json=failureTimeout,proto3" json:"failure_timeout,omitempty"`
+	// The same until the probe has passed once. Zero selects 5 minutes.
+	StartTimeout  *durationpb.Duration `protobuf:"bytes,4,opt,name=start_timeout,json=startTimeout,proto3" json:"start_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_evac_v1_evac_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Probe) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Probe) GetHttpPath() string {
+	if x != nil {
+		return x.HttpPath
+	}
+	return ""
+}
+
+func (x *Probe) GetFailureTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.FailureTimeout
+	}
+	return nil
+}
+
+func (x *Probe) GetStartTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.StartTimeout
+	}
+	return nil
+}
+
 type VM struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -403,7 +484,7 @@ type VM struct {
 
 func (x *VM) Reset() {
 	*x = VM{}
-	mi := &file_evac_v1_evac_proto_msgTypes[1]
+	mi := &file_evac_v1_evac_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +496,7 @@ func (x *VM) String() string {
 func (*VM) ProtoMessage() {}
 
 func (x *VM) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[1]
+	mi := &file_evac_v1_evac_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +509,7 @@ func (x *VM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VM.ProtoReflect.Descriptor instead.
 func (*VM) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{1}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VM) GetId() string {
@@ -548,7 +629,7 @@ type DiskReplica struct {
 
 func (x *DiskReplica) Reset() {
 	*x = DiskReplica{}
-	mi := &file_evac_v1_evac_proto_msgTypes[2]
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +641,7 @@ func (x *DiskReplica) String() string {
 func (*DiskReplica) ProtoMessage() {}
 
 func (x *DiskReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[2]
+	mi := &file_evac_v1_evac_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +654,7 @@ func (x *DiskReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReplica.ProtoReflect.Descriptor instead.
 func (*DiskReplica) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{2}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskReplica) GetHost() string {
@@ -610,7 +691,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +703,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[3]
+	mi := &file_evac_v1_evac_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +716,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{3}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetKind() string {
@@ -710,7 +791,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +803,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[4]
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +816,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{4}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Host) GetId() string {
@@ -938,7 +1019,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1031,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1044,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Migration) GetVm() string {
@@ -1054,7 +1135,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1147,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1160,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -1201,7 +1282,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1294,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1307,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Instance) GetVm() string {
@@ -1276,7 +1357,7 @@ type Event struct {
 	Host         string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	PreviousHost string `protobuf:"bytes,5,opt,name=previous_host,json=previousHost,proto3" json:"previous_host,omitempty"`
 	// For evicted and restarted: host_failure, agent_restart, missed_deadline, guest_exit,
-	// postcopy_failure, start_failure or recovery.
+	// guest_panic, guest_watchdog, guest_unresponsive, probe_failure, postcopy_failure, start_failure or recovery.
 	Cause   string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	Epoch   uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1291,7 +1372,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1384,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1397,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1410,7 +1491,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1503,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1516,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -1470,7 +1551,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1563,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1576,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -1521,7 +1602,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1614,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1627,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -1565,7 +1646,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1658,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1671,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -1616,7 +1697,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1709,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1722,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -1690,7 +1771,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1783,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1796,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -1743,7 +1824,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1836,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1849,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -1801,7 +1882,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1894,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1907,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -1848,7 +1929,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1941,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1954,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -1913,7 +1994,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2006,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2019,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -1959,7 +2040,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2052,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2065,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -2016,7 +2097,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2109,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2122,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 type StartVMRequest struct {
@@ -2055,7 +2136,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2148,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2161,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -2113,7 +2194,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2206,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2219,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -2163,7 +2244,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2256,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2269,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -2237,7 +2318,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2330,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2343,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -2292,7 +2373,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2385,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2398,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -2361,7 +2442,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2454,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2467,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -2428,7 +2509,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2521,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2534,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -2485,7 +2566,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2578,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2591,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 type RecoverGroupsRequest struct {
@@ -2526,7 +2607,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2619,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2632,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -2587,7 +2668,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2680,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2693,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -2653,7 +2734,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2746,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2759,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -2731,7 +2812,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2824,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2837,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 type ExportDiskRequest struct {
@@ -2769,7 +2850,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2862,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2875,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -2822,7 +2903,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2915,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2928,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -2876,7 +2957,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2969,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2982,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -2937,7 +3018,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3030,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3043,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -2998,7 +3079,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3091,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3104,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -3055,7 +3136,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3148,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3161,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 type ListHostsRequest struct {
@@ -3091,7 +3172,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3184,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3197,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 type ListHostsResponse struct {
@@ -3128,7 +3209,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3221,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3234,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -3173,7 +3254,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3266,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3279,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -3218,7 +3299,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3311,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3324,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -3273,7 +3354,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3366,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3379,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -3338,7 +3419,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3431,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3444,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -3383,7 +3464,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3476,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3489,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -3434,7 +3515,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3527,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3540,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -3480,7 +3561,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3573,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3586,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -3538,7 +3619,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3631,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3644,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -3585,7 +3666,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3678,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3691,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -3648,7 +3729,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3741,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3754,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -3719,7 +3800,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3812,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3825,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -3802,7 +3883,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3895,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3908,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -3852,7 +3933,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3945,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +3958,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 type GetSettingsResponse struct {
@@ -3889,7 +3970,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3982,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3995,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -3936,7 +4017,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4029,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4042,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -3987,7 +4068,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4080,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4093,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4030,7 +4111,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4123,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4136,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 type GetStatusResponse struct {
@@ -4095,7 +4176,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4188,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4201,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4275,7 +4356,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4368,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4381,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -4358,7 +4439,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4451,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4464,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4422,7 +4503,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4515,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4528,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -4496,7 +4577,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4589,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4602,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4567,7 +4648,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4660,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,14 +4673,14 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x03\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe5\x03\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -4609,13 +4690,19 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2\x1b.evac.v1.VMSpec.LabelsEntryR\x06labels\x12.\n" +
 	"\x13anti_affinity_group\x18\x06 \x01(\tR\x11antiAffinityGroup\x12\x16\n" +
 	"\x06driver\x18\a \x01(\tR\x06driver\x12I\n" +
-	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x1a9\n" +
+	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x12$\n" +
+	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12DriverOptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05Probe\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
+	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
+	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xa8\x04\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -5023,196 +5110,200 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
 	(HostState)(0),                  // 2: evac.v1.HostState
 	(MigrationPhase)(0),             // 3: evac.v1.MigrationPhase
 	(*VMSpec)(nil),                  // 4: evac.v1.VMSpec
-	(*VM)(nil),                      // 5: evac.v1.VM
-	(*DiskReplica)(nil),             // 6: evac.v1.DiskReplica
-	(*Group)(nil),                   // 7: evac.v1.Group
-	(*Host)(nil),                    // 8: evac.v1.Host
-	(*Migration)(nil),               // 9: evac.v1.Migration
-	(*HostDetail)(nil),              // 10: evac.v1.HostDetail
-	(*Instance)(nil),                // 11: evac.v1.Instance
-	(*Event)(nil),                   // 12: evac.v1.Event
-	(*CreateVMRequest)(nil),         // 13: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),        // 14: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),            // 15: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 16: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),          // 17: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),         // 18: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),         // 19: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),        // 20: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),        // 21: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),       // 22: evac.v1.ReplaceVMResponse
-	(*DeleteVMRequest)(nil),         // 23: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 24: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 25: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 26: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 27: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 28: evac.v1.StopVMResponse
-	(*MigrateVMRequest)(nil),        // 29: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 30: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 31: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 32: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 33: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 34: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 35: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 36: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 37: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 38: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 39: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 40: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 41: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 42: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 43: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 44: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 45: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 46: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 47: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 48: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 49: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 50: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 51: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 52: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 53: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 54: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 55: evac.v1.HostPlan
-	(*Settings)(nil),                // 56: evac.v1.Settings
-	(*GetSettingsRequest)(nil),      // 57: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 58: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 59: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 60: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 61: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 62: evac.v1.GetStatusResponse
-	(*VersionStatus)(nil),           // 63: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 64: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 65: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 66: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 67: evac.v1.SetFailpointResponse
-	nil,                             // 68: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 69: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 70: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 71: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 72: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 73: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	(*timestamppb.Timestamp)(nil),   // 74: google.protobuf.Timestamp
+	(*Probe)(nil),                   // 5: evac.v1.Probe
+	(*VM)(nil),                      // 6: evac.v1.VM
+	(*DiskReplica)(nil),             // 7: evac.v1.DiskReplica
+	(*Group)(nil),                   // 8: evac.v1.Group
+	(*Host)(nil),                    // 9: evac.v1.Host
+	(*Migration)(nil),               // 10: evac.v1.Migration
+	(*HostDetail)(nil),              // 11: evac.v1.HostDetail
+	(*Instance)(nil),                // 12: evac.v1.Instance
+	(*Event)(nil),                   // 13: evac.v1.Event
+	(*CreateVMRequest)(nil),         // 14: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),        // 15: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),            // 16: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),           // 17: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),          // 18: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),         // 19: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),         // 20: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),        // 21: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),        // 22: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),       // 23: evac.v1.ReplaceVMResponse
+	(*DeleteVMRequest)(nil),         // 24: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),        // 25: evac.v1.DeleteVMResponse
+	(*StartVMRequest)(nil),          // 26: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),         // 27: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),           // 28: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),          // 29: evac.v1.StopVMResponse
+	(*MigrateVMRequest)(nil),        // 30: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),       // 31: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),  // 32: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil), // 33: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),    // 34: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),   // 35: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),       // 36: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 37: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 38: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 39: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 40: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 41: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 42: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 43: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 44: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 45: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 46: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 47: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 48: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 49: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 50: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 51: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 52: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 53: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 54: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 55: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 56: evac.v1.HostPlan
+	(*Settings)(nil),                // 57: evac.v1.Settings
+	(*GetSettingsRequest)(nil),      // 58: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 59: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 60: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 61: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 62: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 63: evac.v1.GetStatusResponse
+	(*VersionStatus)(nil),           // 64: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 65: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 66: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 67: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 68: evac.v1.SetFailpointResponse
+	nil,                             // 69: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 70: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 71: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 72: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 73: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 74: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
 	(*durationpb.Duration)(nil),     // 75: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 76: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	68, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	69, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
-	4,  // 2: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
-	0,  // 3: evac.v1.VM.state:type_name -> evac.v1.VMState
-	6,  // 4: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	7,  // 5: evac.v1.VM.groups:type_name -> evac.v1.Group
-	74, // 6: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
-	1,  // 7: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	2,  // 8: evac.v1.Host.state:type_name -> evac.v1.HostState
-	75, // 9: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	75, // 10: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	75, // 11: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	9,  // 12: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	3,  // 13: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	11, // 14: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	75, // 15: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	74, // 16: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	4,  // 17: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	5,  // 18: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	5,  // 19: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	70, // 20: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,  // 21: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	5,  // 22: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,  // 23: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	5,  // 24: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,  // 25: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	5,  // 26: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	5,  // 27: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	75, // 28: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	5,  // 29: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	5,  // 30: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	75, // 31: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	75, // 32: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	8,  // 33: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	8,  // 34: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	10, // 35: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	75, // 36: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	8,  // 37: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	8,  // 38: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	8,  // 39: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	75, // 40: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	55, // 41: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	75, // 42: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	75, // 43: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	56, // 44: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	56, // 45: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	71, // 46: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	72, // 47: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	73, // 48: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	63, // 49: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	74, // 50: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	12, // 51: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	75, // 52: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	13, // 53: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	15, // 54: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	17, // 55: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	19, // 56: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	21, // 57: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	23, // 58: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	25, // 59: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	27, // 60: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	29, // 61: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	31, // 62: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	33, // 63: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	35, // 64: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	37, // 65: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	39, // 66: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	41, // 67: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	43, // 68: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	45, // 69: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	47, // 70: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	49, // 71: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	51, // 72: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	53, // 73: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	61, // 74: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	57, // 75: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	59, // 76: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	64, // 77: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	66, // 78: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	14, // 79: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	16, // 80: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	18, // 81: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	20, // 82: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	22, // 83: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	24, // 84: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	26, // 85: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	28, // 86: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	30, // 87: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	32, // 88: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	34, // 89: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	36, // 90: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	38, // 91: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	40, // 92: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	42, // 93: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	44, // 94: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	46, // 95: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	48, // 96: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	50, // 97: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	52, // 98: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	54, // 99: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	62, // 100: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	58, // 101: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	60, // 102: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	65, // 103: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	67, // 104: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	79, // [79:105] is the sub-list for method output_type
-	53, // [53:79] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	69, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	70, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
+	75, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	75, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	4,  // 5: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	0,  // 6: evac.v1.VM.state:type_name -> evac.v1.VMState
+	7,  // 7: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	8,  // 8: evac.v1.VM.groups:type_name -> evac.v1.Group
+	76, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	1,  // 10: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
+	2,  // 11: evac.v1.Host.state:type_name -> evac.v1.HostState
+	75, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	75, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	75, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	10, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	3,  // 16: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	12, // 17: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	75, // 18: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	76, // 19: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	4,  // 20: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 21: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 22: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	71, // 23: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,  // 24: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,  // 25: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,  // 26: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 27: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,  // 28: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 29: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 30: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	75, // 31: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,  // 32: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 33: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	75, // 34: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	75, // 35: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	9,  // 36: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	9,  // 37: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	11, // 38: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	75, // 39: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	9,  // 40: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	9,  // 41: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	9,  // 42: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	75, // 43: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	56, // 44: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	75, // 45: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	75, // 46: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	57, // 47: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	57, // 48: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	72, // 49: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	73, // 50: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	74, // 51: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	64, // 52: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	76, // 53: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	13, // 54: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	75, // 55: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	14, // 56: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	16, // 57: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	18, // 58: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	20, // 59: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	22, // 60: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	24, // 61: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	26, // 62: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	28, // 63: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	30, // 64: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	32, // 65: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	34, // 66: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	36, // 67: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	38, // 68: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	40, // 69: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	42, // 70: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	44, // 71: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	46, // 72: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	48, // 73: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	50, // 74: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	52, // 75: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	54, // 76: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	62, // 77: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	58, // 78: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	60, // 79: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	65, // 80: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	67, // 81: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	15, // 82: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	17, // 83: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	19, // 84: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	21, // 85: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	23, // 86: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	25, // 87: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	27, // 88: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	29, // 89: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	31, // 90: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	33, // 91: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	35, // 92: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	37, // 93: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	39, // 94: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	41, // 95: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	43, // 96: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	45, // 97: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	47, // 98: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	49, // 99: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	51, // 100: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	53, // 101: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	55, // 102: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	63, // 103: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	59, // 104: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	61, // 105: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	66, // 106: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	68, // 107: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	82, // [82:108] is the sub-list for method output_type
+	56, // [56:82] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -5220,14 +5311,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[55].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -172,4 +173,14 @@ func (p *Parser) ParseBoolean(v Value) bool {
 		p.RecordError(v.Node.Line, "%s is %q; valid values: true, false", v.Key, text)
 	}
 	return false
+}
+
+// ParseDuration ignores case and spaces.
+func (p *Parser) ParseDuration(v Value) time.Duration {
+	text := p.ParseText(v)
+	duration, err := time.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
+	if err != nil {
+		p.RecordError(v.Node.Line, "%s %q is not a duration; write a number with the unit ms, s, m or h, such as 30s", v.Key, text)
+	}
+	return duration
 }

@@ -8,6 +8,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
+	"evac/internal/operator/apiserver"
 )
 
 // Action is what has to happen to one VM.
@@ -93,8 +94,10 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	// An update must repeat the options as the cluster has them.
 	desired.Spec = &evacv1.VMSpec{
 		Name: old.Name, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Driver: old.Driver, DriverOptions: old.DriverOptions,
-		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup,
+		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Probe: spec.Probe,
 	}
+	oldProbe, probe := apiserver.ParseProbe(old.Probe), apiserver.ParseProbe(spec.Probe)
+	found.compareField("probe", oldProbe == probe, oldProbe, probe)
 	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)

@@ -49,6 +49,10 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"    disk", "\tdisk", ":4: indent with spaces"},
 		{"name: lobby", "name: ../x", `:2: name "../x" must have`},
 		{"1.10", "[1]", `:5: "version" in labels needs a single value`},
+		{"1GB", "1GB\n    probe: {http_path: /}", `:5: probe needs the key "port"`},
+		{"1GB", "1GB\n    probe: {port: 80, http_path: /a b}", `:5: probe HTTP path "/a b" must`},
+		{"1GB", "1GB\n    probe: {port: 80, failure_timeout: 5}", `:5: failure_timeout "5" is not a duration`},
+		{"1GB", "1GB\n    probe: {port: 80, failure_timeout: 1 S}", ":5: probe failure timeout 1s"},
 		{"dirty_rate", "rate", ":6: options:"},
 		{"vms:\n", "vms:\n  - {name: lobby, memory: 1GiB, disk: 1GiB}\n", `:3: VM "lobby" is repeated; it first appears on line 2`},
 		{sample, sample + "---\n" + sample, ":7: a second YAML document"},
@@ -69,6 +73,7 @@ func TestListChangesChoosesLeastDestructiveAction(t *testing.T) {
 		expected    string
 	}{
 		{[]string{"1MiB/s", "1024 KiB/s"}, map[string]string{"app": "lobby"}, ""},
+		{[]string{"1GB", "1GB\n    probe: {port: 6379}"}, nil, "update "},
 		{[]string{"1.10", "1.11"}, nil, "update "},
 		{[]string{"1MiB/s", "2MiB/s"}, nil, "replace "},
 		{[]string{"1GB", "1GiB"}, nil, "replace "},

@@ -9,6 +9,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/operator/apiserver"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/driver/process"
 )
@@ -63,6 +64,7 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		"anti_affinity_group": func(v yamlfile.Value) { spec.AntiAffinityGroup = parseName(parser, v) },
 		"driver":              func(v yamlfile.Value) { spec.Driver = parser.ParseText(v) },
 		"options":             func(v yamlfile.Value) { spec.DriverOptions, optionsLine = parsePairs(parser, v), v.Node.Line },
+		"probe":               func(v yamlfile.Value) { spec.Probe = parseProbe(parser, v) },
 		"state": func(v yamlfile.Value) {
 			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
@@ -77,6 +79,21 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		}
 	}
 	return vm
+}
+
+func parseProbe(parser *yamlfile.Parser, mapping yamlfile.Value) *evacv1.Probe {
+	var probe vmrecord.Probe
+	parser.ParseMapping(mapping, yamlfile.Setters{
+		"port":            func(v yamlfile.Value) { probe.Port = uint32(parser.ParseInteger(v, 1, math.MaxUint16)) },
+		"http_path":       func(v yamlfile.Value) { probe.HTTPPath = parser.ParseText(v) },
+		"failure_timeout": func(v yamlfile.Value) { probe.FailureTimeout = parser.ParseDuration(v) },
+		"start_timeout":   func(v yamlfile.Value) { probe.StartTimeout = parser.ParseDuration(v) },
+	}, "port")
+	probe = probe.ApplyDefaults()
+	if err := probe.Validate(); err != nil {
+		parser.RecordError(mapping.Node.Line, "%v", err)
+	}
+	return apiserver.ConvertProbe(probe)
 }
 
 func parseName(parser *yamlfile.Parser, value yamlfile.Value) string {

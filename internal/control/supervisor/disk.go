@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"evac/internal/vm/driver"
+	"evac/internal/vm/guestcheck"
 )
 
 // Disk is a guest's attachment to its disk; see blockstore.Device.
@@ -21,9 +22,12 @@ type lazyDisk struct {
 	attached chan struct{}
 	device   Disk
 	closed   bool
+	requests *guestcheck.RequestTracker
 }
 
-func newLazyDisk() *lazyDisk { return &lazyDisk{attached: make(chan struct{})} }
+func newLazyDisk(requests *guestcheck.RequestTracker) *lazyDisk {
+	return &lazyDisk{attached: make(chan struct{}), requests: requests}
+}
 
 // setDevice is called at most once. It precedes close, whose calls do not overlap.
 func (d *lazyDisk) setDevice(device Disk) {
@@ -48,6 +52,7 @@ func (d *lazyDisk) waitUntilAttached(ctx context.Context) error {
 }
 
 func (d *lazyDisk) ReadAt(ctx context.Context, data []byte, offset int64) error {
+	defer d.requests.EndRequest(d.requests.BeginRequest())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
@@ -55,6 +60,7 @@ func (d *lazyDisk) ReadAt(ctx context.Context, data []byte, offset int64) error 
 }
 
 func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	defer d.requests.EndRequest(d.requests.BeginRequest())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
@@ -62,6 +68,7 @@ func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error
 }
 
 func (d *lazyDisk) DiscardRange(ctx context.Context, offset, length int64) error {
+	defer d.requests.EndRequest(d.requests.BeginRequest())
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}

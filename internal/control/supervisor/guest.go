@@ -45,7 +45,7 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch,
 		Memory: i.region.GetFile(), MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
-		SendPackets: i.port.SendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
+		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
 	})
 	if err != nil {
 		return err
@@ -64,6 +64,10 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 	i.mu.Unlock()
 	i.watchSignal(guest.Done(), i.handleGuestExit)
 	i.watchSignal(i.port.Stale(), i.markSuperseded)
+	if checker, ok := guest.(driver.HealthChecker); ok {
+		i.watchers.Go(func() { i.superviseProcess(checker) })
+	}
+	i.watchers.Go(i.superviseProbe)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -200,7 +201,10 @@ func (g *fakeGuest) Pause(ctx context.Context) ([]byte, error) {
 func (g *fakeGuest) PressPowerButton(ctx context.Context) error {
 	return g.runHook(ctx, "PressPowerButton")
 }
-func (g *fakeGuest) GetMapping() driver.Mapping { return driver.Mapping{PID: 1} }
+func (g *fakeGuest) CheckHealth(ctx context.Context) error {
+	return g.runHook(ctx, "CheckHealth")
+}
+func (g *fakeGuest) GetMapping() driver.Mapping { return driver.Mapping{PID: math.MaxInt32} }
 func (g *fakeGuest) DeliverPackets([][]byte)    {}
 func (g *fakeGuest) SetThrottle(float64)        {}
 func (g *fakeGuest) Done() <-chan struct{}      { return g.ctx.Done() }
@@ -217,6 +221,10 @@ func (fakeDisk) WaitUntilReady(context.Context) error { return nil }
 func (fakeDisk) Failed() <-chan struct{}              { return nil }
 func (fakeDisk) Err() error                           { return nil }
 func (fakeDisk) Close()                               {}
+
+func (fakeDisk) WriteAt(ctx context.Context, _ []byte, _ int64) error {
+	return waitForCancellation(ctx, nil)
+}
 
 type fakePort struct{}
 

@@ -14,6 +14,7 @@ import (
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/guestcheck"
 )
 
 // stopReason ends an instance that may still own its epoch. Other causes of an instance's context
@@ -43,6 +44,8 @@ type instance struct {
 	intentChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
 	incoming *incomingMigration
+	prober   *guestcheck.Prober
+	requests guestcheck.RequestTracker
 
 	// createGuest sets these before the guest runs.
 	region *memory.Region
@@ -63,6 +66,8 @@ type instance struct {
 	// powerButton is nil if the guest has none. It was last pressed with shutdownDeadline.
 	powerButton      driver.PowerButton
 	shutdownDeadline time.Time
+	// restartProbe makes superviseProbe read the spec again.
+	restartProbe context.CancelFunc
 	// outgoing is the migration in progress, or the one that ended together with the instance.
 	outgoing *outgoingMigration
 	// standbyCopy is set before state shows that the guest runs.
@@ -73,8 +78,9 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, isMig
 	i := &instance{
 		Supervisor: s, key: key, name: record.Spec.Name, record: record, state: lifecycle.State{Guest: lifecycle.GuestStarting},
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
-		intentChanged: workqueue.NewSignal(), disk: newLazyDisk(), confirmTime: time.Now(),
+		intentChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
 	}
+	i.disk = newLazyDisk(&i.requests)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if isMigrationTarget {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)
@@ -143,6 +149,9 @@ func (i *instance) updateRecord(record vmrecord.Record) {
 		if !record.Spec.Equal(i.record.Spec) {
 			i.Ledger.UpdateAllocations(GetDemand(record, false))
 			i.OnChange()
+		}
+		if record.Spec.Probe != i.record.Spec.Probe {
+			i.restartProbe()
 		}
 		i.record = record
 	}

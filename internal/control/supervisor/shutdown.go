@@ -61,7 +61,9 @@ func (i *instance) advanceShutdown(requestTime time.Time, timeout time.Duration)
 // getExitReason interprets the error of a guest that has ended. A power-off leaves the VM stopped, unless
 // it answers a stop request, which a start may have followed since.
 func (i *instance) getExitReason(err error) *stopReason {
-	if !errors.Is(err, driver.ErrPoweredOff) {
+	if errors.Is(err, driver.ErrPanicked) {
+		return &stopReason{cause: vmrecord.CauseGuestPanic, message: err.Error()}
+	} else if !errors.Is(err, driver.ErrPoweredOff) {
 		return &stopReason{cause: vmrecord.CauseGuestExit, message: err.Error()}
 	}
 	i.mu.Lock()

@@ -49,6 +49,7 @@ func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 		Spec: &evacv1.VMSpec{
 			Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
 			Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
+			Probe: ConvertProbe(spec.Probe),
 		},
 		State: getVMState(summary), StateReason: cmp.Or(record.WaitReason, record.Conflict),
 		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: ids.FormatOptional(record.BootID),

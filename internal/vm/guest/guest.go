@@ -125,6 +125,8 @@ func (m *machine) handleFrame(kind protocol.Kind, payload []byte) error {
 		m.service.HandlePacket(payload)
 	case (kind == protocol.KindDiskDone || kind == protocol.KindDiskFailed) && m.isRunning && len(payload) > 0:
 		return m.service.HandleDiskResult(int(payload[0]), payload[1:], kind == protocol.KindDiskFailed)
+	case kind == protocol.KindPing:
+		m.link.appendFrame(protocol.KindPing, 0)
 	case kind == protocol.KindThrottle && len(payload) == 8:
 		m.service.GetWorkload().SetThrottle(math.Float64frombits(binary.LittleEndian.Uint64(payload)))
 	case kind == protocol.KindBoot && !m.hasRun && len(payload) > 8:

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/format/wire"
 )
-
-// stableRunTime is how long a guest must run for its exit not to count toward FailureCount.
-const stableRunTime = time.Minute
 
 // recoveryChangeGap exceeds the changes that a recovery can lose, so that no ChangeCount is used twice.
 const recoveryChangeGap = 1 << 20
@@ -137,7 +133,7 @@ func (r *Record) removeOwner(command Command) error {
 	}
 	switch {
 	case command.Cause == CauseStartFailure,
-		command.Cause == CauseGuestExit && command.Time.Sub(r.BootTime) < stableRunTime:
+		command.Cause.IsGuestFailure() && !r.hasRunStably(command.Time):
 		r.FailureCount++
 	default:
 		r.FailureCount = 0

@@ -60,6 +60,11 @@ const (
 	CauseStartFailure    Cause = "start_failure"
 	CauseDiskFailure     Cause = "disk_failure"
 	CauseRecovery        Cause = "recovery"
+	// The guest's process still existed at these failures.
+	CauseGuestPanic        Cause = "guest_panic"
+	CauseGuestWatchdog     Cause = "guest_watchdog"
+	CauseGuestUnresponsive Cause = "guest_unresponsive"
+	CauseProbeFailure      Cause = "probe_failure"
 	// CauseCreateRefused marks the capacity_needed event of a VM that was not created.
 	CauseCreateRefused Cause = "create_refused"
 )

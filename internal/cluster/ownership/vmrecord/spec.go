@@ -33,6 +33,7 @@ type Spec struct {
 	AntiAffinityGroup string            `cbor:"6,keyasint,omitempty" v1:"AntiAffinityGroup"`
 	Driver            string            `cbor:"7,keyasint" v1:"Driver"`
 	DriverOptions     map[string]string `cbor:"8,keyasint,omitempty" v1:"DriverOptions"`
+	Probe             Probe             `cbor:"9,keyasint,omitzero"`
 }
 
 // ValidateName checks the name of a VM, host, zone or anti-affinity group.
@@ -66,6 +67,9 @@ func (s Spec) findViolation() error {
 			return err
 		}
 	}
+	if err := s.Probe.Validate(); err != nil {
+		return err
+	}
 	if err := validateMap("labels", s.Labels); err != nil {
 		return err
 	}
@@ -92,6 +96,6 @@ func (s Spec) HasEqualResources(other Spec) bool {
 
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
-	return s.HasEqualResources(other) && s.Priority == other.Priority &&
+	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }

@@ -23,12 +23,9 @@ func (p *parser) parseName(v yamlfile.Value) string {
 }
 
 func (p *parser) parseDuration(v yamlfile.Value) time.Duration {
-	text := p.ParseText(v)
-	duration, err := time.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
-	if err != nil {
-		p.RecordError(v.Node.Line, "%s %q is not a duration; write a number with the unit ms, s, m or h, such as 30s", v.Key, text)
-	} else if duration < 0 || duration > MaxDuration {
-		p.RecordError(v.Node.Line, "%s %q must be between 0s and %s", v.Key, text, MaxDuration)
+	duration := p.ParseDuration(v)
+	if duration < 0 || duration > MaxDuration {
+		p.RecordError(v.Node.Line, "%s %q must be between 0s and %s", v.Key, p.ParseText(v), MaxDuration)
 	}
 	return duration
 }

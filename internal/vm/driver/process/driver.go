@@ -12,7 +12,7 @@
 //	working_set_drift  fraction of memory per minute by which the working set moves (0.01)
 //
 // The guest is untrusted. The driver checks every frame and kills a guest that violates the
-// protocol. Queues in both directions are bounded, and only Start and Pause wait for the guest,
+// protocol. Queues in both directions are bounded, and only Start, Pause and CheckHealth wait for the guest,
 // until their context ends.
 package process
 

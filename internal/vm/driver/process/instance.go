@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guest/protocol"
 	"evac/internal/vm/guest/workload"
@@ -28,7 +29,7 @@ const (
 	statePaused
 )
 
-// instance implements driver.Instance.
+// instance implements driver.Instance and driver.HealthChecker.
 type instance struct {
 	config  driver.Config
 	options workload.Options
@@ -36,6 +37,8 @@ type instance struct {
 	child   *child
 	socket  *net.UnixConn
 	sender  *sender
+
+	pingAnswered workqueue.Signal
 
 	// ctx ends, with the first cause, when the instance starts to terminate.
 	ctx    context.Context
@@ -59,7 +62,7 @@ func newInstance(config driver.Config, options workload.Options, guest *child, s
 	}
 	i := &instance{
 		config: config, options: options, mapping: mapping, child: guest, socket: socket, sender: frameSender,
-		done: make(chan struct{}),
+		done: make(chan struct{}), pingAnswered: workqueue.NewSignal(),
 	}
 	i.ctx, i.cancel = context.WithCancelCause(context.Background())
 	i.workers.Go(func() { frameSender.run(i.ctx) })
@@ -83,6 +86,12 @@ func (i *instance) SetThrottle(fraction float64) {
 		fraction = 0
 	}
 	i.sender.setThrottle(min(fraction, maximumThrottle))
+}
+
+func (i *instance) CheckHealth(ctx context.Context) error {
+	i.sender.sendPing()
+	i.pingAnswered.Wait(ctx, 0)
+	return context.Cause(ctx)
 }
 
 func (i *instance) Err() error {

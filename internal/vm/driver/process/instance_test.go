@@ -97,7 +97,14 @@ func TestStoppedGuestDoesNotBlockDriver(t *testing.T) {
 	if _, err := vm.instance.Pause(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("Pause returned %v, expected a timeout", err)
 	}
+	ctx, cancel = context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	checker := vm.instance.(driver.HealthChecker)
+	if err := checker.CheckHealth(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("CheckHealth returned %v, expected a timeout", err)
+	}
 	requireNoError(t, unix.Kill(pid, unix.SIGCONT))
+	requireNoError(t, checker.CheckHealth(t.Context()))
 	c.expectReply(t, ":2", "INCR", "a")
 	vm.migrateGuest(nil)
 	c.expectReply(t, ":3", "INCR", "a")

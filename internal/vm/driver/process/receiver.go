@@ -45,6 +45,8 @@ func (i *instance) handleFrames(decoder *protocol.Decoder, packets [][]byte) ([]
 		switch kind {
 		case 0:
 			return packets, err
+		case protocol.KindPing:
+			i.pingAnswered.Notify()
 		case protocol.KindPaused:
 			err = i.handlePaused(payload)
 		case protocol.KindDiskRead, protocol.KindDiskWrite:

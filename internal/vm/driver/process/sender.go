@@ -92,6 +92,14 @@ func (s *sender) sendStart(kind protocol.Kind, payload []byte) {
 	s.flushLocked()
 }
 
+// sendPing overtakes held input.
+func (s *sender) sendPing() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queued = protocol.AppendFrame(s.queued, protocol.KindPing, nil)
+	s.flushLocked()
+}
+
 func (s *sender) setThrottle(fraction float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

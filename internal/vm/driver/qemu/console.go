@@ -84,6 +84,12 @@ func (c *console) saveLog() consoleLog {
 	return c.log.getSuffix(migratedConsoleBytes)
 }
 
+func (c *console) getOutputSuffix(length int) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return string(c.log.getSuffix(length).Data)
+}
+
 func (c *console) restoreLog(log consoleLog) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

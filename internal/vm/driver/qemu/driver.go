@@ -191,6 +191,8 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 		"-global", "migration.store-global-state=off",
 		// Nothing would wake a suspended guest.
 		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1",
+		// The watchdog's clock runs while the guest is throttled or starved, so QEMU only reports an expiry.
+		"-device", "pvpanic", "-action", "panic=shutdown,watchdog=none",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorDescriptor), "-mon", "chardev=monitor,mode=control",
 		"-chardev", fmt.Sprintf("socket,id=console,fd=%d", consoleDescriptor), "-serial", "chardev:console",
 		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,discard=unmap,server.type=fd,server.str=%d", diskDescriptor),

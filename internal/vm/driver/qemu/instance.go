@@ -23,7 +23,7 @@ const exitTimeout = time.Second
 
 var errClosed = errors.New("guest instance was closed")
 
-// instance implements driver.Instance, driver.Console and driver.PowerButton.
+// instance implements driver.Instance, driver.Console, driver.HealthChecker and driver.PowerButton.
 type instance struct {
 	*console
 	config     driver.Config
@@ -164,16 +164,19 @@ func (i *instance) failInstance(cause error) {
 	case <-time.After(exitTimeout):
 	case <-i.ctx.Done():
 	}
-	if i.hasPoweredOff() {
+	switch i.getShutdownReason() {
+	case "guest-shutdown":
 		cause = driver.ErrPoweredOff
+	case "guest-panic":
+		cause = i.describePanic()
 	}
 	i.cancel(cause)
 }
 
-func (i *instance) hasPoweredOff() bool {
+func (i *instance) getShutdownReason() string {
 	i.monitor.mu.Lock()
 	defer i.monitor.mu.Unlock()
-	return i.monitor.state.isPoweredOff
+	return i.monitor.state.shutdownReason
 }
 
 func (i *instance) GetMapping() driver.Mapping      { return i.mapping }

@@ -36,6 +36,8 @@ type deviceState struct {
 	// Frames are input that the guest may not have received.
 	Frames  [][]byte   `cbor:"3,keyasint"`
 	Console consoleLog `cbor:"4,keyasint"`
+
+	WatchdogExpiryCount int64 `cbor:"5,keyasint,omitempty"`
 }
 
 func decodeDeviceState(data []byte) (deviceState, error) {
@@ -117,7 +119,7 @@ func (i *instance) saveState(ctx context.Context) (state deviceState, err error)
 	if state.Machine, err = i.saveMachine(ctx); err != nil {
 		return state, err
 	}
-	state.Version, state.Console = deviceStateVersion, i.saveLog()
+	state.Version, state.Console, state.WatchdogExpiryCount = deviceStateVersion, i.saveLog(), i.monitor.watchdogExpiryCount.Load()
 	state.Frames, err = i.link.collectFrames(ctx)
 	return state, err
 }
@@ -162,6 +164,7 @@ func (i *instance) Load(ctx context.Context, encoded []byte) error {
 		}
 	}
 	i.restoreLog(state.Console)
+	i.monitor.watchdogExpiryCount.Store(state.WatchdogExpiryCount)
 	i.state, i.pausedState, i.loadedFrames = stateLoaded, encoded, state.Frames
 	return nil
 }

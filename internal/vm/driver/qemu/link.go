@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +56,8 @@ type link struct {
 	marker     []byte
 	markerSeen chan struct{}
 	queued     chan struct{}
+	// hasOutput is true if the guest has sent a frame since requestARPReply.
+	hasOutput atomic.Bool
 
 	mu          sync.Mutex
 	isOpen      bool
@@ -92,6 +95,18 @@ func (l *link) deliverPackets(packets [][]byte) {
 		}
 	}
 	l.flushOrNotifyLocked()
+}
+
+func (l *link) deliverFrame(frame []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.enqueueLocked(frame)
+	l.flushOrNotifyLocked()
+}
+
+func (l *link) requestARPReply() {
+	l.hasOutput.Store(false)
+	l.deliverFrame(l.router.buildFrame(etherTypeARP, slices.Concat(arpRequestPrefix, routerMAC[:], routerAddress[:], make([]byte, 6), l.router.guestAddress)))
 }
 
 func (l *link) enqueueLocked(frame []byte) {
@@ -166,16 +181,14 @@ func (l *link) readFrames() error {
 		if err != nil {
 			return fmt.Errorf("read a frame from QEMU: %w", err)
 		}
+		l.hasOutput.Store(true)
 		hasMarker := false
 		for _, frame := range frames {
 			hasMarker = hasMarker || bytes.Equal(frame, l.marker)
 			if packet, reply := l.router.handleFrame(frame); packet != nil {
 				packets = append(packets, packet)
 			} else if reply != nil {
-				l.mu.Lock()
-				l.enqueueLocked(reply)
-				l.flushOrNotifyLocked()
-				l.mu.Unlock()
+				l.deliverFrame(reply)
 			}
 		}
 		if len(packets) > 0 {

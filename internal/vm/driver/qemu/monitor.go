@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,8 +39,9 @@ type message struct {
 
 // machineState is what QEMU's events have reported.
 type machineState struct {
-	isRunning       bool
-	isPoweredOff    bool
+	isRunning bool
+	// shutdownReason is guest-reset after a reboot, because of -no-reboot.
+	shutdownReason  string
 	migrationStatus string
 }
 
@@ -49,6 +51,8 @@ type monitor struct {
 	// writeMu keeps pending in the order of the commands, in which QEMU replies.
 	writeMu sync.Mutex
 	closed  chan struct{}
+	// watchdogExpiryCount counts the expiries after which no reload has been observed.
+	watchdogExpiryCount atomic.Int64
 
 	mu      sync.Mutex
 	pending []chan message
@@ -83,9 +87,11 @@ func (m *monitor) dispatchMessage(received message) {
 	case "STOP", "RESUME":
 		m.state.isRunning = received.Event == "RESUME"
 	case "SHUTDOWN":
-		// With -no-reboot, a reset has the reason guest-reset.
 		var data struct{ Reason string }
-		m.state.isPoweredOff = json.Unmarshal(received.Data, &data) == nil && data.Reason == "guest-shutdown"
+		_ = json.Unmarshal(received.Data, &data) // An invalid event leaves an empty reason.
+		m.state.shutdownReason = data.Reason
+	case "WATCHDOG":
+		m.watchdogExpiryCount.Add(1)
 	case "MIGRATION":
 		var data struct{ Status string }
 		_ = json.Unmarshal(received.Data, &data) // An invalid event leaves an empty status.

@@ -17,7 +17,7 @@ import (
 )
 
 // Version covers these messages and the layout of guest memory.
-const Version = 1
+const Version = 2
 
 // Descriptors that the guest inherits.
 const (
@@ -52,6 +52,7 @@ const (
 	KindDiskWrite                  // To the driver: a DiskRequest, then the data.
 	KindDiskDone                   // To the guest: the slot (1 byte), then the data of a read.
 	KindDiskFailed                 // To the guest: the slot (1 byte).
+	KindPing                       // Both directions: empty. The guest returns it in any state.
 )
 
 const (

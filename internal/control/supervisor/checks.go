@@ -1,0 +1,104 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/lifecycle"
+	"evac/internal/vm/driver"
+	"evac/internal/vm/guestcheck"
+)
+
+// unresponsiveTimeout is how long a guest process may leave its driver without an answer.
+const unresponsiveTimeout = 5 * time.Second
+
+// sendPackets passes on the guest's output, except for its answers to probes.
+func (i *instance) sendPackets(packets [][]byte) {
+	defer i.requests.EndRequest(i.requests.BeginRequest())
+	i.port.SendPackets(i.prober.FilterOutput(packets))
+}
+
+func (i *instance) areChecksSuspended() bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.state.Guest != lifecycle.GuestRunning || i.state.GetInterference() != "" || i.record.Intent != vmrecord.IntentRunning
+}
+
+// classifyFailure returns the cause for an error of CheckHealth, and how long that error must last.
+func classifyFailure(failure error) (vmrecord.Cause, time.Duration) {
+	if expiry, ok := errors.AsType[*driver.WatchdogError](failure); ok {
+		return vmrecord.CauseGuestWatchdog, expiry.Timeout
+	} else if errors.Is(failure, driver.ErrPanicked) {
+		return vmrecord.CauseGuestPanic, 0
+	}
+	return vmrecord.CauseGuestUnresponsive, unresponsiveTimeout
+}
+
+// superviseProcess stops the instance when its driver finds the guest frozen, hung or panicked.
+func (i *instance) superviseProcess(checker driver.HealthChecker) {
+	failure := guestcheck.Check{
+		Run: checker.CheckHealth, PID: i.pid, Requests: &i.requests,
+		// A frozen guest never parks, so the migrations of an evacuation would hide it.
+		IsSuspended: func() bool { return i.areChecksSuspended() && i.getState().Outgoing.Step != lifecycle.OutgoingPausing },
+		GetTimeout: func(failure error) time.Duration {
+			_, timeout := classifyFailure(failure)
+			return timeout
+		},
+	}.WaitForFailure(i.ctx)
+	if errors.Is(failure, guestcheck.ErrNoAnswer) {
+		failure = fmt.Errorf("the guest process has not answered for %v", unresponsiveTimeout)
+	}
+	if failure != nil {
+		cause, _ := classifyFailure(failure)
+		i.requestStop(&stopReason{cause: cause, message: failure.Error()})
+	}
+}
+
+// superviseProbe stops the instance when the probe of its spec fails. A changed probe starts like a new boot's.
+func (i *instance) superviseProbe() {
+	var startTime time.Time
+	if i.incoming != nil {
+		startTime = i.getRecord().BootTime
+	}
+	for ; i.ctx.Err() == nil; startTime = (time.Time{}) {
+		ctx, cancel := context.WithCancel(i.ctx)
+		i.mu.Lock()
+		probe := i.record.Spec.Probe
+		i.restartProbe = cancel
+		i.mu.Unlock()
+		if probe.Port != 0 {
+			// A migration target does not know whether the probe has passed, and grants the rest of the timeout.
+			if !startTime.IsZero() {
+				probe.StartTimeout -= time.Since(startTime)
+			}
+			if failure := i.newProbeCheck(probe).WaitForFailure(ctx); failure != nil {
+				i.requestStop(&stopReason{cause: vmrecord.CauseProbeFailure, message: fmt.Sprintf("the probe of port %d failed: %v", probe.Port, failure)})
+			}
+		}
+		<-ctx.Done()
+	}
+}
+
+func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
+	var hasPassed atomic.Bool
+	return guestcheck.Check{
+		PID: i.pid, Requests: &i.requests, IsSuspended: i.areChecksSuspended,
+		Run: func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
+			defer cancel()
+			err := i.prober.ProbePort(ctx, i.guest.DeliverPackets, uint16(probe.Port), probe.HTTPPath)
+			hasPassed.CompareAndSwap(false, err == nil)
+			return err
+		},
+		GetTimeout: func(error) time.Duration {
+			if hasPassed.Load() {
+				return probe.FailureTimeout
+			}
+			return max(probe.StartTimeout, probe.FailureTimeout)
+		},
+	}
+}

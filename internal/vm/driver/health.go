@@ -1,0 +1,29 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrPanicked is the class of the Instance.Err or CheckHealth result of a guest whose kernel has panicked.
+var ErrPanicked = errors.New("the guest's kernel panicked")
+
+// WatchdogError reports that the guest's watchdog has expired and has not been reloaded since. The
+// watchdog also counts the time in which the guest could not run.
+type WatchdogError struct {
+	// Timeout is the one that the guest has set.
+	Timeout time.Duration
+}
+
+func (e *WatchdogError) Error() string {
+	return fmt.Sprintf("the guest did not reload its watchdog within %v", e.Timeout)
+}
+
+// HealthChecker is implemented by an Instance whose guest can fail while its process exists.
+type HealthChecker interface {
+	// CheckHealth returns nil when the guest process has answered and knows of no failure. It may overlap
+	// any other call after Boot or Resume.
+	CheckHealth(ctx context.Context) error
+}

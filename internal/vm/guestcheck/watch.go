@@ -1,0 +1,98 @@
+// Package guestcheck decides that a guest has failed although its process exists.
+//
+// A wrong decision loses the guest's memory. A check must therefore fail for its whole timeout while the
+// guest could have passed it: any suspension, starvation or stall in between starts the timeout again.
+package guestcheck
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"evac/internal/base/workqueue"
+)
+
+const (
+	// checkInterval is the time between checks that pass.
+	checkInterval = 2 * time.Second
+	// sampleInterval is the time between checks that fail, and between samples of the host's state.
+	sampleInterval = 500 * time.Millisecond
+)
+
+// ErrNoAnswer is the failure of a check that has not returned.
+var ErrNoAnswer = errors.New("no answer")
+
+// Check is one way to test a guest.
+type Check struct {
+	// Run returns nil if the guest is healthy. It may block until ctx ends. Calls do not overlap.
+	Run func(ctx context.Context) error
+	// GetTimeout returns how long failure must last.
+	GetTimeout func(failure error) time.Duration
+	// IsSuspended reports whether the guest is being stopped or slowed on purpose.
+	IsSuspended func() bool
+	// PID and Requests show whether the guest waits for its host or its agent.
+	PID      int
+	Requests *RequestTracker
+}
+
+// WaitForFailure returns the last error of a check that has failed for its timeout, or nil when ctx ends.
+func (c Check) WaitForFailure(ctx context.Context) error {
+	for workqueue.Sleep(ctx, workqueue.AlignDelay(checkInterval-workqueue.TickInterval)) == nil {
+		if failure := c.retryUntilDecided(ctx); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+// retryUntilDecided samples the host only while the check fails, so a healthy guest costs one call of Run.
+func (c Check) retryUntilDecided(ctx context.Context) error {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures := make(chan error)
+	attempts.Go(func() {
+		defer cancel()
+		c.retryUntilPassed(ctx, failures)
+	})
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	threads, failure, sampleTime := threadSampler{pid: c.PID}, ErrNoAnswer, time.Now()
+	for failedTime := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case failure = <-failures:
+			continue
+		case <-ticker.C:
+		}
+		// A late sample shows that the agent was frozen or starved.
+		failedTime += sampleInterval
+		if c.Requests.hasStalledSince(sampleTime) || c.IsSuspended() || threads.sampleStarvation() || time.Since(sampleTime) > sampleInterval*3/2 {
+			failedTime = 0
+		}
+		if sampleTime = time.Now(); failedTime >= c.GetTimeout(failure) && ctx.Err() == nil {
+			return failure
+		}
+	}
+}
+
+func (c Check) retryUntilPassed(ctx context.Context, failures chan<- error) {
+	for {
+		if !c.IsSuspended() {
+			err := c.Run(ctx)
+			if err == nil {
+				return
+			}
+			select {
+			case failures <- err:
+			case <-ctx.Done():
+			}
+		}
+		if workqueue.Sleep(ctx, sampleInterval) != nil {
+			return
+		}
+	}
+}
