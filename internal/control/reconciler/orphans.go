@@ -42,33 +42,44 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 func (r *Reconciler) resolveOrphan(ctx context.Context, vm ids.VMID) {
 	location := catalog.LocateVM(ctx, r.Transport, r.Placer.Members, vm)
 	r.Groups.AddHints(vm.GetGroup(ids.KindVM), location.Voters)
-	if !location.IsRemoved && (len(location.Voters) > 0 || !r.isUnlistedRemainder(ctx, vm)) {
-		return
+	var kinds []ids.GroupKind
+	if location.IsRemoved {
+		kinds = vmGroupKinds
+	} else if len(location.Voters) == 0 {
+		kinds = r.listUnlistedRemainders(ctx, vm)
 	}
-	for _, kind := range vmGroupKinds {
+	for _, kind := range kinds {
 		if err := r.Groups.PurgeGroup(ctx, vm.GetGroup(kind), nil); err != nil {
 			r.Logger.Debug("the replica of a deleted VM stays until the next pass", "error", err)
 		}
 	}
 }
 
-// isUnlistedRemainder reports whether vm is what a deletion or a failed creation has left, although a recovery
+// listUnlistedRemainders returns the groups of vm that a deletion or a failed creation has left, although a recovery
 // of the catalog has lost the tombstone or the entry that says so.
-func (r *Reconciler) isUnlistedRemainder(ctx context.Context, vm ids.VMID) bool {
+func (r *Reconciler) listUnlistedRemainders(ctx context.Context, vm ids.VMID) []ids.GroupKind {
 	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 	defer cancel()
 	if !r.Catalog.IsUnlisted(ctx, vm) {
-		return false
+		return nil
 	}
 	group := vm.GetGroup(ids.KindVM)
 	// Any agent may have a tombstone of the group.
 	r.Groups.AddHints(group, slices.Concat(r.Groups.GetHints(group), []ids.HostID{r.Transport.GetHost()}, membership.ListAgents(r.Placer.Members)))
-	if _, err := r.Groups.GetGroupInfo(ctx, group); !errors.Is(err, multiraft.ErrGroupUnknown) {
-		return errors.Is(err, multiraft.ErrGroupNotFound)
+	if _, err := r.Groups.GetGroupInfo(ctx, group); errors.Is(err, multiraft.ErrGroupNotFound) {
+		return vmGroupKinds
+	} else if !errors.Is(err, multiraft.ErrGroupUnknown) {
+		return nil
 	}
 	// Every voter of the local groups has answered that it never had the VM group. They are the voters that the
 	// creation chose, because only the leader of the VM group changes them.
 	disk, _, hasDiskGroup := diskrecord.Type.GetLocal(r.Groups, vm)
-	_, hasAddressGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindAddress))
-	return (hasDiskGroup || hasAddressGroup) && disk.Epoch == 0
+	if hasDiskGroup && disk.Epoch == 0 {
+		return vmGroupKinds
+	}
+	// Without its record, nothing shows that the disk was never attached.
+	if _, hasAddressGroup := r.Groups.GetLocalInfo(vm.GetGroup(ids.KindAddress)); hasAddressGroup && !hasDiskGroup {
+		return []ids.GroupKind{ids.KindAddress}
+	}
+	return nil
 }
