@@ -37,7 +37,8 @@ hosts were empty after 56 to 101 s.
 
 ## Not solved
 
-- **The pause.** At scales 1536 and 2048 the longest was 682 and 791 ms, against 200 ms. A guest's requests keep about 50 pages dirty
-  whatever the scale, and those alone take 340 ms of a 610 kB/s link. Sending the changed bytes instead of pages would remove that.
+- **The pause.** At scales 1024, 1536 and 2048 the longest was 227, 682 and 791 ms against 200 ms, so the drill still fails.
+  The cause is inferred: one logged handoff had 56 dirty pages, which take 375 ms of a 610 kB/s link, and pages do not shrink with the scale.
 - A VM that is already in post-copy when its target begins to receive a last copy waits for that copy: once for 44 s.
 - While the drill waits for convergence, its own queries take about 100 kB/s of each link, a third of what repair gets at scale 2048.
+  There, one third copy was unfinished after the drill's ten minutes.
