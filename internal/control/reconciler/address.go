@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/route/routelease"
 )
 
 const (
@@ -90,6 +92,21 @@ func (r *Reconciler) releaseAddress(ctx context.Context, record vmrecord.Record)
 	}
 	r.withState(record.ID, func(state *vmState) { fenceTime = state.suspension.getFenceTime(address, time.Now()) })
 	return fenceTime, nil
+}
+
+// fenceDeletedVM returns the time until the last route lease of a deleted VM ends.
+func (r *Reconciler) fenceDeletedVM(ctx context.Context, record vmrecord.Record) time.Duration {
+	var expiry time.Time
+	r.withState(record.ID, func(state *vmState) { expiry = state.leaseExpiry })
+	if record.Unfenced && expiry.IsZero() {
+		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+		defer cancel()
+		// An address group that is destroyed or has no majority renews no lease either.
+		fenceTime, _ := r.releaseAddress(ctx, record)
+		expiry = cmp.Or(fenceTime, time.Now()).Add(routelease.TakeoverDelay)
+		r.withState(record.ID, func(state *vmState) { state.leaseExpiry = expiry })
+	}
+	return time.Until(expiry)
 }
 
 // waitForFenceAge returns the value for vmrecord.Record.FenceAge.

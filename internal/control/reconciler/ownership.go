@@ -34,6 +34,11 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 		return r.superviseOwner(ctx, record, info)
 	}
 	if record.Intent == vmrecord.IntentDeleted {
+		// The name and the address stay taken while the guest of an evicted owner can still send.
+		if remaining := r.fenceDeletedVM(ctx, record); remaining > 0 {
+			r.scheduleStep(r.ownershipQueue, vm, remaining)
+			return nil
+		}
 		// The group is the only copy of its unpublished events.
 		if err := r.Catalog.PublishVM(ctx, catalog.Summary{Record: record}); err != nil && !errors.Is(err, catalog.ErrRemoved) {
 			return err

@@ -66,6 +66,8 @@ type vmState struct {
 	// timers holds the latest result of scheduleStep for each queue.
 	timers     map[*workqueue.Queue[ids.VMID]]*time.Timer
 	suspension suspension
+	// leaseExpiry is when the last route lease of the deleted VM ends, or zero if that is not known yet.
+	leaseExpiry time.Time
 }
 
 // Reconciler runs until it is closed.

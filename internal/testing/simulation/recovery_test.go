@@ -299,3 +299,15 @@ func TestVMWhoseHostsAreAllGoneCanBeDeleted(t *testing.T) {
 		c.WaitUntilConverged()
 	})
 }
+
+func TestNameOfDeletedVMStaysTakenUntilItsGuestIsFenced(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, Workload: BusyWorkload}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		owner := getVMHosts(c, subjectVM).owner
+		owner.BlockInput()
+		time.Sleep(3 * time.Second)
+		c.RequireNoError(getAPIHost(c, owner).ReplaceVM(findListedVM(getAPIHost(c, owner), subjectVM)))
+		time.Sleep(time.Second)
+		restoreCluster(c)
+	})
+}
