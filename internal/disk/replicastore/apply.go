@@ -66,8 +66,11 @@ func (r *Replica) applyRangeLocked(change rangeChange) error {
 }
 
 func (r *Replica) replaceRowLocked(extent int64, value row) {
-	if previous := (retiredSlot{r.table.getRow(extent).Slot, value.Slot == noSlot}); previous.slot != noSlot && !r.pin.retainSlot(extent, previous) {
-		r.retiredSlots = append(r.retiredSlots, previous)
+	if slot := r.table.getRow(extent).Slot; slot != noSlot {
+		previous := retiredSlot{slot: slot, returnsSpace: value.Slot == noSlot || !r.slots.canReuseSlot(slot, extent)}
+		if !r.pin.retainSlot(extent, previous) {
+			r.retiredSlots = append(r.retiredSlots, previous)
+		}
 	}
 	delete(r.pages, extent)
 	r.table.setRow(extent, value)
@@ -128,7 +131,7 @@ func (r *Replica) applyBlocksLocked(content *page, slot slotID, changes []blockC
 	}
 	for _, change := range changes {
 		previous, offset := content.getEntry(change.Index), slotOffset+getOffsetInSlot(change.Index)
-		isApplied := !isConditional || previous.Stamp == change.ExpectedStamp
+		isApplied := !isConditional || !change.ExpectedStamp.IsBefore(previous.Stamp)
 		if isApplied {
 			content.setEntry(change.Index, change.Entry)
 		}

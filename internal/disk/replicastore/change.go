@@ -175,11 +175,14 @@ func (r *Replica) applyChange(c *change) (err error) {
 	directory := r.engine.directory
 	switch {
 	case c.record.Deleted != nil:
-		r.closeFiles(fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotFound))
+		cause := fmt.Errorf("disk %s: %w", r.GetDisk(), ErrNotFound)
+		r.setError(cause)
 		if err := directory.removeReplicaFiles(c.permit, r.identity.FileID, r.GetDisk()); err != nil {
 			return err
 		}
 		r.engine.unregisterReplica(r)
+		// The file system frees the blocks at the close, which takes seconds. The next table commit waits for c.
+		go r.closeFiles(cause)
 		return nil
 	case c.record.Created != nil:
 		if err := r.openFiles(); err != nil {

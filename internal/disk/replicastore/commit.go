@@ -121,18 +121,32 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 
 // finishCommit releases what only the previous manifest needed.
 func (r *Replica) finishCommit(retiredSlots []retiredSlot) {
-	if r.acquireFiles() != nil {
-		return
-	}
-	defer r.users.Done()
+	var punchedSlots []slotID
 	for _, retired := range retiredSlots {
-		if retired.isDiscarded {
-			file, offset := r.files.locateSlot(retired.slot)
-			_ = removal.ReleaseUnusedRange(file.File, offset, slotBytes) // The space is reused in any case.
+		if retired.returnsSpace {
+			punchedSlots = append(punchedSlots, retired.slot)
+		} else {
+			r.slots.freeSlot(retired.slot)
 		}
-		r.slots.freeSlot(retired.slot)
+	}
+	if len(punchedSlots) > 0 {
+		go r.punchSlots(punchedSlots)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.pages, func(_ int64, cached *cachedPage) bool { return !cached.isDirty })
+}
+
+// punchSlots returns the space of slots to the file system, and frees them. For a whole disk that takes
+// up to a minute, and a table commit that waited for it would block the writes of every replica.
+func (r *Replica) punchSlots(slots []slotID) {
+	for _, slot := range slots {
+		if r.acquireFiles() != nil {
+			return
+		}
+		file, offset := r.files.locateSlot(slot)
+		_ = removal.ReleaseUnusedRange(file.File, offset, slotBytes) // The space is reused in any case.
+		r.slots.freeSlot(slot)
+		r.users.Done()
+	}
 }

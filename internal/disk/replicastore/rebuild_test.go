@@ -37,14 +37,19 @@ func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
 	requireError(t, target.FinishRebuild(t.Context(), generation), ErrChanged)
 }
 
-func TestRebuildStoresNoReadErrorAndOnlyAcceptedCorruption(t *testing.T) {
-	var isUnreadable atomic.Bool
-	source := createReplica(t, openEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+// createFailingReplica returns a replica whose data files return EIO while isUnreadable is set.
+func createFailingReplica(t *testing.T) (replica *Replica, isUnreadable *atomic.Bool) {
+	isUnreadable = new(atomic.Bool)
+	return createReplica(t, openEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, replicaNamePrefix) {
 			return syscall.EIO
 		}
 		return nil
-	}))), State{})
+	}))), State{}), isUnreadable
+}
+
+func TestRebuildStoresNoReadErrorAndOnlyAcceptedCorruption(t *testing.T) {
+	source, isUnreadable := createFailingReplica(t)
 	writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
 	target, generation := startRebuild(t, source, makeBatch(2, 200))
 	corruptBlock(t, source, 3)
@@ -116,4 +121,27 @@ func TestFetchFillsOnlyAbsentBlocks(t *testing.T) {
 	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2, 260: 1}; !maps.Equal(actual, expected) || target.engine.GetDetectedDamageCount() > 0 {
 		t.Fatalf("blocks are %v, expected %v and no damage", actual, expected)
 	}
+}
+
+// The inventory of an unreadable entry page has only upper bounds on the stamps.
+func TestResyncAfterReadErrorOfTargetKeepsNoOldBlock(t *testing.T) {
+	source := createTestReplica(t, State{})
+	target, isUnreadable := createFailingReplica(t)
+	for _, replica := range []*Replica{source, target} {
+		writeBatches(t, replica, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
+	}
+	requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
+	writeBatches(t, source, makeBatch(2, 5), makeBatch(3, 200))
+	writeBatches(t, target, makeBatch(3, 200))
+	isUnreadable.Store(true)
+	staged := stageFrom(t, target, source, 0, diskrecord.Stamp{}, AcceptNoLoss)
+	isUnreadable.Store(false)
+	for _, replica := range []*Replica{source, target} {
+		writeBatches(t, replica, makeBatch(4, 6))
+	}
+	requireNoError(t, target.CommitExtents(t.Context(), staged))
+	if len(staged[0].Missing) > 0 {
+		t.Fatalf("%d blocks are missing, expected none", len(staged[0].Missing))
+	}
+	requireEqualReplicas(t, target, source)
 }

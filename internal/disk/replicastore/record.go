@@ -23,7 +23,8 @@ type record struct {
 	Ranges []rangeChange `cbor:"5,keyasint,omitempty"`
 	Rows   []rowChange   `cbor:"6,keyasint,omitempty"`
 	Blocks []blockChange `cbor:"7,keyasint,omitempty"`
-	// IsConditional skips the rows and blocks whose expected digest or stamp is outdated.
+	// IsConditional skips the rows that do not have their expected digest, and the blocks with a later
+	// stamp than the expected one. That stamp is only an upper bound if the entry page was unreadable.
 	IsConditional bool `cbor:"8,keyasint,omitempty"`
 	// Nonce is the initial AES-CTR counter of data.
 	Nonce []byte `cbor:"9,keyasint,omitempty"`

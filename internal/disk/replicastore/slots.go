@@ -51,6 +51,13 @@ func (a *slotAllocator) allocateSlot(extent int64) slotID {
 	return newSlotID(file, position, len(a.files))
 }
 
+// canReuseSlot reports whether allocateSlot may return slot for extent. A replica of format version 1
+// begins with all its slots in the first file.
+func (a *slotAllocator) canReuseSlot(slot slotID, extent int64) bool {
+	file, _ := slot.locateSlot(len(a.files))
+	return file == int(extent)%len(a.files)
+}
+
 // reserveSlot marks slot as used. It ignores noSlot.
 func (a *slotAllocator) reserveSlot(slot slotID) {
 	if slot == noSlot {
@@ -74,6 +81,6 @@ func (a *slotAllocator) freeSlot(slot slotID) {
 // retiredSlot is a slot that becomes free with the next table commit.
 type retiredSlot struct {
 	slot slotID
-	// isDiscarded returns the space to the file system. Other slots keep it for the next write.
-	isDiscarded bool
+	// returnsSpace punches a hole in the file. Other slots keep their space for the next write.
+	returnsSpace bool
 }

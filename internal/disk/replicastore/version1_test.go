@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -21,6 +22,17 @@ import (
 
 type fields = map[string]any
 
+func encodeVersion1Manifest(content fields) []byte {
+	body := snappy.Encode(nil, wire.Encode(content))
+	return append(binary.LittleEndian.AppendUint64([]byte{1, 0, 0, 0}, xxh3.Hash(body)), body...)
+}
+
+func storeVersion1Block(content []byte, block Block) {
+	slot := content[block.Index/ExtentBlockCount*slotBytes:]
+	(*page)(slot).setEntry(block.Index, newEntry(block))
+	copy(slot[getOffsetInSlot(block.Index):], block.Data)
+}
+
 // createVersion1Directory returns a killed directory in which disk 1 has batch 1 in its file and batch 2
 // in the journal, and in which the deletion of disk 2 has not removed its file yet. test/upgrade opens
 // directories that version 1 itself wrote.
@@ -30,14 +42,12 @@ func createVersion1Directory(t *testing.T) directory {
 	requireNoError(t, durable.CreateDirectory(d.fs, d.path))
 	content := make([]byte, slotBytes+2*BlockSize)
 	for _, block := range makeBatch(1, 0, 1, 128).Blocks {
-		slot := content[block.Index/ExtentBlockCount*slotBytes:]
-		(*page)(slot).setEntry(block.Index, newEntry(block))
-		copy(slot[getOffsetInSlot(block.Index):], block.Data)
+		storeVersion1Block(content, block)
 	}
-	body := snappy.Encode(nil, wire.Encode(fields{"Salt": salt, "SegmentBytes": 1 << 20, "Replicas": []fields{
+	encodedManifest := encodeVersion1Manifest(fields{"Salt": salt, "SegmentBytes": 1 << 20, "Replicas": []fields{
 		{"FileID": 1, "Disk": 1, "SizeBytes": testSizeBytes, "State": fields{"Fence": testVersion, "Progress": makeStamp(1)}, "Allocated": []uint64{0b11}},
 		{"FileID": 2, "Disk": 2, "SizeBytes": testSizeBytes},
-	}}))
+	}})
 	var journaled []any
 	for _, block := range makeBatch(2, 1, 129).Blocks {
 		journaled = append(journaled, []any{block.Index, block.Stamp, block.Data, false})
@@ -51,7 +61,7 @@ func createVersion1Directory(t *testing.T) directory {
 		frames = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(frames, uint32(len(payload))), xxh3.Hash(payload)^salt), payload...)
 	}
 	for name, data := range map[string][]byte{
-		manifestName:      append(binary.LittleEndian.AppendUint64([]byte{1, 0, 0, 0}, xxh3.Hash(body)), body...),
+		manifestName:      encodedManifest,
 		getJournalName(0): frames, getReplicaName(1): content, getReplicaName(2): []byte("deleted"),
 	} {
 		requireNoError(t, d.replaceFile(name, data))
@@ -114,4 +124,27 @@ func TestDamageFromBeforeMigrationIsFoundAndRepaired(t *testing.T) {
 	if zeroed := new(page); !markInvalidEntries(zeroed, diskrecord.Stamp{}) || !zeroed.getEntry(0).describeBlock(0).Corrupt {
 		t.Fatal("a zeroed entry page of a written extent is not damaged")
 	}
+}
+
+func TestOverwrittenMigratedReplicaStaysWithinItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeBytes, extentCount, spareSlotCount = maxDataFileCount * dataFileShareBytes, 16, 4
+		d, content := directory{vfs.Default, t.TempDir()}, make([]byte, extentCount*slotBytes)
+		for _, block := range makeBatch(1, listIndexes(0, extentCount*ExtentBlockCount)...).Blocks {
+			storeVersion1Block(content, block)
+		}
+		requireNoError(t, d.replaceFile(getReplicaName(1), content))
+		requireNoError(t, d.replaceFile(manifestName, encodeVersion1Manifest(fields{"SegmentBytes": 1 << 20, "Replicas": []fields{
+			{"FileID": 1, "Disk": 1, "SizeBytes": sizeBytes, "State": fields{"Progress": makeStamp(1)}, "Allocated": []uint64{1<<extentCount - 1}},
+		}})))
+		engine, err := Open(Config{FS: d.fs, Directory: d.path, CapacityBytes: sizeBytes})
+		requireNoError(t, err)
+		defer engine.Close()
+		writeBatches(t, engine.ListReplicas()[0], makeBatch(2, listIndexes(0, extentCount*ExtentBlockCount)...))
+		engine.journal.requestCommit()
+		synctest.Wait()
+		if byteCount, limit := sumAllocatedBytes(t, d.path), int64(extentCount+spareSlotCount)*slotBytes; byteCount > limit {
+			t.Errorf("%d extents take %d bytes, expected at most %d", extentCount, byteCount, limit)
+		}
+	})
 }
