@@ -110,6 +110,12 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		result.current = append(result.current, host)
 		hasVerified = hasVerified || status.Verified
 	}
+	// A new replica is at or after the last acknowledged batch from its first one on, so it exposes a rollback too.
+	for host, status := range statuses {
+		if answerCount == 1 && !slices.Contains(completeHosts, host) && status.Verified && !status.Progress.IsZero() {
+			answerCount++
+		}
+	}
 	slices.SortStableFunc(result.current, func(a, b ids.HostID) int { return statuses[b].Progress.Compare(statuses[a].Progress) })
 	// A batch that only rebuilding replicas have may be one that a rollback took from the only complete one.
 	isContradicted := len(result.current) == 1 && statuses[result.current[0]].Progress.IsBefore(result.latest)

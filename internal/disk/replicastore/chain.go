@@ -102,10 +102,19 @@ func (r *Replica) appendBatch(ctx context.Context, batch Batch, prepare prepareF
 	switch {
 	case errors.Is(err, errNothingToAppend):
 		return nil
-	case err == nil && !status.Rebuilding:
-		r.isVerified.Store(true)
+	case err == nil && !status.Rebuilding && !r.isVerified.Load():
+		r.verifyGeneration(status.Generation)
 	}
 	return err
+}
+
+// verifyGeneration sets Status.Verified, unless a later BeginRebuild has ended generation.
+func (r *Replica) verifyGeneration(generation uint64) {
+	r.submitMu.Lock()
+	defer r.submitMu.Unlock()
+	if r.submitted.Generation == generation {
+		r.isVerified.Store(true)
+	}
 }
 
 // omitChangesUpTo keeps a block that is corrupt at the source from replacing an intact copy.

@@ -80,6 +80,20 @@ func TestEngineRecoversAfterFullDisk(t *testing.T) {
 	}
 }
 
+func TestReplayThatLosesBatchLeavesReplicaUnverified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := createTestReplica(t, State{})
+		older := readFiles(t, replica.engine.directory)[getJournalName(0)]
+		writeBatches(t, replica, makeBatch(1, 3))
+		requireNoError(t, replica.journal.files[0].writeRange(older, 0))
+		replica.journal.stop(syscall.EIO)
+		time.Sleep(2 * recoveryInterval)
+		if status := getStatus(t, replica.engine.ListReplicas()[0]); status.Verified || !status.Progress.IsZero() {
+			t.Fatalf("status is %+v, expected an unverified replica without a batch", status)
+		}
+	})
+}
+
 // sumAllocatedBytes also requires that the files are private.
 func sumAllocatedBytes(t *testing.T, path string) (byteCount int64) {
 	entries, err := os.ReadDir(path)

@@ -14,6 +14,9 @@ import (
 func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) error {
 	return r.changeState(ctx, func(status *Status) (bool, error) {
 		err := r.validateFence(status.Fence, version)
+		if err == nil {
+			r.isVerified.Store(false) // The replica has missed the batches since its removal.
+		}
 		status.Fence, status.Rebuilding, status.Generation = version, true, ids.New[uint64]()
 		return true, err
 	})
@@ -98,7 +101,7 @@ func (r *Replica) FinishRebuild(ctx context.Context, generation uint64) error {
 		return true, nil
 	})
 	if err == nil {
-		r.isVerified.Store(true)
+		r.verifyGeneration(generation)
 	}
 	return err
 }
