@@ -40,6 +40,9 @@ type controller struct {
 	inspected map[ids.HostID]ids.Incarnation
 	// sealedVersion is the record version at which the last inspection sealed the replicas.
 	sealedVersion diskrecord.Version
+	// lagTime is when a lagging replica was first seen under lagVersion.
+	lagVersion diskrecord.Version
+	lagTime    time.Time
 	// backoffs delays the repeated addition of a host.
 	backoffs map[ids.HostID]backoff
 	// rebalance delays the next search for a better placement.
@@ -169,7 +172,7 @@ func (c *controller) needsSeal(record diskrecord.Record) bool {
 }
 
 // removeReplicas removes failed, invalid, leaving and surplus replicas, and maintains
-// Record.Lost and Record.FormerHosts. It reports whether it proposed a command.
+// Record.Lost and Record.FormerHosts. It reports whether another pass must follow.
 func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Record) bool {
 	s := c.store
 	unneeded := c.listUnneededHosts(record)
@@ -190,6 +193,9 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 	// Without a trusted replica, any member may hold the only copy of a batch, or expose a rollback.
 	if len(result.trusted) == 0 {
 		return false
+	}
+	if c.advanceLaggingReplicas(ctx, record, result) {
+		return true
 	}
 	if len(result.invalid) > 0 {
 		s.config.Logger.Warn("discarding missing or outdated disk replicas", "disk", c.disk, "hosts", result.invalid)

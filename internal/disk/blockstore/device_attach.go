@@ -14,8 +14,14 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
-// attachRetryInterval is the delay before a step of an attachment is repeated.
-const attachRetryInterval = 100 * time.Millisecond
+const (
+	// attachRetryInterval is the delay before a step of an attachment is repeated.
+	attachRetryInterval = 100 * time.Millisecond
+	// maxHeadRejectionCount bounds the surveys that are repeated only to keep a second copy.
+	maxHeadRejectionCount = 3
+)
+
+var errHeadRejected = errors.New("too few replicas accept the head that the attachment chose")
 
 func (d *Device) attachDisk(batches *pipeline) error {
 	if err := d.commitAttachment(); err != nil {
@@ -68,7 +74,11 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 			if err := d.validateHead(record, batch.Stamp); err != nil || isEveryReplicaAt(record, result, batch.Stamp) {
 				return batch.Stamp, err
 			}
-			return batch.Stamp, batches.replicateBatch(batch)
+			if err := batches.replicateBatch(batch); !errors.Is(err, errHeadRejected) {
+				return batch.Stamp, err
+			}
+			batches.removeRound(batches.rounds[0])
+			batches.headRejectionCount++
 		}
 		if _, hasSource := result.findHeadSource(); !hasSource && record.Lost {
 			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
@@ -108,10 +118,26 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 	}
 }
 
+// isHeadRejected reports whether an attachment must choose its head again. A replica that missed the
+// survey and is ahead rejects the merged batch, although it is intact.
+func (r *round) isHeadRejected(record diskrecord.Record) bool {
+	if !r.request.Batch.IsMerged || !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		return replica.Complete && errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
+	}) {
+		return false
+	}
+	remainingCount := len(subtractHosts(record.ListCompleteHosts(), r.listFailedHosts(record)...))
+	return remainingCount == 0 || remainingCount < diskrecord.MinCopyCount && r.headRejectionCount < maxHeadRejectionCount
+}
+
+// getWriterVersion returns the version, without a set version, of the device that issued stamp.
+func getWriterVersion(stamp diskrecord.Stamp) diskrecord.Version {
+	return diskrecord.Version{Epoch: stamp.Epoch, AttachCount: stamp.Sequence >> replicastore.WriterShift}
+}
+
 // validateHead detects that a later device has already written.
 func (d *Device) validateHead(record diskrecord.Record, head diskrecord.Stamp) error {
-	writer := diskrecord.Version{Epoch: head.Epoch, AttachCount: head.Sequence >> replicastore.WriterShift}
-	if writer.CompareWriter(record.GetVersion()) >= 0 {
+	if getWriterVersion(head).CompareWriter(record.GetVersion()) >= 0 {
 		return fmt.Errorf("disk %s: replicas are at %s, device has version %s: %w", d.disk, head, record.GetVersion(), ErrStaleEpoch)
 	}
 	return nil

@@ -37,6 +37,8 @@ type pipeline struct {
 	// sent is the stamp of the last batch that was started.
 	acknowledged, sent diskrecord.Stamp
 	needsRefresh       bool
+	// headRejectionCount counts the rounds that ended with errHeadRejected.
+	headRejectionCount int
 
 	// depth is the number of blocks that were queued or in flight at the last acknowledgement, at depthTime.
 	depthTime        time.Time

@@ -304,6 +304,9 @@ func (r *round) updateRecord() error {
 		}
 	}
 	record, acknowledged := d.getState()
+	if r.isHeadRejected(record) {
+		return errHeadRejected
+	}
 	failedHosts := r.listFailedHosts(record)
 	if !r.hasCompleteCopy(record) {
 		if record.Lost && len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
