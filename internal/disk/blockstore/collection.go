@@ -106,7 +106,7 @@ func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record dis
 	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	return filterHosts(subtractHosts(result.trusted, s.host), func(host ids.HostID) bool {
-		return s.isStable(host) && (result.statuses[host].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, host))
+		return s.isStable(host) && (result.statuses[host].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, s.host, host))
 	})
 }
 

@@ -20,6 +20,7 @@ func TestSecondCopyOutranksMemoryOnlyWhenThatMeetsTheDeadline(t *testing.T) {
 		{1, 60 * time.Second, linksched.ClassRepair},
 		{1, 45 * time.Second, linksched.ClassUrgentRepair},
 		{1, 30 * time.Second, linksched.ClassRepair},
+		{2, 45 * time.Second, linksched.ClassRepair},
 		{2, 60 * time.Second, linksched.ClassRepair},
 	} {
 		if actual := selectCopyClass(test.rank, neededTime, test.timeToDeadline); actual != test.expected {

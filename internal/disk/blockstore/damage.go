@@ -26,15 +26,26 @@ const (
 	repairRank = minStableReplicaCount
 	// minRepairBackoff is the first delay after a repair that achieved nothing.
 	minRepairBackoff = time.Second
+	// damagedScrubBytesPerSecond reads 100 GB in six minutes.
+	damagedScrubBytesPerSecond = 256 << 20
 )
 
-// offerRepairMethod makes the called host repair what it can from the caller's replica.
-var offerRepairMethod = transport.Method[verifyRequest, struct{}]{Name: "disk.v2.offer_repair", Class: linksched.ClassControl}
+// repairOffer names a replica that has left the set.
+type repairOffer struct {
+	Disk       ids.VMID   `cbor:"1,keyasint"`
+	Generation uint64     `cbor:"2,keyasint"`
+	Source     ids.HostID `cbor:"3,keyasint"`
+}
+
+// offerRepairMethod makes the called host repair what it can from the offered replica.
+var offerRepairMethod = transport.Method[repairOffer, struct{}]{Name: "disk.v2.offer_repair", Class: linksched.ClassControl}
 
 // damageMonitor is safe for concurrent use.
 type damageMonitor struct {
 	// outdatedExtentCount counts the extents in which only a comparison with a peer found damage.
 	outdatedExtentCount atomic.Int64
+	// scrubLock is held by the scrub that follows a repair.
+	scrubLock chan struct{}
 
 	mu          sync.Mutex
 	reportTimes map[ids.VMID]time.Time
@@ -109,11 +120,29 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	if remainingCount == 0 {
 		s.config.Logger.Info("repaired disk replica", "disk", w.disk, "extents", extentCount)
 		w.repair = repairState{}
+		w.startScrub(replica)
 		return true
 	}
 	s.config.Logger.Warn("disk replica is not fully repaired", "disk", w.disk, "extents", remainingCount, "error", err)
 	w.repair.backoff = w.repair.backoff.extend(minRepairBackoff)
 	return false
+}
+
+// startScrub reads the rest of a repaired replica, because a read finds only one extent of a zeroed or
+// outdated file. It does so once per defaultScrubInterval, and for one replica of the host at a time.
+func (w *replicaWorker) startScrub(replica *replicastore.Replica) {
+	if time.Since(w.scrubTime) < defaultScrubInterval {
+		return
+	}
+	w.scrubTime = time.Now()
+	s := w.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startGoroutineLocked(func() {
+		s.damage.scrubLock <- struct{}{}
+		defer func() { <-s.damage.scrubLock }()
+		s.scrubReplica(replica, damagedScrubBytesPerSecond)
+	})
 }
 
 // repairExtents reports whether every source has supplied all that it can.
@@ -133,16 +162,16 @@ func (w *replicaWorker) repairExtents(ctx context.Context, replica *replicastore
 	return err == nil || errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()), err
 }
 
-// offerRepair reports whether the damaged replica on host lacks no block that the local one could supply.
-func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, host ids.HostID) bool {
-	status, err := s.handleSeal(ctx, s.host, sealRequest{Disk: disk})
+// offerRepair reports whether the damaged replica on host lacks no block that the one on source could supply.
+func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source, host ids.HostID) bool {
+	status, err := callHost(ctx, s, sealMethod, source, sealRequest{Disk: disk})
 	if err == nil && !status.Rebuilding { // A partial copy is no source.
-		_, err = callHost(ctx, s, offerRepairMethod, host, verifyRequest{Disk: disk, Generation: status.Generation})
+		_, err = callHost(ctx, s, offerRepairMethod, host, repairOffer{Disk: disk, Generation: status.Generation, Source: source})
 	}
 	return err == nil
 }
 
-func (s *Store) handleOfferRepair(ctx context.Context, from ids.HostID, request verifyRequest) (struct{}, error) {
+func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request repairOffer) (struct{}, error) {
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
 		return struct{}{}, err
@@ -151,7 +180,7 @@ func (s *Store) handleOfferRepair(ctx context.Context, from ids.HostID, request 
 	if worker == nil {
 		return struct{}{}, fmt.Errorf("disk %s: %w", request.Disk, replicastore.ErrNotFound)
 	}
-	if isExhausted, err := worker.repairExtents(ctx, replica, []copySource{{from, request.Generation}}); !isExhausted {
+	if isExhausted, err := worker.repairExtents(ctx, replica, []copySource{{request.Source, request.Generation}}); !isExhausted {
 		return struct{}{}, err
 	}
 	return struct{}{}, nil

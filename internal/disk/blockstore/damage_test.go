@@ -154,6 +154,18 @@ func TestTransientReadErrorsAreNotStoredAsCorruption(t *testing.T) {
 	})
 }
 
+func TestRebuildAvoidsOneSourceWithReadErrors(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6}, func(_ *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
+		c.hosts[1].isUnreadable.Store(true)
+		for host := range hostNumber(3) {
+			c.setLeaving(host+1, true)
+		}
+		c.waitUntilReplicasAre(4, 5, 6)
+		c.requireValueOnHosts(1, 4, 5, 6)
+	})
+}
+
 func TestBlockWithoutIntactCopyDoesNotKeepDiskFromMoving(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 6}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[0], 1)
@@ -238,4 +250,42 @@ func TestScrubOfFullHostEndsWithinHours(t *testing.T) {
 			t.Errorf("a pass over %d bytes takes %.1f hours, expected at most 3", storedBytes, hours)
 		}
 	}
+}
+
+// zeroSlots overwrites the blocks and entry pages of a running host, and keeps its journal key and table.
+func (c *testCluster) zeroSlots(host hostNumber) {
+	for prefix, offset := range map[string]int64{"replica-": 0, "index-": 3 * blockSize} {
+		path, content := c.readFile(host, prefix)
+		c.overwriteFile(host, path, make([]byte, len(content)), offset)
+	}
+}
+
+func TestRemovedReplicaRepairsItsSourceBeforeItsResync(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		for range 100 { // The table commits evict the entry page of extent 0.
+			c.writeBlock(device, testBlockCount-1, 1)
+		}
+		c.crashHost(3)
+		c.waitUntilReplicasAre(1, 2)
+		c.writeBlock(device, testBlockCount-1, 2)
+		c.crashHost(2)
+		c.zeroSlots(1)
+		requireError(t, device.WriteAt(c.newContext(time.Second), makeBlock(1), 0), context.DeadlineExceeded)
+		c.startHost(3)
+		c.waitUntilReplicasAre(1, 3)
+		c.requireBlock(device, 1, 1)
+	})
+}
+
+func TestRepairStartsScrubOfWholeReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3}, func(_ *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.zeroSlots(1)
+		c.requireBlock(device, 0, 1)
+		time.Sleep(10 * time.Second)
+		c.requireValueOnHosts(1, 1)
+	})
 }

@@ -86,15 +86,19 @@ func (t replicaTail) canMergeWith(source replicastore.Status) bool {
 }
 
 // mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
-// needs a trusted source, and host must not be the one with which a tail holder would be merged.
+// needs a trusted source that lacks no block which host could supply, and host must not be the one with
+// which a tail holder would be merged.
 func (s *Store) mayOverwriteCopy(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	hasTailHolder := slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		_, hasAnswered := result.statuses[replica.Host]
 		return replica.HoldsTail && hasAnswered && s.isStable(replica.Host)
 	})
-	if len(result.trusted) == 0 || !hasTailHolder {
-		return len(result.trusted) > 0
+	hasSource := slices.ContainsFunc(result.trusted, func(trusted ids.HostID) bool {
+		return result.statuses[trusted].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, host, trusted)
+	})
+	if !hasSource || !hasTailHolder {
+		return hasSource
 	}
 	statuses := s.fetchStatuses(ctx, disk, subtractHosts(record.FormerHosts, filterHosts(record.FormerHosts, s.isSuspect)...))
 	for other, status := range statuses {

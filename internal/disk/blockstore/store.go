@@ -142,6 +142,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, host: config.Transport.GetHost(), engine: engine,
 		incomingCopies: newIncomingLimiter(), outgoingCopies: newOutgoingLimiter(),
+		damage:      damageMonitor{scrubLock: make(chan struct{}, 1)},
 		devices:     make(map[*Device]struct{}),
 		workers:     make(map[ids.VMID]*replicaWorker),
 		controllers: make(map[ids.VMID]*controller),

@@ -55,6 +55,8 @@ type replicaWorker struct {
 	failedReadCount    int
 	// auditTime is when the local group replica was last compared with its leader.
 	auditTime time.Time
+	// scrubTime is when a repair last started a scrub.
+	scrubTime time.Time
 	// failureTime is when the storage was first seen to fail, or zero while it works.
 	failureTime time.Time
 
