@@ -45,3 +45,20 @@ Probing through a gateway would restart every probed VM when the gateways fail, 
 device. The agent therefore writes TCP segments into the guest's link. gVisor's stack was not available from the module proxy, and one
 request needs about 150 lines. The first version read an HTTP body for the whole timeout, so a healthy endpoint that streams
 would have raced with its own restart.
+
+## Measurements
+
+`go test -v -tags cluster ./test/qemu -run 'Panic|Watchdog|Probes'` on a shared 32-vCPU machine at load averages of 30 to 70.
+Each figure is one run. The emulated guest takes 7 to 8 s to boot.
+
+| Fault | New boot after | Redis answers after |
+|---|---|---|
+| Panic, with pvpanic | 0.2 s | 7.3 s |
+| Panic, without its driver | 3.7 s | 11.7 s |
+| QEMU stopped by SIGSTOP | 6.9 s | 14.3 s |
+| HTTP probe gets 404 | 6.6 s | 14.1 s |
+| TCP probe is refused; includes a delay of 3 s before the fault | 8.6 s | 16.2 s |
+| Watchdog of 3.6 s, from its start; two runs | 8.1 s, 12.6 s | 15.3 s, 19.9 s |
+
+A process guest with a probe timeout of 2 s ran under `SCHED_IDLE` beside 12 busy loops on one CPU. It left two client requests in a row
+unanswered for 8 s each, and was not restarted. Neither was it after a freeze of 12 s, during 10 s of which the agents were frozen too.
