@@ -30,6 +30,12 @@ type Driver interface {
 	Start(ctx context.Context, config Config) (Instance, error)
 }
 
+// HostChecker is implemented by a Driver that depends on files or devices of the host.
+type HostChecker interface {
+	// CheckHost returns why no guest would start now, or nil. It is cheap once it has succeeded.
+	CheckHost() error
+}
+
 // Config describes one instance.
 type Config struct {
 	Name     string

@@ -52,6 +52,11 @@ func (processDriver) ValidateOptions(memoryBytes int64, options map[string]strin
 	return err
 }
 
+func (d processDriver) CheckHost() error {
+	_, err := exec.LookPath(d.binaryPath)
+	return err
+}
+
 func parseOptions(memoryBytes int64, options map[string]string) (workload.Options, error) {
 	if memoryBytes < protocol.MinimumMemoryBytes || memoryBytes > maximumMemoryBytes || memoryBytes%arena.PageSize != 0 {
 		return workload.Options{}, fmt.Errorf("memory size is %d bytes, expected a multiple of %d from 1 MiB to 1 TiB",
@@ -93,6 +98,7 @@ func (d processDriver) startInstance(ctx context.Context, config driver.Config) 
 		socket.Close()
 		return nil, err
 	}
+	_ = driver.LowerPriority(command.Process.Pid) // The guest also works at the agent's priority.
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	mapping, err := receiveHello(socket)
 	if !stop() {

@@ -90,6 +90,20 @@ func (d *qemuDriver) ValidateOptions(memoryBytes int64, values map[string]string
 	return d.verifyVersion()
 }
 
+func (d *qemuDriver) CheckHost() error {
+	if _, err := exec.LookPath(d.BinaryPath); err != nil {
+		return err
+	}
+	if d.Accelerator == AcceleratorKVM {
+		device, err := os.OpenFile("/dev/kvm", os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		defer device.Close()
+	}
+	return d.verifyVersion()
+}
+
 func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (parsed options, err error) {
 	if memoryBytes < minMemoryBytes || memoryBytes%memoryAlignment != 0 {
 		return parsed, fmt.Errorf("memory size is %d bytes, expected a multiple of 1 MiB and at least 64 MiB", memoryBytes)

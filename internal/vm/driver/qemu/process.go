@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"evac/internal/vm/driver"
 )
 
 const maxStderrBytes = 1024
@@ -43,6 +45,7 @@ func startProcess(command *exec.Cmd) (*process, error) {
 			started <- err
 			return
 		}
+		_ = driver.LowerPriority(command.Process.Pid) // The guest also works at the agent's priority.
 		if p.userfaultfd, err = createUserfaultfd(command.Process.Pid); err != nil {
 			p.sendSignal(syscall.SIGKILL)
 		}
