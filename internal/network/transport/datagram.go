@@ -22,6 +22,7 @@ const (
 	datagramApplication = iota + 1 // payload
 	datagramProbe                  // send time (8), in nanoseconds since the sender's start
 	datagramProbeReply             // that send time plus the time that the probe spent in the responder (8)
+	datagramPathProbe              // payload
 )
 
 // maxProbeRoundTrip excludes replies that are stale or belong to an earlier process.
@@ -37,6 +38,19 @@ func (t *Transport) SendDatagram(to ids.HostID, payload []byte) {
 // socket, so it must not block. It may retain payload.
 func (t *Transport) HandleDatagram(handler func(from ids.HostID, payload []byte)) {
 	t.datagramHandler.setHandler("", handler)
+}
+
+// pathProbeHandlerName is the key of HandlePathProbe in Transport.datagramHandler.
+const pathProbeHandlerName = "path-probe"
+
+// SendPathProbe is SendDatagram for the handler of HandlePathProbe.
+func (t *Transport) SendPathProbe(to ids.HostID, payload []byte) {
+	t.sendPacket(to, append([]byte{datagramPathProbe}, payload...))
+}
+
+// HandlePathProbe is HandleDatagram for the datagrams of SendPathProbe. The handler must not retain payload.
+func (t *Transport) HandlePathProbe(handler func(from ids.HostID, payload []byte)) {
+	t.datagramHandler.setHandler(pathProbeHandlerName, handler)
 }
 
 func (t *Transport) sendPacket(to ids.HostID, plaintext []byte) {
@@ -97,6 +111,10 @@ func (t *Transport) dispatchDatagram(from ids.HostID, kind byte, body []byte, ar
 	case kind == datagramApplication:
 		if handler, ok := t.datagramHandler.getHandler(""); ok {
 			handler(from, bytes.Clone(body))
+		}
+	case kind == datagramPathProbe:
+		if handler, ok := t.datagramHandler.getHandler(pathProbeHandlerName); ok {
+			handler(from, body)
 		}
 	case kind == datagramProbe && len(body) == 8:
 		t.sendProbePacket(from, datagramProbeReply, time.Duration(binary.BigEndian.Uint64(body))+time.Since(arrivalTime))

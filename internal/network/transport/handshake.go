@@ -62,7 +62,7 @@ func (t *Transport) dialSocket(ctx context.Context, to ids.HostID) (net.Conn, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return t.config.Network.Dial(ctx, address)
+	return t.dialAddress(ctx, to, address)
 }
 
 // describeError wraps only sentinel. If it wrapped cause, an internal timeout or io.EOF would be

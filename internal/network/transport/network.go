@@ -43,16 +43,23 @@ type SystemNetwork struct {
 
 // Listen opens a TCP listener.
 func (SystemNetwork) Listen(address netip.AddrPort) (net.Listener, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	// Go's default, a multipath listener, refuses TCP_MAXSEG on most kernels.
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	return systemListener{listener}, nil
+	return systemListener{listener.(*net.TCPListener)}, nil
 }
 
 // Dial opens a TCP connection.
 func (n SystemNetwork) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	conn, err := dialer.New(n.Source).DialContext(ctx, "tcp", address.String())
+	return dialSystemConn(ctx, dialer.New(n.Source), address)
+}
+
+func dialSystemConn(ctx context.Context, configured *net.Dialer, address netip.AddrPort) (net.Conn, error) {
+	conn, err := configured.DialContext(ctx, "tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +87,14 @@ func (l systemListener) Accept() (net.Conn, error) {
 
 type systemConn struct {
 	*net.TCPConn
+	writeData    func([]byte) (int, error)
 	ackTimeout   atomic.Int64 // a time.Duration
 	isMonitoring atomic.Bool  // a timer will call checkAcknowledgments
 	hasTimedOut  atomic.Bool
 }
 
 func newSystemConn(conn *net.TCPConn) *systemConn {
-	c := &systemConn{TCPConn: conn}
+	c := &systemConn{TCPConn: conn, writeData: newSocketWriter(conn)}
 	c.setTimeouts(callAckTimeout, callKeepAliveIdle)
 	tuneSocket(conn)
 	return c
@@ -108,7 +116,7 @@ func (c *systemConn) Read(buffer []byte) (int, error) {
 func (c *systemConn) Write(data []byte) (int, error) {
 	// The first call covers a write that blocks; the second, a check that ran just before the write.
 	c.startMonitoring()
-	length, err := writeSocket(c.TCPConn, data)
+	length, err := c.writeData(data)
 	c.startMonitoring()
 	return length, c.explainError(err)
 }

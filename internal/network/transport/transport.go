@@ -59,13 +59,14 @@ type Config struct {
 
 // Transport connects one host to its peers. All methods are safe for concurrent use.
 type Transport struct {
-	config     Config
-	tlsConfig  *tls.Config
-	listener   net.Listener
-	packetConn net.PacketConn
-	sealer     *datagram.Sealer
-	opener     *datagram.Opener
-	startTime  time.Time
+	config          Config
+	tlsConfig       *tls.Config
+	listener        net.Listener
+	packetConn      net.PacketConn
+	sealer          *datagram.Sealer
+	opener          *datagram.Opener
+	startTime       time.Time
+	fullPacketBytes int
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
@@ -82,6 +83,7 @@ type Transport struct {
 	closed           bool
 	connections      map[connectionKey]*clientConnection
 	learnedAddresses map[ids.HostID]netip.AddrPort
+	segmentLimits
 }
 
 // registry maps names to handlers.
@@ -127,6 +129,8 @@ func New(config Config) (*Transport, error) {
 		localMessages:    newFrameQueue(),
 		connections:      map[connectionKey]*clientConnection{},
 		learnedAddresses: map[ids.HostID]netip.AddrPort{},
+		fullPacketBytes:  findFullPacketBytes(config),
+		segmentLimits:    segmentLimits{limitedPeers: map[ids.HostID]bool{}},
 	}
 	if err := t.openSockets(); err != nil {
 		return nil, err

@@ -12,12 +12,16 @@ import (
 // maxBufferedBytes is the amount of unread data at which Write blocks.
 const maxBufferedBytes = 4 << 20
 
+const limitedSegmentBytes = 536
+
 // connection is one end of a simulated TCP connection. Network.mu guards its fields.
 type connection struct {
 	noDeadlines
 	endpoint *endpoint
 	peer     *connection
 	changed  *sync.Cond
+	// isLimited splits each write into segments of limitedSegmentBytes.
+	isLimited bool
 
 	outbound      []segment // written and not delivered, in order
 	inbound       [][]byte  // delivered and not read
@@ -132,7 +136,7 @@ func (c *connection) updateLocked() {
 	} else if c.stopFailureTimerLocked(); c.peer.err != nil {
 		c.failLocked(syscall.ECONNRESET)
 	}
-	for len(c.outbound) > 0 && !now.Before(c.outbound[0].arrivalTime) && n.canDeliverLocked(c.endpoint, c.peer.endpoint) && !c.isBlockedBySizeLocked() {
+	for len(c.outbound) > 0 && !now.Before(c.outbound[0].arrivalTime) && n.canDeliverSegmentLocked(c.endpoint, c.peer.endpoint) && !c.isBlockedBySizeLocked() {
 		data := c.outbound[0].data
 		c.outbound[0], c.outbound = segment{}, c.outbound[1:]
 		if data == nil {
@@ -146,7 +150,14 @@ func (c *connection) updateLocked() {
 }
 
 func (c *connection) isBlockedBySizeLocked() bool {
-	return len(c.outbound) > 0 && c.endpoint.network.exceedsSizeLimitLocked(c.endpoint, c.peer.endpoint, c.outbound[0].data)
+	if len(c.outbound) == 0 {
+		return false
+	}
+	sizeBytes := len(c.outbound[0].data)
+	if c.isLimited {
+		sizeBytes = min(sizeBytes, limitedSegmentBytes)
+	}
+	return c.endpoint.network.exceedsSizeLimitLocked(c.endpoint.host, c.peer.endpoint.host, sizeBytes)
 }
 
 func (c *connection) stopFailureTimerLocked() {

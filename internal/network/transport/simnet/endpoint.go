@@ -27,6 +27,8 @@ type endpoint struct {
 	crashed     bool
 	listener    *listener
 	packetConn  *packetConn
+	// isLimited is set by LimitListener.
+	isLimited bool
 }
 
 func (e *endpoint) Listen(netip.AddrPort) (net.Listener, error) {
@@ -44,6 +46,22 @@ func (e *endpoint) ListenPacket(netip.AddrPort) (net.PacketConn, error) {
 }
 
 func (e *endpoint) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	return e.dialAddress(ctx, address, false)
+}
+
+func (e *endpoint) DialLimited(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	return e.dialAddress(ctx, address, true)
+}
+
+func (e *endpoint) GetMTU(netip.Addr) int { return 0 }
+
+func (e *endpoint) LimitListener(_ net.Listener, isLimited bool) {
+	e.network.mu.Lock()
+	defer e.network.mu.Unlock()
+	e.isLimited = isLimited
+}
+
+func (e *endpoint) dialAddress(ctx context.Context, address netip.AddrPort, isLimited bool) (net.Conn, error) {
 	n := e.network
 	n.mu.Lock()
 	delay := n.drawLatencyLocked() + n.drawLatencyLocked()
@@ -54,14 +72,14 @@ func (e *endpoint) Dial(ctx context.Context, address netip.AddrPort) (net.Conn, 
 		case <-ctx.Done():
 			return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
 		}
-		if conn, err := e.tryConnect(address); conn != nil || err != nil {
+		if conn, err := e.tryConnect(address, isLimited); conn != nil || err != nil {
 			return conn, err
 		}
 	}
 }
 
 // tryConnect returns neither a connection nor an error if the packets are lost.
-func (e *endpoint) tryConnect(address netip.AddrPort) (net.Conn, error) {
+func (e *endpoint) tryConnect(address netip.AddrPort, isLimited bool) (net.Conn, error) {
 	n := e.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -74,6 +92,8 @@ func (e *endpoint) tryConnect(address netip.AddrPort) (net.Conn, error) {
 	}
 	local, remote := newConnectionLocked(e, target), newConnectionLocked(target, e)
 	local.peer, remote.peer = remote, local
+	local.isLimited = isLimited || target.isLimited
+	remote.isLimited = local.isLimited
 	target.listener.backlog <- remote
 	return local, nil
 }
@@ -141,7 +161,7 @@ func (p *packetConn) WriteTo(data []byte, address net.Addr) (int, error) {
 	n := p.endpoint.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) && !n.exceedsSizeLimitLocked(p.endpoint, target, data) {
+	if target := n.endpoints[destination.AddrPort()]; n.canDeliverLocked(p.endpoint, target) && !n.exceedsSizeLimitLocked(p.endpoint.host, target.host, len(data)) {
 		sent := packet{p.endpoint.address, bytes.Clone(data)}
 		n.scheduleAction(n.drawLatencyLocked(), func() {
 			if !target.crashed && target.packetConn != nil && len(target.packetConn.packets) < socketQueueLength {

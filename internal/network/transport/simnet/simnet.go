@@ -38,10 +38,11 @@ type Network struct {
 	endpoints              map[netip.AddrPort]*endpoint
 	blocked                map[[2]ids.HostID]bool
 	// sizeLimits holds the limits of SetSizeLimit.
-	sizeLimits  map[[2]ids.HostID]int
-	isolated    map[ids.HostID]bool
-	connections map[*connection]struct{}
-	transports  []*transport.Transport
+	sizeLimits   map[[2]ids.HostID]int
+	isolated     map[ids.HostID]bool
+	disconnected map[ids.HostID]bool
+	connections  map[*connection]struct{}
+	transports   []*transport.Transport
 }
 
 // New returns a network whose one-way latency is between 100 and 500 microseconds.
@@ -54,16 +55,17 @@ func NewWithGroupSize(seed uint64, groupSize int) *Network {
 		panic(err) // The certificate template is constant.
 	}
 	return &Network{
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		minLatency:  100 * time.Microsecond,
-		maxLatency:  500 * time.Microsecond,
-		authority:   authority,
-		addresses:   map[ids.HostID]netip.AddrPort{},
-		endpoints:   map[netip.AddrPort]*endpoint{},
-		blocked:     map[[2]ids.HostID]bool{},
-		sizeLimits:  map[[2]ids.HostID]int{},
-		isolated:    map[ids.HostID]bool{},
-		connections: map[*connection]struct{}{},
+		random:       rand.New(rand.NewPCG(seed, 0)),
+		minLatency:   100 * time.Microsecond,
+		maxLatency:   500 * time.Microsecond,
+		authority:    authority,
+		addresses:    map[ids.HostID]netip.AddrPort{},
+		endpoints:    map[netip.AddrPort]*endpoint{},
+		blocked:      map[[2]ids.HostID]bool{},
+		sizeLimits:   map[[2]ids.HostID]int{},
+		isolated:     map[ids.HostID]bool{},
+		disconnected: map[ids.HostID]bool{},
+		connections:  map[*connection]struct{}{},
 	}
 }
 
@@ -134,20 +136,33 @@ func (n *Network) SetSizeLimit(from, to ids.HostID, limitBytes int) {
 	n.changeTopology(func() { n.sizeLimits[[2]ids.HostID{from, to}] = limitBytes })
 }
 
-func (n *Network) exceedsSizeLimitLocked(from, to *endpoint, data []byte) bool {
-	limitBytes, ok := n.sizeLimits[[2]ids.HostID{from.host, to.host}]
-	return ok && len(data) > limitBytes
+// ExceedsSizeLimit reports whether SetSizeLimit drops a packet of sizeBytes.
+func (n *Network) ExceedsSizeLimit(from, to ids.HostID, sizeBytes int) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.exceedsSizeLimitLocked(from, to, sizeBytes)
+}
+
+func (n *Network) exceedsSizeLimitLocked(from, to ids.HostID, sizeBytes int) bool {
+	limitBytes, ok := n.sizeLimits[[2]ids.HostID{from, to}]
+	return ok && sizeBytes > limitBytes
+}
+
+// BlockConnections is Isolate for the connections of host. Its datagrams still pass.
+func (n *Network) BlockConnections(host ids.HostID) {
+	n.changeTopology(func() { n.disconnected[host] = true })
 }
 
 // Isolate blocks all packets from and to host until Heal.
 func (n *Network) Isolate(host ids.HostID) { n.changeTopology(func() { n.isolated[host] = true }) }
 
-// Heal undoes SetBlocked, SetSizeLimit and Isolate. Crashed transports stay crashed.
+// Heal undoes SetBlocked, SetSizeLimit, BlockConnections and Isolate. Crashed transports stay crashed.
 func (n *Network) Heal() {
 	n.changeTopology(func() {
 		clear(n.blocked)
 		clear(n.sizeLimits)
 		clear(n.isolated)
+		clear(n.disconnected)
 	})
 }
 
@@ -186,7 +201,11 @@ func (n *Network) canDeliverLocked(from, to *endpoint) bool {
 }
 
 func (n *Network) canExchangeLocked(first, second *endpoint) bool {
-	return n.canDeliverLocked(first, second) && n.canDeliverLocked(second, first)
+	return n.canDeliverSegmentLocked(first, second) && n.canDeliverSegmentLocked(second, first)
+}
+
+func (n *Network) canDeliverSegmentLocked(from, to *endpoint) bool {
+	return n.canDeliverLocked(from, to) && !n.disconnected[from.host] && !n.disconnected[to.host]
 }
 
 func (n *Network) drawLatencyLocked() time.Duration {
