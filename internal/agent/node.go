@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/evacuation"
+	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/provision"
 	"evac/internal/control/reconciler"
@@ -49,6 +50,7 @@ import (
 
 // Network is a host's end of the overlay.
 type Network interface {
+	health.Overlay
 	OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port
 	Close() error
 }
@@ -94,6 +96,7 @@ type Node struct {
 	Supervisor *supervisor.Supervisor
 	Reconciler *reconciler.Reconciler
 	Controller *hostcontrol.Controller
+	Health     *health.Monitor
 	API        *apiserver.Server
 	Metrics    metrics.Agent
 	// VersionRefusal receives an error if the node does not support the cluster version and must stop.
@@ -156,8 +159,14 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
+	raftDirectory, diskDirectory := datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.Disks.GetPath(config.FS, config.DataDirectory)
+	ballast, err := health.OpenBallast(config.FS, raftDirectory)
+	if err != nil {
+		return err
+	}
+	n.cleanup.pushFallible(ballast.Close)
 	n.Groups, err = multiraft.Open(multiraft.Config{
-		FS: config.FS, Directory: datadir.Raft.GetPath(config.FS, config.DataDirectory), Transport: t, Liveness: monitor, Logger: logger,
+		FS: ballast.WrapFS(config.FS), Directory: raftDirectory, Transport: t, Liveness: monitor, Logger: logger,
 		Removals: config.Removals, ListAgents: func() []ids.HostID { return membership.ListAgents(config.Members) },
 		Machines: map[ids.GroupKind]multiraft.Machine{
 			ids.KindVM: vmrecord.Type.GetMachine(), ids.KindDisk: diskrecord.Type.GetMachine(),
@@ -181,7 +190,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{
-		FS: config.FS, Directory: datadir.Disks.GetPath(config.FS, config.DataDirectory), CapacityBytes: member.DiskBytes,
+		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
 		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
@@ -195,6 +204,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		return err
 	}
 	n.cleanup.pushFallible(network.Close)
+	n.Health = health.New(health.Config{
+		FS: config.FS, DataDirectory: config.DataDirectory, RaftDirectory: raftDirectory, DiskDirectory: diskDirectory, Ballast: ballast,
+		Transport: t, Members: config.Members, Liveness: monitor, Overlay: network, Drivers: config.Drivers, Logger: logger,
+	})
+	n.cleanup.pushCloser(n.Health.Close)
 
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
 	n.Standby, err = standby.Start(standby.Config{
@@ -215,7 +229,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
 		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
-		OnMigrationEnd: n.Metrics.Migrations.RecordResult,
+		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart,
 	})
 	catalogClient.ServeInventory(func() (records []vmrecord.Record) {
 		for _, instance := range n.Supervisor.ListInstances() {
@@ -234,9 +248,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		FS: config.FS, DataDirectory: config.DataDirectory,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
-		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Logger: logger,
+		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Controller.Close)
+	n.Health.Start(n.Controller.ApplyConditions)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 
 	provisioner := &provision.Provisioner{

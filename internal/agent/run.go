@@ -185,8 +185,10 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	defer node.Liveness.Close() // The failover must not wait for cleanup.
 	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
+		notices := *config.Notices
+		notices.OnPoll = node.Health.RecordNoticePoll
 		cleanup.pushCloser(startTask(ctx, func(ctx context.Context) {
-			notice.Watch(ctx, *config.Notices, logger, func(current notice.Notice) { node.Controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
+			notice.Watch(ctx, notices, logger, func(current notice.Notice) { node.Controller.ApplyChange(hostcontrol.Change{Cloud: &current}) })
 		}))
 	}
 

@@ -100,6 +100,9 @@ func printHostDetail(table io.Writer, host *evacv1.Host, detail *evacv1.HostDeta
 		printRow(table, "Deadline in:", formatDuration(host.TimeToDeadline))
 		printRow(table, "Remaining:", describeRemainder(host))
 	}
+	for _, condition := range host.Conditions {
+		printRow(table, "Condition:", fmt.Sprintf("%s, %s: %s", condition.Kind, condition.Severity, condition.Message))
+	}
 	printRow(table, "Zone:", host.Zone)
 	printRow(table, "Lifecycle:", host.Lifecycle)
 	printRow(table, "Memory:", formatUsage(host.MemoryUsedBytes, host.MemoryBytes)+", reserve "+units.FormatBytes(host.MemoryReserveBytes))

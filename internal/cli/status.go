@@ -72,6 +72,7 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one, and run evac vm recover if the VM stays down; see evac vm list --state disk_lost")
 	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
 	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
+	problems = append(problems, describeConditions(status.HostConditions)...)
 	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")
 	addProblem(int32(len(status.DegradedGroups))+status.DegradedCatalogShardCount, "groups short of voters: %d; they are repaired while they have a majority")
 	if groups := status.ColocatedAntiAffinityGroups; len(groups) > 0 {
@@ -85,6 +86,19 @@ func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
 		problems = append(problems, "no gateway runs, so clients cannot reach VMs; start evac gateway")
 	}
 	return append(problems, listVersionProblems(status.Versions)...)
+}
+
+// describeConditions returns one line for all hosts with the same condition.
+func describeConditions(conditions []*evacv1.HostCondition) (lines []string) {
+	hosts := map[string][]string{}
+	for _, condition := range conditions {
+		description := fmt.Sprintf("%s: the host %s, and is %s", condition.Kind, condition.Message, condition.Severity)
+		hosts[description] = append(hosts[description], condition.Host)
+	}
+	for _, description := range slices.Sorted(maps.Keys(hosts)) {
+		lines = append(lines, description+": "+formatNames(hosts[description]))
+	}
+	return lines
 }
 
 func formatCounts(counts map[string]int32) string {

@@ -164,6 +164,8 @@ const (
 	HostState_HOST_STATE_DRAINING    HostState = 3
 	HostState_HOST_STATE_REVOKED     HostState = 4
 	HostState_HOST_STATE_UNREACHABLE HostState = 5
+	// The host has a condition of severity "avoided" or higher.
+	HostState_HOST_STATE_DEGRADED HostState = 7
 )
 
 // Enum value maps for HostState.
@@ -175,6 +177,7 @@ var (
 		3: "HOST_STATE_DRAINING",
 		4: "HOST_STATE_REVOKED",
 		5: "HOST_STATE_UNREACHABLE",
+		7: "HOST_STATE_DEGRADED",
 	}
 	HostState_value = map[string]int32{
 		"HOST_STATE_UNSPECIFIED": 0,
@@ -183,6 +186,7 @@ var (
 		"HOST_STATE_DRAINING":    3,
 		"HOST_STATE_REVOKED":     4,
 		"HOST_STATE_UNREACHABLE": 5,
+		"HOST_STATE_DEGRADED":    7,
 	}
 )
 
@@ -747,6 +751,76 @@ func (x *Group) GetLearners() []string {
 	return nil
 }
 
+// Something that a running agent cannot do. docs/host-health.md lists the kinds.
+type HostCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Kind  string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// "reported", "avoided", "evacuated" or "drained".
+	Severity      string `protobuf:"bytes,3,opt,name=severity,proto3" json:"severity,omitempty"`
+	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostCondition) Reset() {
+	*x = HostCondition{}
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostCondition) ProtoMessage() {}
+
+func (x *HostCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostCondition.ProtoReflect.Descriptor instead.
+func (*HostCondition) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HostCondition) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *HostCondition) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *HostCondition) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *HostCondition) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -782,16 +856,17 @@ type Host struct {
 	// Migrations from and to this host.
 	Migrations []*Migration `protobuf:"bytes,23,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	// The version of the host's binary, and the range of cluster versions that it supports.
-	Release           string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
-	MinClusterVersion uint32 `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
-	MaxClusterVersion uint32 `protobuf:"varint,42,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Release           string           `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	MinClusterVersion uint32           `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32           `protobuf:"varint,42,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Conditions        []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +878,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[5]
+	mi := &file_evac_v1_evac_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +891,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{5}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Host) GetId() string {
@@ -1001,6 +1076,13 @@ func (x *Host) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Host) GetConditions() []*HostCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 type Migration struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vm     string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -1019,7 +1101,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1113,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[6]
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1126,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{6}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Migration) GetVm() string {
@@ -1135,7 +1217,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1229,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1242,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -1282,7 +1364,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1376,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1389,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Instance) GetVm() string {
@@ -1350,7 +1432,8 @@ type Event struct {
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
 	// deleted, capacity_needed, disk_lost, recovered, conflict. Host events: host_revoked,
-	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down. Others: catalog_recovered.
+	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
+	// host_recovered. Others: catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Vm   string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host that the VM runs on after the event, or the subject of a host event.
@@ -1372,7 +1455,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1467,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1480,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1491,7 +1574,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1586,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1599,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -1551,7 +1634,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1646,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1659,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -1602,7 +1685,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1697,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1710,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -1646,7 +1729,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1741,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1754,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -1697,7 +1780,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1792,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1805,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -1771,7 +1854,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1866,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1879,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -1824,7 +1907,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1919,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1932,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -1882,7 +1965,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1977,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1990,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -1929,7 +2012,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2024,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2037,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -1994,7 +2077,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2089,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2102,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -2040,7 +2123,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2135,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2148,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -2097,7 +2180,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2192,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2205,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 type StartVMRequest struct {
@@ -2136,7 +2219,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2231,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2244,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -2194,7 +2277,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2289,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2302,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -2244,7 +2327,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2339,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2352,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -2318,7 +2401,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2413,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2426,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -2373,7 +2456,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2468,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2481,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -2442,7 +2525,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2537,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2550,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -2509,7 +2592,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2604,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2617,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -2566,7 +2649,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2661,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2674,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 type RecoverGroupsRequest struct {
@@ -2607,7 +2690,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2702,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2715,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -2668,7 +2751,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2763,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2776,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -2734,7 +2817,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2829,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2842,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -2812,7 +2895,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2907,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2920,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 type ExportDiskRequest struct {
@@ -2850,7 +2933,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2945,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2958,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -2903,7 +2986,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2998,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3011,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -2957,7 +3040,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3052,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3065,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -3018,7 +3101,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3113,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3126,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -3079,7 +3162,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3174,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3187,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -3136,7 +3219,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3231,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3244,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 type ListHostsRequest struct {
@@ -3172,7 +3255,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3267,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3280,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 type ListHostsResponse struct {
@@ -3209,7 +3292,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3304,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3317,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -3254,7 +3337,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3349,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3362,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -3299,7 +3382,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3394,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3407,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -3354,7 +3437,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3449,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3462,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -3419,7 +3502,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3514,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3527,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -3464,7 +3547,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3559,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3572,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -3515,7 +3598,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3610,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3623,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -3561,7 +3644,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3656,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3669,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -3619,7 +3702,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3714,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3727,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -3666,7 +3749,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3761,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3774,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -3729,7 +3812,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3824,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3837,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -3800,7 +3883,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3895,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3908,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -3883,7 +3966,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +3978,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +3991,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -3933,7 +4016,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4028,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4041,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 type GetSettingsResponse struct {
@@ -3970,7 +4053,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4065,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4078,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4017,7 +4100,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4112,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4125,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -4068,7 +4151,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4163,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4176,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4111,7 +4194,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4206,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4219,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 type GetStatusResponse struct {
@@ -4168,15 +4251,16 @@ type GetStatusResponse struct {
 	// VMs that have had a conflict event, and have not been started since.
 	ConflictedVms []string `protobuf:"bytes,30,rep,name=conflicted_vms,json=conflictedVms,proto3" json:"conflicted_vms,omitempty"`
 	// Anti-affinity groups that have two VMs on one host.
-	ColocatedAntiAffinityGroups []string       `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
-	Versions                    *VersionStatus `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
+	ColocatedAntiAffinityGroups []string         `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
+	Versions                    *VersionStatus   `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
+	HostConditions              []*HostCondition `protobuf:"bytes,70,rep,name=host_conditions,json=hostConditions,proto3" json:"host_conditions,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4272,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4285,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4337,6 +4421,13 @@ func (x *GetStatusResponse) GetVersions() *VersionStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetHostConditions() []*HostCondition {
+	if x != nil {
+		return x.HostConditions
+	}
+	return nil
+}
+
 type VersionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The committed version of the disk and wire formats. Zero until the agent has learned it.
@@ -4356,7 +4447,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4459,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4472,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -4439,7 +4530,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4542,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4555,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4503,7 +4594,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4606,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4619,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -4577,7 +4668,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4680,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4693,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4648,7 +4739,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4660,7 +4751,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4673,7 +4764,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -4729,7 +4820,12 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x04 \x03(\tR\blearners\"\x8e\b\n" +
+	"\blearners\x18\x04 \x03(\tR\blearners\"m\n" +
+	"\rHostCondition\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xc6\b\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4760,7 +4856,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"migrations\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12.\n" +
 	"\x13min_cluster_version\x18) \x01(\rR\x11minClusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\"\xec\x01\n" +
+	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\x126\n" +
+	"\n" +
+	"conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\n" +
+	"conditions\"\xec\x01\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -4976,7 +5075,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11_accept_disk_risk\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xbb\t\n" +
+	"\x10GetStatusRequest\"\xfc\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -5000,7 +5099,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12%\n" +
 	"\x0econflicted_vms\x18\x1e \x03(\tR\rconflictedVms\x12C\n" +
 	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x122\n" +
-	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x1a=\n" +
+	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x12?\n" +
+	"\x0fhost_conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\x0ehostConditions\x1a=\n" +
 	"\x0fHostCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a;\n" +
@@ -5049,14 +5149,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x18IMPORT_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_STATE_AWAITED\x10\x01\x12\x1b\n" +
 	"\x17IMPORT_STATE_INCOMPLETE\x10\x02\x12\x19\n" +
-	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xa3\x01\n" +
+	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xbc\x01\n" +
 	"\tHostState\x12\x1a\n" +
 	"\x16HOST_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13HOST_STATE_CORDONED\x10\x02\x12\x17\n" +
 	"\x13HOST_STATE_DRAINING\x10\x03\x12\x16\n" +
 	"\x12HOST_STATE_REVOKED\x10\x04\x12\x1a\n" +
-	"\x16HOST_STATE_UNREACHABLE\x10\x05*\xc8\x01\n" +
+	"\x16HOST_STATE_UNREACHABLE\x10\x05\x12\x17\n" +
+	"\x13HOST_STATE_DEGRADED\x10\a*\xc8\x01\n" +
 	"\x0eMigrationPhase\x12\x1f\n" +
 	"\x1bMIGRATION_PHASE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19MIGRATION_PHASE_PREPARING\x10\x01\x12\x1b\n" +
@@ -5110,7 +5211,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -5121,189 +5222,192 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*VM)(nil),                      // 6: evac.v1.VM
 	(*DiskReplica)(nil),             // 7: evac.v1.DiskReplica
 	(*Group)(nil),                   // 8: evac.v1.Group
-	(*Host)(nil),                    // 9: evac.v1.Host
-	(*Migration)(nil),               // 10: evac.v1.Migration
-	(*HostDetail)(nil),              // 11: evac.v1.HostDetail
-	(*Instance)(nil),                // 12: evac.v1.Instance
-	(*Event)(nil),                   // 13: evac.v1.Event
-	(*CreateVMRequest)(nil),         // 14: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),        // 15: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),            // 16: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 17: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),          // 18: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),         // 19: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),         // 20: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),        // 21: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),        // 22: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),       // 23: evac.v1.ReplaceVMResponse
-	(*DeleteVMRequest)(nil),         // 24: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 25: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 26: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 27: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 28: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 29: evac.v1.StopVMResponse
-	(*MigrateVMRequest)(nil),        // 30: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 31: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 32: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 33: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 34: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 35: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 36: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 37: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 38: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 39: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 40: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 41: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 42: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 43: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 44: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 45: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 46: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 47: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 48: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 49: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 50: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 51: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 52: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 53: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 54: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 55: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 56: evac.v1.HostPlan
-	(*Settings)(nil),                // 57: evac.v1.Settings
-	(*GetSettingsRequest)(nil),      // 58: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 59: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 60: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 61: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 62: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 63: evac.v1.GetStatusResponse
-	(*VersionStatus)(nil),           // 64: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 65: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 66: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 67: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 68: evac.v1.SetFailpointResponse
-	nil,                             // 69: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 70: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 71: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 72: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 73: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 74: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	(*durationpb.Duration)(nil),     // 75: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 76: google.protobuf.Timestamp
+	(*HostCondition)(nil),           // 9: evac.v1.HostCondition
+	(*Host)(nil),                    // 10: evac.v1.Host
+	(*Migration)(nil),               // 11: evac.v1.Migration
+	(*HostDetail)(nil),              // 12: evac.v1.HostDetail
+	(*Instance)(nil),                // 13: evac.v1.Instance
+	(*Event)(nil),                   // 14: evac.v1.Event
+	(*CreateVMRequest)(nil),         // 15: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),        // 16: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),            // 17: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),           // 18: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),          // 19: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),         // 20: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),         // 21: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),        // 22: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),        // 23: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),       // 24: evac.v1.ReplaceVMResponse
+	(*DeleteVMRequest)(nil),         // 25: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),        // 26: evac.v1.DeleteVMResponse
+	(*StartVMRequest)(nil),          // 27: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),         // 28: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),           // 29: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),          // 30: evac.v1.StopVMResponse
+	(*MigrateVMRequest)(nil),        // 31: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),       // 32: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),  // 33: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil), // 34: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),    // 35: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),   // 36: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),       // 37: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 38: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 39: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 40: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 41: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 42: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 43: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 44: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 45: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 46: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 47: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 48: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 49: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 50: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 51: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 52: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 53: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 54: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 55: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 56: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 57: evac.v1.HostPlan
+	(*Settings)(nil),                // 58: evac.v1.Settings
+	(*GetSettingsRequest)(nil),      // 59: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 60: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 61: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 62: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 63: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 64: evac.v1.GetStatusResponse
+	(*VersionStatus)(nil),           // 65: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 66: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 67: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 68: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 69: evac.v1.SetFailpointResponse
+	nil,                             // 70: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 71: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 72: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 73: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 74: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 75: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	(*durationpb.Duration)(nil),     // 76: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 77: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	69, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	70, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	70, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	71, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	75, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	75, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	76, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	76, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,  // 5: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 6: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,  // 7: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,  // 8: evac.v1.VM.groups:type_name -> evac.v1.Group
-	76, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	77, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 10: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 11: evac.v1.Host.state:type_name -> evac.v1.HostState
-	75, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	75, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	75, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	10, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	3,  // 16: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	12, // 17: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	75, // 18: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	76, // 19: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	4,  // 20: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 21: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 22: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	71, // 23: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,  // 24: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,  // 25: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,  // 26: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 27: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,  // 28: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 29: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 30: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	75, // 31: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,  // 32: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 33: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	75, // 34: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	75, // 35: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	9,  // 36: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	9,  // 37: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	11, // 38: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	75, // 39: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	9,  // 40: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	9,  // 41: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	9,  // 42: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	75, // 43: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	56, // 44: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	75, // 45: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	75, // 46: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	57, // 47: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	57, // 48: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	72, // 49: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	73, // 50: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	74, // 51: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	64, // 52: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	76, // 53: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	13, // 54: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	75, // 55: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	14, // 56: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	16, // 57: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	18, // 58: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	20, // 59: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	22, // 60: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	24, // 61: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	26, // 62: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	28, // 63: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	30, // 64: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	32, // 65: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	34, // 66: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	36, // 67: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	38, // 68: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	40, // 69: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	42, // 70: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	44, // 71: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	46, // 72: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	48, // 73: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	50, // 74: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	52, // 75: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	54, // 76: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	62, // 77: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	58, // 78: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	60, // 79: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	65, // 80: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	67, // 81: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	15, // 82: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	17, // 83: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	19, // 84: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	21, // 85: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	23, // 86: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	25, // 87: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	27, // 88: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	29, // 89: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	31, // 90: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	33, // 91: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	35, // 92: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	37, // 93: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	39, // 94: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	41, // 95: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	43, // 96: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	45, // 97: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	47, // 98: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	49, // 99: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	51, // 100: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	53, // 101: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	55, // 102: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	63, // 103: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	59, // 104: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	61, // 105: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	66, // 106: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	68, // 107: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	82, // [82:108] is the sub-list for method output_type
-	56, // [56:82] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	76, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	76, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	76, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	11, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	9,  // 16: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	3,  // 17: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	13, // 18: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	76, // 19: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	77, // 20: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	4,  // 21: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 22: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 23: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	72, // 24: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,  // 25: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,  // 26: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,  // 27: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 28: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,  // 29: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 30: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 31: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	76, // 32: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,  // 33: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 34: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	76, // 35: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	76, // 36: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10, // 37: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10, // 38: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12, // 39: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	76, // 40: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10, // 41: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10, // 42: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10, // 43: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	76, // 44: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	57, // 45: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	76, // 46: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	76, // 47: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	58, // 48: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	58, // 49: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	73, // 50: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	74, // 51: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	75, // 52: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	65, // 53: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	9,  // 54: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	77, // 55: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14, // 56: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	76, // 57: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	15, // 58: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	17, // 59: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	19, // 60: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	21, // 61: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	23, // 62: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	25, // 63: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	27, // 64: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	29, // 65: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	31, // 66: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	33, // 67: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	35, // 68: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	37, // 69: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	39, // 70: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	41, // 71: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	43, // 72: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	45, // 73: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	47, // 74: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	49, // 75: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	51, // 76: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	53, // 77: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	55, // 78: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	63, // 79: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	59, // 80: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	61, // 81: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	66, // 82: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	68, // 83: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	16, // 84: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	18, // 85: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	20, // 86: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	22, // 87: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	24, // 88: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	26, // 89: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	28, // 90: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	30, // 91: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	32, // 92: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	34, // 93: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	36, // 94: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	38, // 95: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	40, // 96: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	42, // 97: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	44, // 98: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	46, // 99: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	48, // 100: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	50, // 101: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	52, // 102: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	54, // 103: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	56, // 104: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	64, // 105: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	60, // 106: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	62, // 107: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	67, // 108: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	69, // 109: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	84, // [84:110] is the sub-list for method output_type
+	58, // [58:84] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -5311,14 +5415,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[56].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

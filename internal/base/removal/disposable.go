@@ -19,6 +19,8 @@ var (
 	TemporaryFiles = Disposable{regexp.MustCompile(`^.+\.(tmp|partial-\d+)$`)}
 	// StandbyFiles are caches of guest memory, which never outlive the agent's process.
 	StandbyFiles = Disposable{regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}\.v\d+$`)}
+	// BallastFiles only hold space.
+	BallastFiles = Disposable{regexp.MustCompile(`^ballast$`)}
 	// AcceptFiles are an operator's one-time confirmations of a volume.
 	AcceptFiles = Disposable{regexp.MustCompile(`^accept-volume$`)}
 )

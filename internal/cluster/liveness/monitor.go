@@ -94,7 +94,8 @@ type Monitor struct {
 	timer    *time.Timer
 	nextTick time.Time
 	// closed is true before Start and after Close.
-	closed bool
+	closed      bool
+	isSuspended bool
 }
 
 // New is NewStopped followed by Start.
@@ -186,6 +187,27 @@ func (m *Monitor) GetStatus(host ids.HostID) Status {
 		status.Silence = m.clock.advance(time.Now()) - p.lastContact
 	}
 	return status
+}
+
+// ListWatchedHosts returns the watched hosts that are not Suspect, and those that are.
+func (m *Monitor) ListWatchedHosts() (responsive, suspects []ids.HostID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for host, p := range m.peers {
+		if p.watchCount > 0 && p.status.Suspect {
+			suspects = append(suspects, host)
+		} else if p.watchCount > 0 {
+			responsive = append(responsive, host)
+		}
+	}
+	return responsive, suspects
+}
+
+// SetSuspended stops or resumes the heartbeats. Without them, the host is treated as a partitioned one.
+func (m *Monitor) SetSuspended(isSuspended bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isSuspended = isSuspended
 }
 
 // Subscribe calls callback after any field but Silence changes for a watched host or the local
@@ -349,7 +371,7 @@ func (p *peer) updateTimeouts(now time.Duration) bool {
 }
 
 func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer, flags uint8) {
-	if m.closed {
+	if m.closed || m.isSuspended {
 		return
 	}
 	m.sequence++

@@ -63,7 +63,17 @@ type Member struct {
 	LastResort bool `cbor:"20,keyasint,omitempty"`
 	// ExpectedNotice is the time that the agent expects between a revocation notice and its deadline.
 	ExpectedNotice time.Duration `cbor:"25,keyasint,omitempty"`
+	// Conditions holds the faults for which the host is avoided. Such a host is also a LastResort.
+	Conditions ConditionSet `cbor:"70,keyasint,omitempty"`
+	// IsDrainAdvisory is set if the host is Leaving only because of Conditions. It still takes a VM that has no other host.
+	IsDrainAdvisory bool `cbor:"71,keyasint,omitempty"`
 }
+
+// ConditionSet has one bit for each health.Kind.
+type ConditionSet uint32
+
+// IsDegraded reports whether the host has a fault for which it is avoided.
+func (m Member) IsDegraded() bool { return m.Conditions != 0 }
 
 // Directory is one node's view of the cluster.
 type Directory interface {

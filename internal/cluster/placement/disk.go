@@ -236,7 +236,7 @@ func (p *Placer) announceDisk(ctx context.Context, candidate diskCandidate, requ
 // ChooseDiskHosts returns the hosts for all replicas of a new disk.
 func (p *Placer) ChooseDiskHosts(ctx context.Context, disk ids.VMID, sizeBytes int64) ([]ids.HostID, error) {
 	minCount := max(1, min(diskrecord.MinCopyCount, len(membership.ListAgents(p.Members))))
-	replicaCount := max(minCount, min(DiskReplicaCount, len(p.listUsableHosts(func(membership.Member) bool { return true }))))
+	replicaCount := max(minCount, min(DiskReplicaCount, p.countUsableHosts()))
 	request, excessBytes := DiskRequest{Disk: disk, SizeBytes: sizeBytes, IsNew: true, sharedBytes: map[hostTriple]int64{}}, int64(0)
 	// While the three hosts hold too much alone, the one that was chosen first is chosen again.
 	for step := 0; step < replicaCount || excessBytes > 0 && step < replicaCount+maxReselectionCount; step++ {

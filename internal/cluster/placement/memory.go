@@ -30,18 +30,22 @@ const (
 )
 
 // concessions is the set of preferences that a placement gives up. A lower value is better.
-type concessions uint8
+type concessions uint16
 
 const (
 	// concedeLastResort uses a host with an advisory cordon.
 	concedeLastResort concessions = 1 << iota
+	// concedeAvoidedHost uses Demand.AvoidedHost.
+	concedeAvoidedHost
 	// concedeBusyLink uses a host whose downlink an urgent disk copy takes.
 	concedeBusyLink
 	concedeColocation
 	// concedeLinkDeadline uses a host whose downlink stays busy beyond Demand.LinkDeadline.
 	concedeLinkDeadline
 	concedePreemption
-	// concedeFailedHost uses a host that has failed to start the VM.
+	// concedeDegradedHost uses a host that may be unable to serve the VM.
+	concedeDegradedHost
+	// concedeFailedHost uses a host that has failed to start the VM, or whose driver is unusable.
 	concedeFailedHost
 )
 
@@ -49,7 +53,7 @@ const (
 // makes a concession only after every host has been asked. Only a displaced VM may share a host with
 // its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeFailedHost
+	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeAvoidedHost | concedeDegradedHost | concedeFailedHost
 	if demand.Displaced {
 		allowed |= concedeColocation | concedePreemption
 	} else if err := p.waitForEvacuees(ctx); err != nil {
@@ -76,6 +80,9 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 		var unavoidable concessions
 		if !slices.ContainsFunc(hosts, IsPreferred) {
 			unavoidable = allowed & concedeLastResort
+		}
+		if !slices.ContainsFunc(hosts, func(host membership.Member) bool { return !host.IsDegraded() }) {
+			unavoidable |= allowed & concedeDegradedHost
 		}
 		for _, sample := range splitSamples(hosts) {
 			// The last pass waits for every answer.
@@ -190,7 +197,13 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if load.GetObtainableBytes(s.demand) < s.demand.MemoryBytes {
 		needed |= concedePreemption
 	}
-	if slices.Contains(load.FailedVMs, s.demand.VM) {
+	if candidate.Name == s.demand.AvoidedHost && candidate.Name != "" {
+		needed |= concedeAvoidedHost
+	}
+	if candidate.Load.IsDegraded {
+		needed |= concedeDegradedHost
+	}
+	if slices.Contains(load.FailedVMs, s.demand.VM) || slices.Contains(candidate.Load.UnusableDrivers, s.demand.Driver) {
 		needed |= concedeFailedHost
 	}
 	return needed

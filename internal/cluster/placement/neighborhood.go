@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -24,6 +26,15 @@ func ShuffleHosts(hosts, members []membership.Member, vm ids.VMID) {
 			neighborCount++
 		}
 	}
+}
+
+// ListNeighbors returns, in random order, a bounded set of agents other than host that changes little with the fleet.
+func ListNeighbors(directory membership.Directory, host ids.HostID) []ids.HostID {
+	neighbors := findNeighborhood(directory.ListMembers(), ids.VMID(host))
+	delete(neighbors, host)
+	hosts := slices.Collect(maps.Keys(neighbors))
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
 }
 
 // findNeighborhood spaces the agents of each zone evenly on a ring, in order of ID, and returns those

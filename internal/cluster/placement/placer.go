@@ -42,6 +42,10 @@ type Load struct {
 	UnplacedBytes int64 `cbor:",omitempty"`
 	// UrgentCopyTime is how long disk copies that outrank migrations will take the downlink.
 	UrgentCopyTime time.Duration `cbor:",omitempty"`
+	// IsDegraded is more recent than gossip.
+	IsDegraded bool `cbor:"70,keyasint,omitempty"`
+	// UnusableDrivers cannot start guests on the host.
+	UnusableDrivers []string `cbor:"71,keyasint,omitempty"`
 }
 
 // isLinkBusy ignores short copies, which are no reason to give up anti-affinity or a standby holder.
@@ -103,20 +107,21 @@ func IsUsable(member membership.Member) bool {
 // IsPreferred reports whether member is usable and not a last resort.
 func IsPreferred(member membership.Member) bool { return IsUsable(member) && !member.LastResort }
 
-// listUsableHosts returns the usable hosts that include accepts.
-func (p *Placer) listUsableHosts(include func(membership.Member) bool) []membership.Member {
-	var hosts []membership.Member
+func (p *Placer) countUsableHosts() (hostCount int) {
 	for _, member := range p.Members.ListMembers() {
-		if IsUsable(member) && include(member) {
-			hosts = append(hosts, member)
+		if IsUsable(member) {
+			hostCount++
 		}
 	}
-	return hosts
+	return hostCount
 }
 
-// listShuffledHosts returns the usable hosts that are not excluded, in the order of ShuffleHosts.
+// listShuffledHosts returns the hosts that accept guests and are not excluded, in the order of ShuffleHosts.
 func (p *Placer) listShuffledHosts(vm ids.VMID, excluded []ids.HostID) []membership.Member {
-	hosts := p.listUsableHosts(func(member membership.Member) bool { return !slices.Contains(excluded, member.ID) })
+	hosts := slices.DeleteFunc(slices.Clone(p.Members.ListMembers()), func(member membership.Member) bool {
+		member.Leaving = member.Leaving && !member.IsDrainAdvisory
+		return !IsUsable(member) || slices.Contains(excluded, member.ID)
+	})
 	ShuffleHosts(hosts, p.Members.ListMembers(), vm)
 	return hosts
 }

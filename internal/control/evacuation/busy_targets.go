@@ -30,6 +30,8 @@ func (e *Evacuator) reviewTargetLoads(instances []supervisor.InstanceStatus) {
 			for _, target := range e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: outgoing.Target.Host}}, func(placement.Candidate) bool { return false }) {
 				if copyTime := target.Load.UrgentCopyTime; copyTime > restartCost {
 					e.replaceTarget(instance, fmt.Errorf("host %s receives an urgent disk copy for %v", outgoing.Target.Name, copyTime.Round(time.Second)))
+				} else if target.Load.IsDegraded && e.hasTimeToRestart(restartCost) {
+					e.leaveDegradedTarget(instance)
 				}
 			}
 		})

@@ -178,10 +178,15 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 	r.mu.Lock()
 	held, ok := r.held[record.ID]
 	r.mu.Unlock()
-	if member, _ := r.evacuator.Placer.Members.GetMember(held.target.Host); !ok || (time.Since(held.renewTime) < renewInterval && placement.IsUsable(member)) {
+	member, _ := r.evacuator.Placer.Members.GetMember(held.target.Host)
+	if !ok || time.Since(held.renewTime) < renewInterval && (placement.IsUsable(member) || member.IsDrainAdvisory) {
 		return
 	}
-	target, err := r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, supervisor.GetDemand(record, true))
+	// A new search chooses a degraded host again only if no other has room.
+	target, err := vmrecord.Owner{}, errTargetDegraded
+	if !member.IsDegraded() {
+		target, err = r.evacuator.Placer.ReserveMemoryOn(ctx, held.target.Host, supervisor.GetDemand(record, true))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.held[record.ID] != held {
@@ -200,7 +205,7 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 func (r *reservations) listExcluded(record vmrecord.Record, isSelective bool) []ids.HostID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	excluded := append(r.failures.listHosts(time.Now(), isSelective), record.Owner.Host)
+	excluded := slices.Concat(r.failures.listHosts(time.Now(), isSelective), r.evacuator.listUnacceptableHosts(), []ids.HostID{record.Owner.Host})
 	for vm, preempted := range r.preemptions {
 		if time.Now().After(preempted.expiry) {
 			delete(r.preemptions, vm)

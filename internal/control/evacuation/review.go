@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
@@ -150,9 +151,9 @@ func isStarved(achievedRate, availableRate float64, remainingBytes int64, restar
 		float64(remainingBytes) > achievedRate*(restartDuration.Seconds()+retargetCost.Seconds())
 }
 
-// replaceTarget aborts the pre-copy of instance, provided that another host has room for the VM and
+// replaceTarget aborts the pre-copy of instance, provided that a host outside excluded has room for the VM and
 // receives no urgent disk copy.
-func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, reason error) {
+func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, reason error, excluded ...ids.HostID) {
 	e.mu.Lock()
 	isAllowed := e.retargetCounts[instance.Key] < maxRetargetCount
 	e.mu.Unlock()
@@ -160,7 +161,7 @@ func (e *Evacuator) replaceTarget(instance supervisor.InstanceStatus, reason err
 		return
 	}
 	record, target := instance.Record, instance.Outgoing.Target
-	replacement, err := e.Placer.ReserveMemory(e.ctx, e.getSearchDemand(record), append(e.reservations.listExcluded(record, false), target.Host)...)
+	replacement, err := e.Placer.ReserveMemory(e.ctx, e.getSearchDemand(record), slices.Concat(e.reservations.listExcluded(record, false), excluded, []ids.HostID{target.Host})...)
 	if err != nil {
 		return
 	}

@@ -22,6 +22,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/evacuation"
+	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/memory/standby"
@@ -53,6 +54,7 @@ type Config struct {
 	Standby        *standby.Manager
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator
+	Health         *health.Monitor
 	Logger         *slog.Logger
 }
 
@@ -193,12 +195,15 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
 	deadline := selectEarlier(state.Deadline, inputs.exitDeadline)
 	c.Ledger.SetClosed(state.getClosedReason())
-	c.Evacuator.SetNotice(state.IsLeaving(), deadline)
-	c.Standby.SetLeaving(state.IsLeaving())
-	c.Liveness.SetLeaving(state.IsLeaving(), deadline)
+	isLeaving := state.IsLeaving() || inputs.severity >= health.SeverityDrained
+	// The evacuator reads the local member.
 	c.Members.UpdateLocal(func(member *membership.Member) {
-		member.Leaving, member.Cordoned, member.LastResort = state.IsLeaving(), state.Cordoned && !state.IsLastResort, state.IsLastResort
+		member.Leaving, member.IsDrainAdvisory, member.Conditions = isLeaving, isLeaving && !state.IsLeaving(), inputs.conditions
+		member.Cordoned, member.LastResort = state.Cordoned && !state.IsLastResort, state.IsLastResort || member.IsDegraded()
 	})
+	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
+	c.Standby.SetLeaving(isLeaving)
+	c.Liveness.SetLeaving(isLeaving, deadline)
 	if !state.IsLeaving() {
 		c.isReleaseReported.Store(false)
 	}

@@ -13,6 +13,8 @@ import (
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/control/health"
 	"evac/internal/control/notice"
 	"evac/internal/format/wire"
 )
@@ -80,6 +82,9 @@ type stateInputs struct {
 	// The cloud repeats these after a restart.
 	isCordonedByCloud, isDrainedByCloud bool
 	exitDeadline                        time.Time
+	// The health monitor sets these. They are no part of State, because the host neither closes nor is released.
+	severity   health.Severity
+	conditions membership.ConditionSet
 }
 
 // selectEarlier treats the zero time as no deadline.

@@ -9,6 +9,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/evacuation"
+	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -40,8 +41,9 @@ type Status struct {
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
 	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk or group needs it.
-	VMsEvacuated, Released bool        `cbor:",omitempty"`
-	Migrations             []Migration `cbor:",omitempty"`
+	VMsEvacuated, Released bool               `cbor:",omitempty"`
+	Migrations             []Migration        `cbor:",omitempty"`
+	Conditions             []health.Condition `cbor:"70,keyasint,omitempty"`
 	// VMsAtRisk is set if the request has a notice.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -78,10 +80,11 @@ type Detail struct {
 // GetLoad returns what placement needs to know about the host.
 func (c *Controller) GetLoad() placement.Load {
 	usage := c.Disks.GetUsage()
+	local, _ := c.Members.GetMember(c.Transport.GetHost())
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
 		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(),
-		UrgentCopyTime: c.Disks.EstimateUrgentCopyTime(),
+		UrgentCopyTime: c.Disks.EstimateUrgentCopyTime(), IsDegraded: local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
 	}
 }
 
@@ -93,7 +96,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
 		VMCount: len(instances), DiskReplicaCount: len(replicas), QuarantinedReplicaCount: len(c.Disks.GetUsage().Quarantined),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
-		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(),
+		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(), Conditions: c.Health.ListConditions(),
 	}
 	status.Released = status.VMsEvacuated && !c.isNeeded(state, replicas)
 	notice := c.ExpectedNotice

@@ -78,6 +78,8 @@ type Config struct {
 	RebalanceAction Action
 	// GCPNotice is the time that a preempted GCP instance has left, which GCP does not report.
 	GCPNotice time.Duration
+	// OnPoll, unless it is nil, receives the result of each poll.
+	OnPoll func(error)
 }
 
 // Validate names the first invalid field.
@@ -146,6 +148,9 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 	var lastFailureLog time.Time
 	for {
 		current, err := cloud.pollSource(ctx)
+		if config.OnPoll != nil {
+			config.OnPoll(err)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return

@@ -49,7 +49,7 @@ type creation struct {
 func (c *creation) getDemand() placement.Demand {
 	return placement.Demand{
 		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
-		ReplacedVM: c.replaced.ID,
+		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver,
 	}
 }
 

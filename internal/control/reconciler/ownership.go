@@ -133,7 +133,9 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 		return fmt.Errorf("confirm the name and address of VM %s: %w", record.Spec.Name, err)
 	}
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
-	owner, err := r.Placer.ReserveMemory(ctx, supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced))
+	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
+	demand.AvoidedHost = findRestartedHost(record)
+	owner, err := r.Placer.ReserveMemory(ctx, demand)
 	if errors.Is(err, placement.ErrNoCapacity) {
 		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
 	}
@@ -148,6 +150,20 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 		r.Placer.CancelReservation(ctx, owner.Host, record.ID)
 	}
 	return ignoreRejection(err)
+}
+
+// findRestartedHost returns the host whose agent's restart caused the VM's latest eviction, or "". That
+// host is now the emptiest, and its agent may be about to end again.
+func findRestartedHost(record vmrecord.Record) string {
+	for _, event := range slices.Backward(record.Events) {
+		if event.Type == vmrecord.EventEvicted {
+			if event.Cause == vmrecord.CauseAgentRestart {
+				return event.PreviousHost
+			}
+			break
+		}
+	}
+	return ""
 }
 
 // reportWait proposes only a new reason, because even a commit without effect triggers the next step.

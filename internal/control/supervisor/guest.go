@@ -47,6 +47,9 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
 		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
 	})
+	if i.OnGuestStart != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		i.OnGuestStart(record.Spec.Driver, i.key.VM, err)
+	}
 	if err != nil {
 		return err
 	}

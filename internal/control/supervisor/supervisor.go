@@ -76,6 +76,8 @@ type Config struct {
 	Failpoints    *failpoint.Set
 	// OnChange is called when an instance appears, becomes movable, gets another spec or ends. It must not block.
 	OnChange func()
+	// OnGuestStart, unless it is nil, receives the result of each driver.Driver.Start that was not canceled.
+	OnGuestStart func(driverName string, vm ids.VMID, err error)
 	// OnMigrationEnd, unless it is nil, receives the outcome of each outgoing migration.
 	OnMigrationEnd func(MigrationResult, error)
 	Logger         *slog.Logger
@@ -148,7 +150,7 @@ func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, isMigr
 func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
 	return placement.Demand{
 		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
-		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced,
+		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced, Driver: record.Spec.Driver,
 	}
 }
 

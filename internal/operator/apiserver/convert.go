@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
 )
@@ -85,6 +86,8 @@ func getHostState(report hostReport) evacv1.HostState {
 		return evacv1.HostState_HOST_STATE_REVOKED
 	case report.status.Draining:
 		return evacv1.HostState_HOST_STATE_DRAINING
+	case report.status.Load.IsDegraded && !report.status.Cordoned:
+		return evacv1.HostState_HOST_STATE_DEGRADED
 	case report.status.Cordoned:
 		return evacv1.HostState_HOST_STATE_CORDONED
 	}
@@ -104,6 +107,7 @@ func convertHost(report hostReport) *evacv1.Host {
 	if host.Lifecycle = "spot"; member.OnDemand {
 		host.Lifecycle = "on-demand"
 	}
+	host.Conditions = convertConditions(report)
 	if !report.isReachable {
 		return host
 	}
@@ -122,6 +126,20 @@ func convertHost(report hostReport) *evacv1.Host {
 		})
 	}
 	return host
+}
+
+// convertConditions uses gossip for a host that does not answer.
+func convertConditions(report hostReport) (converted []*evacv1.HostCondition) {
+	conditions := report.status.Conditions
+	if !report.isReachable {
+		conditions = health.ListGossipedConditions(report.member)
+	}
+	for _, condition := range conditions {
+		converted = append(converted, &evacv1.HostCondition{
+			Host: report.member.Name, Kind: condition.Kind.String(), Severity: condition.Severity.String(), Message: condition.FormatMessage(),
+		})
+	}
+	return converted
 }
 
 func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {

@@ -103,6 +103,7 @@ func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealt
 		if count := report.status.QuarantinedReplicaCount; count > 0 {
 			status.QuarantinedReplicaCounts[report.member.Name] = int32(count)
 		}
+		status.HostConditions = append(status.HostConditions, convertConditions(report)...)
 		load := report.status.Load
 		status.MemoryBytes += load.Memory.CapacityBytes
 		status.MemoryUsedBytes += load.Memory.UsedBytes
@@ -111,7 +112,7 @@ func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealt
 		if state == evacv1.HostState_HOST_STATE_READY {
 			health.openCount++
 		}
-		if state == evacv1.HostState_HOST_STATE_READY || state == evacv1.HostState_HOST_STATE_CORDONED {
+		if state == evacv1.HostState_HOST_STATE_READY || state == evacv1.HostState_HOST_STATE_CORDONED || state == evacv1.HostState_HOST_STATE_DEGRADED && !report.member.Leaving {
 			health.staying[report.member.ID] = report.member
 		}
 	}

@@ -91,6 +91,8 @@ func (s *shard) handleMessages(messages []tunnel.Message) {
 			}
 		case tunnel.KindProbe:
 			s.fences.probes.recordPacketProbe(message.From)
+		case tunnel.KindEcho:
+			s.replyLocked(message.From, message.Record)
 		case tunnel.KindRedirect:
 			if owner, ok := message.GetRedirectOwner(); ok {
 				s.table.ObserveOwner(message.VM, owner, message.Epoch)

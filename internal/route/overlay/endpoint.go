@@ -68,7 +68,8 @@ type Endpoint struct {
 	flows    flowCache
 	receiver sync.WaitGroup
 	// packetRun is the receiver's buffer for consecutive packets of one port.
-	packetRun [][]byte
+	packetRun   [][]byte
+	echoHandler atomic.Pointer[func(ids.HostID, []byte)]
 
 	holdOverflowCount, unroutableCount, invalidPacketCount atomic.Int64
 
@@ -128,6 +129,18 @@ func (e *Endpoint) GetStats() Stats {
 		InvalidDatagrams:    e.socket.GetInvalidDatagramCount(),
 		SendFailures:        e.socket.GetSendFailureCount(),
 	}
+}
+
+// SendEcho asks gateway to return payload, on the path that guest packets take.
+func (e *Endpoint) SendEcho(gateway ids.HostID, payload []byte) {
+	writer := e.socket.AcquireWriter()
+	defer writer.Release()
+	writer.Append(gateway, tunnel.Record{Kind: tunnel.KindEcho, Payload: payload})
+}
+
+// HandleEchoes sets the receiver of the payloads that gateways return. It must not block or retain them.
+func (e *Endpoint) HandleEchoes(handler func(gateway ids.HostID, payload []byte)) {
+	e.echoHandler.Store(&handler)
 }
 
 // OpenPort returns a port that holds its input and is not announced. Ports of one VM with different
@@ -199,6 +212,10 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message) {
 		case tunnel.KindRedirectAck:
 			for _, port := range e.getPorts(message.VM) {
 				port.handleRedirectAck(message.From, message.Epoch)
+			}
+		case tunnel.KindEcho:
+			if handler := e.echoHandler.Load(); handler != nil {
+				(*handler)(message.From, message.Payload)
 			}
 		case tunnel.KindStale:
 			for _, port := range e.getPorts(message.VM) {

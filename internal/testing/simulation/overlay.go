@@ -41,10 +41,11 @@ func (c *Cluster) startGateway() *gateway {
 type endpoint struct {
 	process *process
 	voucher *routelease.Voucher
+	*echoPath
 }
 
 func (p *process) startEndpoint(peers *transport.Transport, groups *multiraft.Node) endpoint {
-	return endpoint{process: p, voucher: routelease.StartVoucher(peers, groups, nil)}
+	return endpoint{process: p, echoPath: &echoPath{process: p}, voucher: routelease.StartVoucher(peers, groups, nil)}
 }
 
 func (e endpoint) Close() error {

@@ -36,6 +36,8 @@ const (
 	EventHostNoticeEnded  EventType = "host_notice_ended"
 	EventHostDrainEnded   EventType = "host_drain_ended"
 	EventHostDown         EventType = "host_down"
+	EventHostDegraded     EventType = "host_degraded"
+	EventHostRecovered    EventType = "host_recovered"
 	EventConflict         EventType = "conflict"
 	EventCatalogRecovered EventType = "catalog_recovered"
 )
@@ -44,7 +46,7 @@ const (
 var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
-	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventConflict, EventCatalogRecovered,
+	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.

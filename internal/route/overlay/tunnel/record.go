@@ -55,6 +55,8 @@ const (
 	KindStale
 	// KindProbe goes to both sockets of a gateway, which thereby detects a blocked fence socket.
 	KindProbe
+	// KindEcho goes to a gateway, which returns it unchanged.
+	KindEcho
 )
 
 // Record is one message.

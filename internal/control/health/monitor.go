@@ -1,0 +1,155 @@
+// Package health finds out what a host that still sends heartbeats cannot do: reach the gateways,
+// exchange full-size data with other agents, store data, start guests and read its notices.
+//
+// Each host checks itself. A failing check is a symptom, and a tracker turns it into a Condition with a
+// Severity, which package hostcontrol applies. Guests move only after other hosts have confirmed that
+// they lack the symptom, and never while most hosts are degraded.
+//
+// No network check has a timeout, because a saturated link or a starved process would exceed it. A
+// round of probes counts against a path only if control probes that were sent behind it have returned.
+// An idle host sends one probe to a gateway and one to an agent per second, whatever the size of the fleet.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/transport"
+	"evac/internal/vm/driver"
+)
+
+const (
+	// routineTickCount is the period of the probes of a healthy host.
+	routineTickCount = 2
+	// minNoticeFailureCount polls must fail in a row.
+	minNoticeFailureCount = 3
+)
+
+// Config holds the monitor's dependencies.
+type Config struct {
+	FS                                          vfs.FS
+	DataDirectory, RaftDirectory, DiskDirectory string
+	// Ballast is in RaftDirectory.
+	Ballast   *Ballast
+	Transport *transport.Transport
+	Members   membership.Directory
+	Liveness  *liveness.Monitor
+	Overlay   Overlay
+	Drivers   map[string]driver.Driver
+	Logger    *slog.Logger
+}
+
+// Monitor checks the local host. It is safe for concurrent use.
+type Monitor struct {
+	Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	group    sync.WaitGroup
+	onChange func([]Condition)
+
+	// mu guards the fields below. It is not held during file access or a call.
+	mu        sync.Mutex
+	tickCount int
+	symptoms  [kindCount]*symptom
+	trackers  [kindCount]tracker
+	// isComparing is set while other hosts are asked about a symptom.
+	isComparing [kindCount]bool
+	gatewayCheck
+	peerCheck
+	storageCheck
+	drivers            map[string]*driverState
+	noticeFailureCount int
+	restartLoopEnd     time.Time
+}
+
+// New returns a monitor that checks nothing until Start. The caller must call Close.
+func New(config Config) *Monitor {
+	m := &Monitor{Config: config, gatewayCheck: newGatewayCheck(), peerCheck: newPeerCheck(), drivers: map[string]*driverState{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for kind := range Kind(kindCount) {
+		m.trackers[kind].Kind = kind
+	}
+	for name := range config.Drivers {
+		m.drivers[name] = &driverState{}
+	}
+	m.Overlay.HandleEchoes(m.handleEcho)
+	m.Transport.HandlePathProbe(m.handlePathProbe)
+	exchangeMethod.Handle(m.Transport, handleExchange)
+	compareMethod.Handle(m.Transport, m.handleCompare)
+	return m
+}
+
+// Start begins the checks. It calls onChange with the conditions after each change, one call at a time.
+func (m *Monitor) Start(onChange func([]Condition)) {
+	m.onChange = onChange
+	m.recordAgentStart()
+	m.advanceTick()
+	m.repeatCheck(workqueue.TickInterval, m.advanceTick)
+	m.repeatCheck(storageCheckInterval, m.checkStorage)
+	m.repeatCheck(driverCheckInterval, m.checkDrivers)
+}
+
+func (m *Monitor) repeatCheck(interval time.Duration, check func()) {
+	m.group.Go(func() {
+		for delay := workqueue.TickInterval; workqueue.Sleep(m.ctx, workqueue.AlignDelay(delay)) == nil; delay = interval {
+			check()
+		}
+	})
+}
+
+// Close stops the checks.
+func (m *Monitor) Close() {
+	m.cancel()
+	m.group.Wait()
+}
+
+// ListConditions returns the host's current conditions.
+func (m *Monitor) ListConditions() []Condition {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return listConditions(m.trackers[:])
+}
+
+// RecordNoticePoll takes the result of one poll of the cloud's metadata service.
+func (m *Monitor) RecordNoticePoll(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.noticeFailureCount++; err == nil {
+		m.noticeFailureCount, m.symptoms[KindNoticesUnreadable] = 0, nil
+	} else if m.noticeFailureCount >= minNoticeFailureCount {
+		m.symptoms[KindNoticesUnreadable] = &symptom{detail: err.Error()}
+	}
+}
+
+// advanceTick is the only clock of the network checks, so a freeze of the process counts as one round.
+func (m *Monitor) advanceTick() {
+	m.mu.Lock()
+	m.tickCount++
+	previous, now := listConditions(m.trackers[:]), time.Now()
+	m.advancePeersLocked(m.advanceGatewaysLocked())
+	m.advanceStorageLocked()
+	if now.After(m.restartLoopEnd) {
+		m.symptoms[KindAgentRestarting] = nil
+	}
+	for kind, current := range m.symptoms {
+		tracked := &m.trackers[kind]
+		tracked.advanceTick(current, now, m.isFleetDegraded)
+		if current != nil && !tracked.isConfirmed && !m.isComparing[kind] && rules[kind].confirmed > rules[kind].initial {
+			m.isComparing[kind] = true
+			m.group.Go(func() { m.confirmSymptom(Kind(kind), current.targets) })
+		}
+	}
+	conditions := listConditions(m.trackers[:])
+	m.mu.Unlock()
+	if !slices.Equal(conditions, previous) {
+		m.onChange(conditions)
+	}
+}
