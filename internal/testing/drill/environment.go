@@ -34,9 +34,13 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 	if plan.Scale == 1 {
 		probeInterval = time.Millisecond
 	}
+	testbedConfig := testbed.Config{DataDirectory: config.DataDirectory, LogDirectory: logDirectory, HasVolumes: plan.HasAction(scenario.ActionFillDisk)}
+	if plan.HasAction(scenario.ActionBreakDriver) {
+		testbedConfig.GuestBinary = filepath.Join(filepath.Dir(config.Executable), "evac-guest")
+	}
 	return machines.Config{
 		Plan: plan, Peers: config.Machines, MemoryBytes: estimateMemoryBytes(plan),
-		Testbed: testbed.Config{DataDirectory: config.DataDirectory, LogDirectory: logDirectory},
+		Testbed: testbedConfig,
 		Cluster: testbed.ClusterConfig{
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
 			Standby: plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,

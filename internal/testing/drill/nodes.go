@@ -32,8 +32,8 @@ type node struct {
 	isStarting bool
 	// isGone is true once the node has been reclaimed after a notice. It cannot restart.
 	isGone bool
-	// pauseCount and partitionCount are the numbers of such faults in force.
-	pauseCount, partitionCount int
+	// These are the numbers of such faults in force.
+	pauseCount, partitionCount, partialFaultCount int
 	// stopCount tells a fault's end whether the node has crashed meanwhile.
 	stopCount int
 	// staleHoldCount is the number of faults that need the stale-instance failpoint.
@@ -45,6 +45,8 @@ type node struct {
 	// notice is nil until the node is revoked.
 	notice *notice
 
+	// launchMu orders the starts of a crash loop and the reclaim.
+	launchMu sync.Mutex
 	// failpointMu guards armedPhases and is held across the calls that change it.
 	failpointMu sync.Mutex
 	// armedPhases maps each armed migration failpoint to the VM that it is restricted to.
@@ -144,7 +146,7 @@ func (r *runner) watchNode(ctx context.Context, name, zone string, linkBytesPerS
 
 // listPreferredHosts returns the hosts that are best asked about the cluster, in rotating order.
 func (r *runner) listPreferredHosts() []*node {
-	hosts := r.listNodes(func(n *node) bool { return n.isConnectedHost() && n.notice == nil })
+	hosts := r.listNodes(func(n *node) bool { return n.isConnectedHost() && n.notice == nil && n.partialFaultCount == 0 })
 	if len(hosts) == 0 {
 		hosts = r.listNodes((*node).isConnectedHost)
 	}

@@ -19,9 +19,8 @@ import (
 // short delay tests the claim; a long one would let background repair hide a false claim.
 const maxEarlyKillDelay = time.Second
 
-// revokeHosts gives hosts their notices and schedules their end.
-func (r *runner) revokeHosts(ctx context.Context, s *step, hosts []*node) {
-	// Probes must run before the first migration can start.
+// startHostProbes probes the VMs of hosts. It precedes whatever may start their migrations.
+func (r *runner) startHostProbes(ctx context.Context, s *step, hosts []*node) {
 	r.refreshStatuses(ctx, hosts, time.Second)
 	var vms []string
 	r.updateNodes(hosts, func(n *node) {
@@ -30,7 +29,11 @@ func (r *runner) revokeHosts(ctx context.Context, s *step, hosts []*node) {
 		}
 	})
 	r.recordUntested(ctx, s, r.generator.StartProbes(ctx, vms...))
+}
 
+// revokeHosts gives hosts their notices and schedules their end.
+func (r *runner) revokeHosts(ctx context.Context, s *step, hosts []*node) {
+	r.startHostProbes(ctx, s, hosts)
 	var firstAttempts sync.WaitGroup
 	for _, host := range hosts {
 		now := time.Now()
@@ -118,7 +121,9 @@ func (r *runner) reclaimHost(ctx context.Context, host *node) error {
 	if !isEarly && !sleepUntil(ctx, deadline) {
 		return ctx.Err()
 	}
+	host.launchMu.Lock()
 	r.updateNodes(hosts, func(n *node) { n.isGone = true })
+	host.launchMu.Unlock()
 	r.markStopped(hosts)
 	// Crash stops the processes at once, but returns only when the kernel has freed them.
 	r.history.Append(history.HostGone{Time: history.Now(), Host: host.name, Early: isEarly})

@@ -77,12 +77,12 @@ func sumInstanceMemory(status history.HostStatus) (memoryBytes int64) {
 	return memoryBytes
 }
 
-// isRecovering reports whether a host was frozen or cut off during period, or had failed shortly before.
+// isRecovering reports whether a host was frozen, cut off or partly failed during period, or had failed shortly before.
 func isRecovering(agents []*hostHistory, period interval) bool {
 	return slices.ContainsFunc(agents, func(host *hostHistory) bool {
 		return slices.ContainsFunc(host.outages, func(o *outage) bool {
 			end := o.faultTime
-			if o.action == history.ActionPause || o.action == history.ActionPartition {
+			if o.action != history.ActionCrash && o.action != history.ActionRevoke {
 				end = o.end
 			}
 			return period.overlaps(interval{o.start, end.Add(recoveryPeriod)})

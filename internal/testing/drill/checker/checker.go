@@ -40,7 +40,8 @@ type checker struct {
 	hosts  map[string]*hostHistory
 	vms    map[string]*vmHistory
 	// revocations are ordered by notice time.
-	revocations []*revocation
+	revocations   []*revocation
+	partialFaults []*partialFault
 
 	result     *Result
 	violations map[string][]string
@@ -58,7 +59,7 @@ func Check(h *history.History) *Result {
 		result: &Result{
 			Version: resultVersion, Violations: []string{}, FailedExpectations: []string{}, Untested: []string{}, Warnings: []string{},
 			LiveFractionOf: map[string]float64{}, Evacuations: []EvacuationResult{}, Migrations: []MigrationResult{},
-			Restarts: []RestartResult{}, Faults: []FaultResult{},
+			Restarts: []RestartResult{}, Faults: []FaultResult{}, PartialFaults: []PartialFaultResult{},
 		},
 	}
 	c.checkRun()
@@ -73,6 +74,7 @@ func Check(h *history.History) *Result {
 	c.measureRedundancy()
 	c.measureControlPlane()
 	c.summarizeMeasures()
+	c.summarizePartialFaults()
 	c.checkExpectations()
 	c.summarizePromises()
 	r := c.result
@@ -151,6 +153,7 @@ func (c *checker) checkVM(vm *vmHistory) {
 	c.measurePauses(vm, requests)
 	c.measureEvacuations(vm, requests)
 	c.measureQuietLoad(vm, requests)
+	c.measureOutages(vm, requests)
 }
 
 func (c *checker) summarizePromises() {

@@ -42,6 +42,7 @@ func (c *checker) checkExpectations() {
 	refusedCount := new(float64(r.RefusedPlacements))
 	c.checkMinimum("min_refused_placements", refusedCount, convertLimit(expect.MinRefusedPlacements, 1))
 	c.checkMaximum("max_refused_placements", "", refusedCount, convertLimit(expect.MaxRefusedPlacements, 1))
+	c.checkPartialFaultExpectations(expect)
 }
 
 func convertLimit[Number int | time.Duration](limit *Number, unit Number) *float64 {

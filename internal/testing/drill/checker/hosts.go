@@ -24,15 +24,19 @@ type hostHistory struct {
 	linkChanges []history.Fault
 }
 
-// outage is a period in which a host was crashed, frozen, cut off or past its deadline. Outages
-// are the only acceptable reasons for a restart or a broken connection.
+// outage is a period in which a host was crashed, frozen, cut off or past its deadline, or had a partial
+// fault. Outages are the only acceptable reasons for a restart or a broken connection.
 type outage struct {
 	interval
 	host   string
 	action string
 	// faultTime is the start of the outage, or the deadline for history.ActionRevoke.
 	faultTime history.Time
+	// vm is set if the outage affects only that VM's guest.
+	vm string
 }
+
+func (o *outage) affectsVM(vm *vmHistory) bool { return o.vm == "" || o.vm == vm.name }
 
 // revocation is the notice of one host.
 type revocation struct {
@@ -99,7 +103,7 @@ func (c *checker) indexHosts() {
 func (c *checker) applyFault(host *hostHistory, fault history.Fault) {
 	switch fault.Action {
 	case history.ActionCrash, history.ActionPause, history.ActionPartition:
-		host.outages = append(host.outages, &outage{interval{fault.Time, endOfTime}, host.Name, fault.Action, fault.Time})
+		host.outages = append(host.outages, &outage{interval: interval{fault.Time, endOfTime}, host: host.Name, action: fault.Action, faultTime: fault.Time})
 	case history.ActionRestart:
 		host.endOutages(fault.Time, history.ActionCrash, history.ActionPause, history.ActionRevoke)
 	case history.ActionResume:
@@ -110,7 +114,13 @@ func (c *checker) applyFault(host *hostHistory, fault history.Fault) {
 		host.linkChanges = append(host.linkChanges, fault)
 	case history.ActionRevoke:
 		c.applyNotice(host, fault)
+	case history.ActionRepair:
+		c.endPartialFault(fault)
 	default:
+		if _, isPartial := partialFaultRules[fault.Action]; isPartial {
+			c.startPartialFault(fault)
+			return
+		}
 		c.addViolation(PromiseEvidence, "fault on host %s has the unknown action %q", host.Name, fault.Action)
 	}
 }
@@ -136,7 +146,7 @@ func (c *checker) applyNotice(host *hostHistory, fault history.Fault) {
 		r.gone = r.deadline
 	}
 	start := r.deadline.Add(-min(evictionMargin, r.deadline.Sub(fault.Time)/2))
-	host.outages = append(host.outages, &outage{interval{start, endOfTime}, host.Name, history.ActionRevoke, r.deadline})
+	host.outages = append(host.outages, &outage{interval: interval{start, endOfTime}, host: host.Name, action: history.ActionRevoke, faultTime: r.deadline})
 }
 
 func (h *hostHistory) endOutages(end history.Time, actions ...string) {

@@ -196,7 +196,7 @@ func (c *checker) measurePauses(vm *vmHistory, requests []history.Request) {
 // deadline counts only if it ended the VM's boot during window.
 func (c *checker) findMigrationFault(vm *vmHistory, m *migration, window interval) *outage {
 	for _, o := range slices.Concat(c.getHost(m.source).outages, c.getHost(m.target).outages) {
-		if o.overlaps(window) && (o.action != history.ActionRevoke || slices.ContainsFunc(vm.boots, func(b *boot) bool {
+		if o.overlaps(window) && o.affectsVM(vm) && (o.action != history.ActionRevoke || slices.ContainsFunc(vm.boots, func(b *boot) bool {
 			return b.cause == o && b.last.lastSend <= window.end
 		})) {
 			return o

@@ -22,7 +22,7 @@ func isBootEvent(event history.Event) bool {
 func (c *checker) checkRestarts(vm *vmHistory) {
 	for index, b := range vm.boots {
 		if b.lost && b.cause == nil {
-			c.addViolation(PromiseNoBystanders, "VM %s: boot %s on host %s ended after %s, but no host serving it crashed, froze, was cut off or missed its deadline",
+			c.addViolation(PromiseNoBystanders, "VM %s: boot %s on host %s ended after %s, but no host serving it crashed, froze, was cut off, had a partial fault or missed its deadline",
 				vm.name, b.id, b.last.host, c.formatTime(b.last.lastSend))
 		}
 		if index > 0 {

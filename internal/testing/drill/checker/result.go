@@ -35,6 +35,9 @@ type Result struct {
 	DiskWriteMS           Distribution       `json:"disk_write_ms"`
 	StationaryDiskWriteMS Distribution       `json:"stationary_disk_write_ms"`
 	RestartSeconds        *float64           `json:"restart_seconds"`
+	DetectionSeconds      *float64           `json:"detection_seconds"`
+	OutageSeconds         *float64           `json:"outage_seconds"`
+	AvoidableRestarts     int                `json:"avoidable_restarts"`
 	RedundancySeconds     *float64           `json:"redundancy_seconds"`
 	RefusedPlacements     int                `json:"refused_placements"`
 	Bytes                 Bytes              `json:"bytes"`
@@ -56,6 +59,8 @@ type Result struct {
 	Migrations  []MigrationResult  `json:"migrations"`
 	Restarts    []RestartResult    `json:"restarts"`
 	Faults      []FaultResult      `json:"faults"`
+
+	PartialFaults []PartialFaultResult `json:"partial_faults"`
 }
 
 // Distribution summarizes samples with nearest-rank percentiles. All fields are 0 without samples.
@@ -194,4 +199,16 @@ type FaultResult struct {
 	Action    string  `json:"action"`
 	Host      string  `json:"host"`
 	Detail    string  `json:"detail,omitempty"`
+}
+
+// PartialFaultResult describes the response to one partial fault of one host.
+type PartialFaultResult struct {
+	AtSeconds float64 `json:"at_seconds"`
+	Action    string  `json:"action"`
+	Host      string  `json:"host"`
+	// DetectionSeconds is nil if the cluster did not name the fault while it lasted.
+	DetectionSeconds *float64 `json:"detection_seconds"`
+	// OutageSeconds is the longest time during the fault for which OutageVM answered no request or completed no disk write.
+	OutageSeconds float64 `json:"outage_seconds"`
+	OutageVM      string  `json:"outage_vm"`
 }

@@ -192,7 +192,7 @@ func (c *checker) findCause(vm *vmHistory, created history.Time, period interval
 	considerHost := func(host string, serving interval, isHarmless func(*outage) bool) {
 		serving = interval{max(serving.start, earliest), min(serving.end, period.end)}
 		for _, o := range c.getHost(host).outages {
-			if serving.start < serving.end && o.overlaps(serving) && (isHarmless == nil || !isHarmless(o)) &&
+			if serving.start < serving.end && o.overlaps(serving) && o.affectsVM(vm) && (isHarmless == nil || !isHarmless(o)) &&
 				(cause == nil || getDistance(o) < getDistance(cause)) {
 				cause = o
 			}

@@ -120,12 +120,24 @@ type ClusterStatus struct {
 	CatalogShardCount          int      `json:"catalog_shard_count"`
 	AvailableCatalogShardCount int      `json:"available_catalog_shard_count"`
 	DegradedCatalogShardCount  int      `json:"degraded_catalog_shard_count"`
+
+	HostConditions []HostCondition `json:"host_conditions,omitempty"`
+}
+
+// HostCondition is a fault of a host that the cluster reports.
+type HostCondition struct {
+	Host string `json:"host"`
+	Kind string `json:"kind"`
 }
 
 // NewClusterStatus converts a reply that arrived at replyTime.
 func NewClusterStatus(replyTime Time, response *evacv1.GetStatusResponse) ClusterStatus {
+	var conditions []HostCondition
+	for _, condition := range response.GetHostConditions() {
+		conditions = append(conditions, HostCondition{Host: condition.GetHost(), Kind: condition.GetKind()})
+	}
 	return ClusterStatus{
-		Time: replyTime, DegradedDisks: response.GetDegradedDisks(), DegradedGroups: response.GetDegradedGroups(),
+		Time: replyTime, HostConditions: conditions, DegradedDisks: response.GetDegradedDisks(), DegradedGroups: response.GetDegradedGroups(),
 		CatalogShardCount:          int(response.GetCatalogShardCount()),
 		AvailableCatalogShardCount: int(response.GetAvailableCatalogShardCount()),
 		DegradedCatalogShardCount:  int(response.GetDegradedCatalogShardCount()),

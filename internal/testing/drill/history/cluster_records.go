@@ -26,6 +26,9 @@ type Expectations struct {
 	MaxRestartTime       *time.Duration     `json:"max_restart_time,omitempty"`
 	MinRefusedPlacements *int               `json:"min_refused_placements,omitempty"`
 	MaxRefusedPlacements *int               `json:"max_refused_placements,omitempty"`
+	MaxDetectionTime     *time.Duration     `json:"max_detection_time,omitempty"`
+	MaxOutageTime        *time.Duration     `json:"max_outage_time,omitempty"`
+	MaxAvoidableRestarts *int               `json:"max_avoidable_restarts,omitempty"`
 }
 
 // Names of phases.
@@ -86,6 +89,16 @@ const (
 	ActionHeal      = "heal"
 	// ActionSetLink is recorded both when a link rate is changed and when it is restored.
 	ActionSetLink = "set_link"
+
+	ActionCutGateways      = "cut_gateways"
+	ActionDropLargePackets = "drop_large_packets"
+	ActionCutPair          = "cut_pair"
+	ActionFillDisk         = "fill_disk"
+	ActionBreakDriver      = "break_driver"
+	ActionCrashLoop        = "crash_loop"
+	ActionFreezeGuest      = "freeze_guest"
+	// ActionRepair ends one of these partial faults. Its Detail is that fault's action.
+	ActionRepair = "repair"
 )
 
 // Fault is an action applied to one host. Time is read immediately before the action.
@@ -97,6 +110,9 @@ type Fault struct {
 	Deadline Time `json:"deadline,omitempty"`
 	// LinkBytesPerSecond is set for ActionSetLink.
 	LinkBytesPerSecond int64 `json:"link_bytes_per_second,omitempty"`
+	// Peers is set for ActionCutPair, and VM for an ActionFreezeGuest of one guest.
+	Peers []string `json:"peers,omitempty"`
+	VM    string   `json:"vm,omitempty"`
 	// Detail is free text for the report, such as "disk: stale" or "one way".
 	Detail string `json:"detail,omitempty"`
 }

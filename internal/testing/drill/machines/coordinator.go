@@ -237,6 +237,11 @@ func (c *Coordinator) SetLink(names []string, bytesPerSecond int64) (func() erro
 	return c.startFault("SetLinks", FaultRequest{Names: names, BytesPerSecond: bytesPerSecond})
 }
 
+// InjectFault implements testbed.Controller.
+func (c *Coordinator) InjectFault(names []string, fault testbed.PartialFault) (func() error, error) {
+	return c.startFault("InjectFault", FaultRequest{Names: names, Partial: fault})
+}
+
 func (c *Coordinator) startFault(method string, request FaultRequest) (func() error, error) {
 	var mu sync.Mutex
 	faults := map[int]FaultID{}

@@ -56,6 +56,7 @@ type FaultRequest struct {
 	Names          []string
 	OneWay         bool
 	BytesPerSecond int64
+	Partial        testbed.PartialFault
 }
 
 // FaultID identifies a fault on one machine.
@@ -184,6 +185,12 @@ func (s *Service) SetLinks(request FaultRequest, id *FaultID) (err error) {
 	return err
 }
 
+// InjectFault applies a partial fault to the named nodes.
+func (s *Service) InjectFault(request FaultRequest, id *FaultID) (err error) {
+	*id, err = s.registerFault(s.local.InjectFault(request.Names, request.Partial))
+	return err
+}
+
 func (s *Service) registerFault(undo func() error, err error) (FaultID, error) {
 	if err != nil {
 		return 0, err
@@ -194,7 +201,7 @@ func (s *Service) registerFault(undo func() error, err error) (FaultID, error) {
 	return FaultID(len(s.undoFunctions) - 1), nil
 }
 
-// EndFault ends a pause, a partition or the override of a link rate. It is idempotent.
+// EndFault ends a pause, a partition, a partial fault or the override of a link rate. It is idempotent.
 func (s *Service) EndFault(id FaultID, _ *Empty) error {
 	s.mu.Lock()
 	undoFunctions := s.undoFunctions

@@ -51,6 +51,8 @@ func listMeasures(r *checker.Result) []measure {
 		{"Request latency p99", formatOptional("%.1f ms", r.LatencyP99MS), "while evacuating"},
 		describeDistribution("Disk write p99", r.DiskWriteMS, "writes"),
 		{"Restart time", formatOptional("%.2f s", r.RestartSeconds), fmt.Sprintf("worst of %d restarts", len(r.Restarts))},
+		{"Outage time", formatOptional("%.2f s", r.OutageSeconds), fmt.Sprintf("worst VM in %d partial faults; %d avoidable restarts", len(r.PartialFaults), r.AvoidableRestarts)},
+		{"Detection time", formatOptional("%.2f s", r.DetectionSeconds), "until the cluster names a partial fault"},
 		{"Redundancy time", formatOptional("%.1f s", r.RedundancySeconds), "from the last host loss"},
 		{"Guest write fraction", formatOptional("%.3f", r.GuestWriteFraction), "while evacuating"},
 		{"Refused placements", fmt.Sprint(r.RefusedPlacements), fmt.Sprintf("of %d creates", r.Counts.Creates)},

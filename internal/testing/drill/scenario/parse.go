@@ -17,7 +17,11 @@ import (
 	"evac/scenarios"
 )
 
-const maxSizeBytes = 1 << 50
+const (
+	maxSizeBytes          = 1 << 50
+	minPacketBytes        = 68
+	defaultMaxPacketBytes = 1400
+)
 
 // vmField describes one numeric key of a VM group.
 type vmField struct {
@@ -184,8 +188,8 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 	event := Event{Line: item.Node.Line}
 	for _, entry := range p.ListEntries(item) {
 		if entry.Key == "action" {
-			event.Action = yamlfile.ParseChoice(&p.Parser, entry, ActionRevoke, ActionCrash, ActionRestart, ActionPause, ActionPartition,
-				ActionSetLink, ActionAddHosts, ActionCreateVMs, ActionSetLoad)
+			event.Action = yamlfile.ParseChoice(&p.Parser, entry, append([]Action{ActionRevoke, ActionCrash, ActionRestart, ActionPause, ActionPartition,
+				ActionSetLink, ActionAddHosts, ActionCreateVMs, ActionSetLoad}, partialFaultActions...)...)
 		}
 	}
 	fields := yamlfile.Setters{}
@@ -203,7 +207,17 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 		fields = yamlfile.Setters{"hosts": setHosts, "disk": func(v yamlfile.Value) {
 			event.Disk = yamlfile.ParseChoice(&p.Parser, v, DiskIntact, DiskEmpty, DiskStale)
 		}}
-	case ActionPause:
+	case ActionCrashLoop:
+		event.Disk, fields = DiskIntact, yamlfile.Setters{"hosts": setHosts, "for": setFor}
+	case ActionDropLargePackets:
+		event.MaxPacketBytes = defaultMaxPacketBytes
+		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "max_packet": func(v yamlfile.Value) {
+			event.MaxPacketBytes = int(p.ParseNumber(v, yamlfile.NewSizeQuantity(minPacketBytes, defaultMaxPacketBytes)))
+		}}
+	case ActionCutPair:
+		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "peers": func(v yamlfile.Value) { event.Peers = p.parseSelector(v) }}
+		requiredKeys = append(requiredKeys, "peers")
+	case ActionPause, ActionCutGateways, ActionFillDisk, ActionBreakDriver, ActionFreezeGuest:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor}
 	case ActionPartition:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "one_way": func(v yamlfile.Value) { event.OneWay = p.ParseBoolean(v) }}
@@ -287,6 +301,9 @@ func (p *parser) parseExpectations(mapping yamlfile.Value, s *Scenario) {
 		"max_restart_time":       setDuration(&expect.MaxRestartTime),
 		"min_refused_placements": setCount(&expect.MinRefusedPlacements),
 		"max_refused_placements": setCount(&expect.MaxRefusedPlacements),
+		"max_detection_time":     setDuration(&expect.MaxDetectionTime),
+		"max_outage_time":        setDuration(&expect.MaxOutageTime),
+		"max_avoidable_restarts": setCount(&expect.MaxAvoidableRestarts),
 		"min_live_fraction_of": func(v yamlfile.Value) {
 			expect.MinLiveFractionOf = map[string]float64{}
 			groups := yamlfile.Setters{}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -38,6 +39,11 @@ type Plan struct {
 	Duration       time.Duration
 	Steps          []Step
 	Expect         Expectations
+}
+
+// HasAction reports whether a step has action.
+func (p *Plan) HasAction(action Action) bool {
+	return slices.ContainsFunc(p.Steps, func(step Step) bool { return step.Action == action })
 }
 
 // Host is one planned host, named ZONE-INDEX.

@@ -89,6 +89,21 @@ const (
 	ActionSetLoad   Action = "set_load"
 )
 
+// The partial faults: the host does not simply stop or lose all contact.
+const (
+	ActionCutGateways      Action = "cut_gateways"
+	ActionDropLargePackets Action = "drop_large_packets"
+	ActionCutPair          Action = "cut_pair"
+	ActionFillDisk         Action = "fill_disk"
+	ActionBreakDriver      Action = "break_driver"
+	ActionCrashLoop        Action = "crash_loop"
+	ActionFreezeGuest      Action = "freeze_guest"
+)
+
+var partialFaultActions = []Action{
+	ActionCutGateways, ActionDropLargePackets, ActionCutPair, ActionFillDisk, ActionBreakDriver, ActionCrashLoop, ActionFreezeGuest,
+}
+
 // Role selects hosts by what they do when the event is applied.
 type Role string
 
@@ -146,10 +161,14 @@ type Event struct {
 	When   Phase
 	Hosts  Selector
 	Notice time.Duration
-	// For is the length of a pause, partition or set_link. 0 means until the scenario ends.
+	// For is the length of a pause, partition, set_link or partial fault. 0 means until the scenario ends.
 	For    time.Duration
 	OneWay bool
 	Disk   DiskState
+	// Peers selects the other ends of cut_pair.
+	Peers Selector
+	// MaxPacketBytes is the largest IP packet that drop_large_packets lets pass.
+	MaxPacketBytes int
 	// LinkBytesPerSecond is the rate of set_link.
 	LinkBytesPerSecond int64
 	// HostGroup describes the hosts of add_hosts.
@@ -174,6 +193,9 @@ type Expectations struct {
 	MaxRestartTime       *time.Duration
 	MinRefusedPlacements *int
 	MaxRefusedPlacements *int
+	MaxDetectionTime     *time.Duration
+	MaxOutageTime        *time.Duration
+	MaxAvoidableRestarts *int
 }
 
 func newDefaultScenario(file string) *Scenario {

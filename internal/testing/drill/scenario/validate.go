@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -72,13 +73,18 @@ func (p *parser) validateEvent(known *inventory, event Event) {
 		if known.loadChangeCount += known.vmCounts[event.VMGroup]; known.loadChangeCount > MaxLoadChangeCount {
 			p.RecordError(event.Line, "set_load events change %d VMs in total; the limit is %d", known.loadChangeCount, MaxLoadChangeCount)
 		}
+	case ActionCutPair:
+		if event.Peers.Event != "" {
+			p.RecordError(event.Line, "peers cannot refer to event %q; select that host with the key hosts", event.Peers.Event)
+		}
+		p.validateSelector(known, event, event.Peers)
+		fallthrough
 	default:
-		p.validateSelector(known, event)
+		p.validateSelector(known, event, event.Hosts)
 	}
 }
 
-func (p *parser) validateSelector(known *inventory, event Event) {
-	selector := event.Hosts
+func (p *parser) validateSelector(known *inventory, event Event, selector Selector) {
 	if selector.Zone != "" && !known.zones[selector.Zone] {
 		p.RecordError(event.Line, "zone %q has no hosts at %s", selector.Zone, event.At)
 	}
@@ -102,6 +108,9 @@ func (p *parser) validateSelector(known *inventory, event Event) {
 	}
 	if selector.Role == RoleGateway && selector.Zone != "" {
 		p.RecordError(event.Line, "role gateway cannot be combined with zone %q: gateways have no zone", selector.Zone)
+	}
+	if event.Hosts.Role == RoleGateway && slices.Contains(partialFaultActions, event.Action) {
+		p.RecordError(event.Line, "%s applies to hosts, not to gateways", event.Action)
 	}
 	if selector.Role == RoleGateway && event.Action == ActionRevoke {
 		p.RecordError(event.Line, "gateways run on stable nodes and cannot be revoked; use the action crash")

@@ -3,7 +3,6 @@ package testbed
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -54,15 +53,7 @@ func (l *Local) Partition(names []string, oneWay bool) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses := make([]netip.Addr, len(nodes))
-	for index, node := range nodes {
-		addresses[index] = node.Address
-	}
-	l.mu.Lock()
-	l.partitionCount++
-	tableName := fmt.Sprintf("partition%d", l.partitionCount)
-	l.mu.Unlock()
-	removeTable, err := installPartition(l.fabric, tableName, addresses, oneWay)
+	removeTable, err := l.installFilter(packetFilter{addresses: listAddresses(nodes), isOneWay: oneWay})
 	if err != nil {
 		return nil, err
 	}

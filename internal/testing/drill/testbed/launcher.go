@@ -160,6 +160,9 @@ func (l *LocalLauncher) LaunchNode(ctx context.Context, name string, seeds []str
 	}
 	command := slices.Concat([]string{l.config.Executable}, node.arguments,
 		[]string{"--name", name, "--data-dir", node.DataDirectory, "--listen", formatAddress(node.Address, nodePort)})
+	if node.GuestPath != "" && !node.IsGateway {
+		command = append(command, "--guest-path", node.GuestPath)
+	}
 	var seedAddresses []string
 	for _, seedName := range seeds {
 		if seedName == name || len(seedAddresses) == maxSeedCount {

@@ -24,6 +24,10 @@ type Config struct {
 	LogDirectory string
 	// ZoneRTT is added to each round trip between hosts of different zones.
 	ZoneRTT time.Duration
+	// HasVolumes gives each node a tmpfs of its own, which scenario.ActionFillDisk needs.
+	HasVolumes bool
+	// GuestBinary, if set, gives each node a link of its own to that file, which scenario.ActionBreakDriver needs.
+	GuestBinary string
 	// KeepsLogs appends to the files in LogDirectory instead of truncating them.
 	KeepsLogs bool
 	// OnExit, if set, is called when the main process of a node has ended by itself. The node has
@@ -53,7 +57,7 @@ type Local struct {
 	gateways           []*localNode
 	lastHostAddress    netip.Addr
 	lastGatewayAddress netip.Addr
-	partitionCount     int
+	filterCount        int
 }
 
 var _ Testbed = (*Local)(nil)
@@ -62,6 +66,8 @@ type localNode struct {
 	Node
 	// isRemote is true for a node of another machine. It never runs here.
 	isRemote bool
+	// volumePath is empty without Config.HasVolumes.
+	volumePath string
 	// lifecycleMu serializes starts and crashes. It is acquired before Local.mu, in name order.
 	lifecycleMu sync.Mutex
 	// attachment and tree are nil while the node is not running.
@@ -141,7 +147,7 @@ func (l *Local) AddNode(spec NodeSpec) (Node, error) {
 		l.nodes[spec.Name] = node
 		return node.Node, l.tunnels.routeNode(address, span.NodeMachines[spec.Name])
 	}
-	err := os.Mkdir(node.DataDirectory, 0o700)
+	err := l.createDirectories(node)
 	if err == nil && !l.config.KeepsLogs {
 		err = os.WriteFile(node.LogPath, nil, 0o600)
 	}
@@ -386,5 +392,5 @@ func (l *Local) Close() error {
 	if l.touchedMemory != nil {
 		err, l.touchedMemory = errors.Join(err, unix.Munmap(l.touchedMemory)), nil
 	}
-	return errors.Join(err, os.RemoveAll(l.config.DataDirectory))
+	return errors.Join(err, l.unmountVolumes(), os.RemoveAll(l.config.DataDirectory))
 }

@@ -78,6 +78,8 @@ type Node struct {
 	Address       netip.Addr
 	DataDirectory string
 	LogPath       string
+	// GuestPath is empty without Config.GuestBinary.
+	GuestPath string
 }
 
 // LinkCounters are the totals of a node's link to the fabric, over all its restarts.
@@ -119,6 +121,8 @@ type Controller interface {
 	Partition(names []string, oneWay bool) (heal func() error, err error)
 	// SetLink overrides the link rate of the nodes; 0 lifts the cap. The latest override wins.
 	SetLink(names []string, bytesPerSecond int64) (restore func() error, err error)
+	// InjectFault applies fault to each of the nodes. It outlasts their restarts.
+	InjectFault(names []string, fault PartialFault) (undo func() error, err error)
 
 	// SaveData copies the data directory as it is at one instant. It freezes the node briefly and
 	// reports the start and the end of that freeze to onFreeze.
