@@ -4,8 +4,8 @@
 
 One multiplexed TLS connection per peer, class and dialing side, and one connection per stream.
 HTTP/2 over one connection would put disk writes ahead of Raft messages. QUIC would move congestion
-control and segmentation into the process, on links of 25 Gbit/s. Streams pack TLS records into socket
-writes of up to 256 KiB, because `crypto/tls` makes one system call per 16 KiB record.
+control and segmentation into the process, on links of 25 Gbit/s. Streams packed TLS records into socket
+writes of up to 256 KiB, because `crypto/tls` makes one system call per 16 KiB record. [Larger records](record-layer.md) later replaced that.
 
 ## Dead peers
 

@@ -2,7 +2,7 @@
 //
 // # Connections
 //
-// Every TCP connection uses TLS 1.3 with certificates of the cluster's CA on both sides. The
+// Every TCP connection begins with TLS 1.3, with certificates of the cluster's CA on both sides. The
 // certificate names the HostID, and the dialer checks it, so a new host at an old address never
 // receives traffic for its predecessor. The dialer offers its cluster versions by ALPN, and the
 // listener refuses it unless the current one is among them. The same listener serves pki.JoinProtocol.
@@ -21,7 +21,8 @@
 //
 // # Wire format
 //
-// All integers are big-endian. After the handshake both directions consist of frames:
+// All integers are big-endian. After the handshake both directions consist of frames, which package
+// record encrypts:
 //
 //	kind (1) | name length (1) | payload length (4) | value (8) | name | payload
 //

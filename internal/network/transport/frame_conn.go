@@ -5,13 +5,14 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/network/linksched"
+	"evac/internal/network/record"
 )
 
 // newFrameConn returns the channel for the calls of one class. It takes the ownership of conn.
 func (t *Transport) newFrameConn(conn *secureConn, peer ids.HostID, class linksched.Class) frameConn {
 	if class.IsPaced() {
 		stream := t.newStream(conn, peer, class)
-		return &pacedConn{frameReader: frameReader{source: stream}, stream: stream, writer: bufio.NewWriterSize(stream, tlsRecordBytes)}
+		return &pacedConn{frameReader: frameReader{source: stream}, stream: stream, writer: bufio.NewWriterSize(stream, record.MaxMergedBytes)}
 	}
 	scheduler := t.config.Scheduler
 	conn.socket.onRead = func(wireBytes int) { scheduler.RecordReceived(class, wireBytes) }

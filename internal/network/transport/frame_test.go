@@ -2,13 +2,13 @@ package transport
 
 import (
 	"bytes"
-	"crypto/tls"
 	"net"
 	"net/netip"
 	"testing"
 
 	"evac/internal/format/version"
 	"evac/internal/network/pki"
+	"evac/internal/network/record"
 )
 
 func FuzzDecodedFrameEncodesToItsInput(f *testing.F) {
@@ -42,8 +42,11 @@ func TestListenerRequiresClientCertificate(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		conn := newSecureConn(socket, config, tls.Client)
-		if err = conn.tls.Handshake(); err == nil {
+		conn, handshake := newSecureConn(socket, config, record.Client)
+		if err = handshake.Handshake(); err == nil {
+			err = conn.switchToRecords(handshake)
+		}
+		if err == nil {
 			err = conn.writeFrames(frame{kind: frameHello, payload: []byte(socket.LocalAddr().String())}, frame{kind: frameRequest, name: "unknown"})
 		}
 		if err == nil {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
+	"evac/internal/network/record"
 )
 
 const (
@@ -34,10 +34,13 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 	}
 	config := t.tlsConfig.Clone()
 	config.ServerName, config.NextProtos = pki.GetNodeName(to), listProtocols(t.config.Versions.GetSupportedRange())
-	conn := newSecureConn(socket, config, tls.Client)
+	conn, handshake := newSecureConn(socket, config, record.Client)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err = conn.tls.HandshakeContext(ctx); err == nil {
+	if err = handshake.HandshakeContext(ctx); err == nil {
+		err = conn.switchToRecords(handshake)
+	}
+	if err == nil {
 		err = conn.writeFrames(frame{kind: kind, value: uint64(class), name: name, payload: []byte(t.config.Address.String())})
 	}
 	if err != nil {
@@ -94,8 +97,8 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveSocket(socket net.Conn, onHandshakeEnd func()) {
 	config := t.tlsConfig.Clone()
 	config.NextProtos = t.listAcceptedProtocols()
-	conn := newSecureConn(socket, config, tls.Server)
-	from, hello, err := t.authenticatePeer(conn)
+	conn, handshake := newSecureConn(socket, config, record.Server)
+	from, hello, err := t.authenticatePeer(conn, handshake)
 	onHandshakeEnd()
 	if err == nil && from != 0 {
 		err = t.servePeer(conn, from, hello)
@@ -117,18 +120,18 @@ func (t *Transport) waitAfterSocketError(operation string, err error) bool {
 
 // authenticatePeer returns the peer and its first frame. It serves a join request by itself and
 // then returns host zero.
-func (t *Transport) authenticatePeer(conn *secureConn) (ids.HostID, frame, error) {
+func (t *Transport) authenticatePeer(conn *secureConn, handshake *record.Handshake) (ids.HostID, frame, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := conn.tls.Handshake(); err != nil {
+	if err := handshake.Handshake(); err != nil {
 		return 0, frame{}, err
 	}
-	state := conn.tls.ConnectionState()
+	state := handshake.ConnectionState()
 	if state.NegotiatedProtocol == pki.JoinProtocol {
-		err := t.config.Authority.ServeJoin(conn.tls)
+		err := t.config.Authority.ServeJoin(handshake.Conn)
 		t.config.Logger.Info("served join request", "address", conn.socket.RemoteAddr(), "error", err)
-		conn.tls.Close()
+		handshake.Close()
 		return 0, frame{}, nil
 	}
 	if state.NegotiatedProtocol == "" {
@@ -140,6 +143,9 @@ func (t *Transport) authenticatePeer(conn *secureConn) (ids.HostID, frame, error
 	}
 	if from == 0 {
 		return 0, frame{}, errors.New("the peer certificate names host zero")
+	}
+	if err := conn.switchToRecords(handshake); err != nil {
+		return 0, frame{}, err
 	}
 	hello, err := conn.readFrame()
 	return from, hello, err

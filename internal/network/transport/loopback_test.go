@@ -11,14 +11,14 @@ import (
 	"evac/internal/network/transport"
 )
 
-func createAuthority(t *testing.T) *pki.Authority {
+func createAuthority(t testing.TB) *pki.Authority {
 	authority, err := pki.CreateAuthority(pki.Settings{})
 	requireError(t, err, nil)
 	return authority
 }
 
 // startLoopbackHost resolves every peer to seed, which may be nil.
-func startLoopbackHost(t *testing.T, host ids.HostID, authority *pki.Authority, seed *transport.Transport) *transport.Transport {
+func startLoopbackHost(t testing.TB, host ids.HostID, authority *pki.Authority, seed *transport.Transport) *transport.Transport {
 	config := transport.Config{Host: host, Address: netip.MustParseAddrPort("127.0.0.1:0"), Authority: authority}
 	if seed != nil {
 		config.Resolve = func(ids.HostID) (netip.AddrPort, bool) { return seed.GetAddress(), true }

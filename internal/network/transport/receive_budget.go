@@ -13,8 +13,9 @@ const (
 	sharedReceiveBytes = 20 << 20
 	// minReceiveShareBytes is the part of it that each stream has, however many there are.
 	minReceiveShareBytes = 128 << 10
-	// activityPeriod is how long a stream counts as receiving, at least, after a large frame.
-	activityPeriod = 100 * time.Millisecond
+	// activityPeriod is how long a stream counts as receiving, at least, after a frame of minBulkFrameBytes.
+	activityPeriod    = 100 * time.Millisecond
+	minBulkFrameBytes = 16<<10 + 1
 )
 
 // receiveBudget divides the memory for received data among a transport's streams. Credit cannot be

@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/network/linksched"
+	"evac/internal/network/record"
 )
 
 const (
@@ -17,9 +18,11 @@ const (
 	initialCreditBytes = 4 << 10
 	// maxUnreadBytes is how far a receiver's credit may run ahead of its reader, beyond the window.
 	maxUnreadBytes = 1 << 20
-	// frameOverheadBytes is the ciphertext of an empty frame.
-	frameOverheadBytes = frameHeaderSize + 22
-	readBufferBytes    = 128 << 10
+	// frameOverheadBytes is what a data frame adds to its payload, which has its own record if it is large.
+	frameOverheadBytes = frameHeaderSize + 2*record.OverheadBytes
+	// maxUrgentFrameBytes limits the frames of the classes that are never paced, because no byte of a
+	// frame is readable before its last. The scheduler's quantum limits those of the other classes.
+	maxUrgentFrameBytes = 64 << 10
 	// lingerTimeout is how long a closed stream waits for the peer to receive the remaining data.
 	lingerTimeout = 30 * time.Second
 	// interruptDelay is how long a socket write may continue after Close or the write deadline.
@@ -54,7 +57,7 @@ type Stream struct {
 	controlChanged      workqueue.Signal // wakes writeControlFrames
 
 	mu                          sync.Mutex
-	unread                      blockQueue
+	unread                      byteQueue
 	sendCredit                  int
 	grantedCredit               int // granted to the peer and not yet used
 	receivedBytes               int

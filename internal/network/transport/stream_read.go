@@ -1,16 +1,15 @@
 package transport
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"os"
-	"sync"
 
 	"evac/internal/network/linksched"
+	"evac/internal/network/record"
 )
 
 // Read returns the received data before it returns the error that ended the stream.
@@ -54,9 +53,6 @@ func (s *Stream) readFrames() error {
 		s.receiveFlow.RecordTransfer(linksched.EstimateWireBytes(frameHeaderSize+length), getCreditCost(length))
 		switch {
 		case f.kind == frameData:
-			if socket := s.conn.socket; socket.readBuffer == nil && length > tlsRecordBytes {
-				socket.readBuffer = bufio.NewReaderSize(socket.Conn, readBufferBytes)
-			}
 			err = s.receiveData(length)
 		case length > 0:
 			err = fmt.Errorf("frame of kind %d has a payload of %d bytes", f.kind, length)
@@ -75,11 +71,11 @@ func (s *Stream) receiveData(length int) error {
 	if length > s.grantedCredit || s.readErr != nil {
 		return fmt.Errorf("data frame of %d bytes exceeds the credit of %d bytes or follows the end of the stream", length, s.grantedCredit)
 	}
-	if length > tlsRecordBytes {
+	if length >= minBulkFrameBytes {
 		s.budget.recordActivity(&s.activePeriodIndex)
 	}
 	for length > 0 {
-		space := s.unread.getSpace(length)
+		space := s.unread.getSpace(min(length, record.MaxPlaintextBytes))
 		s.mu.Unlock()
 		_, err := io.ReadFull(s.conn.source, space)
 		s.mu.Lock()
@@ -128,42 +124,4 @@ func (s *Stream) handleControlFrame(f frame) error {
 		return fmt.Errorf("frame kind %d is invalid on a stream", f.kind)
 	}
 	return nil
-}
-
-const blockBytes = 64 << 10
-
-var blockPool = sync.Pool{New: func() any { return new([blockBytes]byte) }}
-
-// blockQueue is a byte queue in pooled blocks. The producer may fill the result of getSpace without
-// the lock, and then calls commitBytes. An empty queue holds no block.
-type blockQueue struct {
-	blocks []*[blockBytes]byte
-	offset int // of the first unread byte in blocks[0]
-	length int
-	// isFilling is set between getSpace and commitBytes.
-	isFilling bool
-}
-
-func (q *blockQueue) commitBytes(length int) { q.length, q.isFilling = q.length+length, false }
-
-func (q *blockQueue) getSpace(maxLength int) []byte {
-	q.isFilling = true
-	end := q.offset + q.length
-	if end == len(q.blocks)*blockBytes {
-		q.blocks = append(q.blocks, blockPool.Get().(*[blockBytes]byte))
-	}
-	space := q.blocks[end/blockBytes][end%blockBytes:]
-	return space[:min(len(space), maxLength)]
-}
-
-func (q *blockQueue) consumeBytes(buffer []byte) (totalLength int) {
-	for q.length > 0 && totalLength < len(buffer) {
-		length := copy(buffer[totalLength:], q.blocks[0][q.offset:min(q.offset+q.length, blockBytes)])
-		totalLength, q.offset, q.length = totalLength+length, q.offset+length, q.length-length
-		if q.offset == blockBytes || q.length == 0 && !q.isFilling {
-			blockPool.Put(q.blocks[0])
-			q.blocks[0], q.blocks, q.offset = nil, q.blocks[1:], 0
-		}
-	}
-	return totalLength
 }

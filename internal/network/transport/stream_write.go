@@ -57,9 +57,13 @@ func (s *Stream) getWriteErrorLocked() error {
 	return s.writeErr
 }
 
+// getWriteState returns the credit that the next frame may use.
 func (s *Stream) getWriteState() (credit int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.class.IsPaced() {
+		return min(s.sendCredit, maxUrgentFrameBytes), s.getWriteErrorLocked()
+	}
 	return s.sendCredit, s.getWriteErrorLocked()
 }
 
@@ -115,7 +119,7 @@ func (s *Stream) writeDataFrame(f frame) error {
 	return nil
 }
 
-// interruptWriteLocked wakes Write. A socket write cannot be resumed in the middle of a TLS record,
+// interruptWriteLocked wakes Write. A socket write cannot be resumed in the middle of a record,
 // so one that stays blocked terminates the stream.
 func (s *Stream) interruptWriteLocked() {
 	s.writable.Notify()

@@ -1,0 +1,13 @@
+package runtimetune
+
+import (
+	"syscall"
+	"time"
+)
+
+// GetProcessorTime returns the user and system time of all threads of the process.
+func GetProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
