@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -30,7 +31,7 @@ import (
 	"evac/internal/network/transport"
 )
 
-// The benchmarks run three stores in one process, joined by TLS over loopback TCP. Their files are
+// The benchmarks run three stores in one process, joined by encrypted connections over loopback TCP. Their files are
 // under TMPDIR, so all of them share one device. docs/performance.md has the commands.
 
 const (
@@ -140,12 +141,6 @@ func (c *benchmarkCluster) rebuildThirdReplica(device *Device, onStart func()) t
 	}
 }
 
-func getProcessorSeconds(b *testing.B) float64 {
-	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-}
-
 func getPercentile(latencies []time.Duration, percent int) float64 {
 	slices.Sort(latencies)
 	return float64(latencies[len(latencies)*percent/100].Microseconds())
@@ -156,7 +151,9 @@ func measureOperations(b *testing.B, concurrency int, operation func(iteration i
 	latencies := make([]time.Duration, b.N)
 	var next atomic.Int64
 	var workers sync.WaitGroup
+	b.ReportAllocs()
 	b.ResetTimer()
+	processorTime := runtimetune.GetProcessorTime()
 	for range concurrency {
 		workers.Go(func() {
 			for iteration := next.Add(1); iteration <= int64(b.N); iteration = next.Add(1) {
@@ -171,6 +168,7 @@ func measureOperations(b *testing.B, concurrency int, operation func(iteration i
 	}
 	workers.Wait()
 	b.StopTimer()
+	b.ReportMetric(float64((runtimetune.GetProcessorTime()-processorTime).Microseconds())/float64(b.N), "CPU-µs/op")
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
 	b.ReportMetric(getPercentile(latencies, 50), "p50-µs")
 	b.ReportMetric(getPercentile(latencies, 99), "p99-µs")
@@ -219,8 +217,8 @@ func BenchmarkRebuild(b *testing.B) {
 	processorSeconds := 0.0
 	for disk := range ids.VMID(b.N) {
 		device := c.createDisk(disk+1, 2, dataBytes)
-		duration += c.rebuildThirdReplica(device, func() { processorSeconds -= getProcessorSeconds(b) })
-		processorSeconds += getProcessorSeconds(b)
+		duration += c.rebuildThirdReplica(device, func() { processorSeconds -= runtimetune.GetProcessorTime().Seconds() })
+		processorSeconds += runtimetune.GetProcessorTime().Seconds()
 		device.Close()
 		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
 	}
