@@ -139,11 +139,13 @@ func runDrill(command *cobra.Command, planJSON []byte, options runOptions) error
 	if err := testbed.CheckPrivileges(); err != nil {
 		return markCouldNotRun(err)
 	}
+	transferOwnership := prepareOwnershipTransfer(command, options.outputDirectory, report.JSONFileName, report.HTMLFileName, history.FileName, planFileName, "logs")
 	lock, err := lockDirectory(options.outputDirectory)
 	if err != nil {
 		return markCouldNotRun(err)
 	}
 	defer lock.Close()
+	defer transferOwnership()
 	if err := recordHistory(command, planJSON, options); err != nil {
 		return markCouldNotRun(err)
 	}
@@ -285,6 +287,7 @@ func newCheckCommand() *cobra.Command {
 			}
 			err = writeResult(command.OutOrStdout(), result)
 			if outputDirectory != "" {
+				defer prepareOwnershipTransfer(command, outputDirectory, report.JSONFileName, report.HTMLFileName)()
 				err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755), report.WriteFiles(outputDirectory, result))
 			}
 			if err != nil {

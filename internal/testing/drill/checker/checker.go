@@ -43,8 +43,9 @@ type checker struct {
 	revocations   []*revocation
 	partialFaults []*partialFault
 
-	result     *Result
-	violations map[string][]string
+	result            *Result
+	violations        map[string][]string
+	avoidableRestarts []string
 	// Samples in milliseconds.
 	pauses, diskWrites        []float64
 	stationaryDiskWrites      []float64

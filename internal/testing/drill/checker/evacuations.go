@@ -28,6 +28,9 @@ func (c *checker) measureEvacuations(vm *vmHistory, requests []history.Request) 
 			c.liveCounts[group]++
 		} else {
 			r.result.LostVMs = append(r.result.LostVMs, vm.name)
+			if cause := first.boot.cause; cause != nil && cause.host == r.host.Name && cause.action == history.ActionRevoke {
+				r.result.MissedDeadline = true
+			}
 		}
 		// Windows start in the order of the notices, so only the last one can overlap this one.
 		if last := len(windows) - 1; last >= 0 && windows[last].overlaps(window) {
@@ -36,10 +39,12 @@ func (c *checker) measureEvacuations(vm *vmHistory, requests []history.Request) 
 			windows = append(windows, window)
 		}
 	}
+	earlierSampleCount := len(c.evacuationLoad.latencies)
 	for _, window := range windows {
 		c.evacuationLoad.measureLatencies(window, requests)
 		c.evacuationLoad.measurePageWrites(vm, window)
 	}
+	vm.latencyP99MS = summarizeSamples(c.evacuationLoad.latencies[earlierSampleCount:]).P99
 }
 
 // findEvacuation returns the first instance that needed the host while it was under notice, or nil,

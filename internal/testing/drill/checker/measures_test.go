@@ -96,17 +96,27 @@ func TestLiveFractionIsJudgedWhenTheHostIsGone(t *testing.T) {
 	}
 }
 
-func TestRestartTimeCountsFromFaultOrDeadline(t *testing.T) {
+func TestRestartTimeCountsFromFaultOrStop(t *testing.T) {
 	r := newTestRun()
 	r.addFault(12, history.ActionPause, "b")
 	r.addFault(14, history.ActionResume, "b")
 	r.addFault(20.5, history.ActionCrash, "b")
 	r.restartVM(20, 25)
 	requireMeasure(t, "restart after a crash", r.checkHistory().RestartSeconds, 4.5)
-	r = newTestRun()
-	r.cancelMigration()
-	r.restartVM(28, 32)
-	requireMeasure(t, "restart after a deadline", r.checkHistory().RestartSeconds, 2)
+	// The deadline is at 30 s.
+	for _, startSeconds := range []float64{29, 32} {
+		r = newTestRun()
+		r.cancelMigration()
+		r.restartVM(28, startSeconds)
+		r.Scenario.Expect.MaxRestartTime, r.Scenario.Expect.MinLiveFraction = new(10*time.Millisecond), new(1.0)
+		result := r.checkHistory()
+		if excess := *result.RestartSeconds - (startSeconds - 28); excess < 0 || excess > 0.11 || !result.Evacuations[0].MissedDeadline {
+			t.Errorf("a VM that was down from 28 to %g s has a restart time of %g s, and the evacuation is %+v", startSeconds, *result.RestartSeconds, result.Evacuations[0])
+		}
+		if failed := result.FailedExpectations; len(failed) < 2 || !strings.HasSuffix(failed[0], "caused by VM "+testVM+" on a") || !strings.Contains(failed[len(failed)-1], "caused by VM "+testVM) {
+			t.Errorf("the failed expectations are %q, expected two that name the VM", failed)
+		}
+	}
 }
 
 func TestMigrationWithFaultedHostIsListedApart(t *testing.T) {
@@ -161,6 +171,8 @@ func TestEachExpectationCanFail(t *testing.T) {
 		r.Scenario.Expect = expect
 		if result := r.checkHistory(); result.Passed || len(result.FailedExpectations) != 1 || !strings.HasPrefix(result.FailedExpectations[0], key) {
 			t.Errorf("%s: failed expectations are %q", key, result.FailedExpectations)
+		} else if strings.HasPrefix(key, "max_") && !strings.Contains(result.FailedExpectations[0], "; caused by ") {
+			t.Errorf("%q names no host or VM", result.FailedExpectations[0])
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (c *checker) measureOutages(vm *vmHistory, requests []history.Request) {
 		}
 		for _, b := range vm.boots {
 			if partialFaultRules[fault.Action].keepsMemory && slices.Contains(fault.outages, b.cause) {
-				c.result.AvoidableRestarts++
+				appendTo(&c.avoidableRestarts, fmt.Sprintf("VM %s on %s", vm.name, b.cause.host))
 			}
 		}
 	}
@@ -124,6 +124,7 @@ func (c *checker) findDetection(fault *partialFault) history.Time {
 
 func (c *checker) summarizePartialFaults() {
 	r := c.result
+	r.AvoidableRestarts = len(c.avoidableRestarts)
 	for _, fault := range c.partialFaults {
 		if detection := c.findDetection(fault); detection != endOfTime {
 			fault.result.DetectionSeconds = new(detection.Sub(fault.Time).Seconds())
@@ -147,5 +148,5 @@ func (c *checker) checkPartialFaultExpectations(expect history.Expectations) {
 		c.checkMaximum("max_detection_time of "+description, " s", fault.DetectionSeconds, detectionLimit)
 		c.checkMaximum("max_outage_time of VM "+fault.OutageVM+" during "+description, " s", &fault.OutageSeconds, outageLimit)
 	}
-	c.checkMaximum("max_avoidable_restarts", "", new(float64(c.result.AvoidableRestarts)), convertLimit(expect.MaxAvoidableRestarts, 1))
+	c.checkMaximumCount("max_avoidable_restarts", c.avoidableRestarts, expect.MaxAvoidableRestarts)
 }

@@ -60,10 +60,13 @@ func (c *checker) findDownExcuse(vm *vmHistory) string {
 func (c *checker) checkBootChange(vm *vmHistory, previous, next *boot) {
 	firstReply, since := next.first.tenure.start, previous.last.lastSend
 	result := RestartResult{VM: vm.name, FirstReplyAtSeconds: c.convertToSeconds(firstReply)}
-	if previous.cause != nil {
-		result.Fault, since = c.describeOutage(previous.cause), previous.cause.faultTime
+	if cause := previous.cause; cause != nil {
+		result.Fault = c.describeOutage(cause)
+		// A VM that is stopped ahead of its deadline is down from its last reply on.
+		if cause.action != history.ActionRevoke || cause.faultTime < since {
+			since = cause.faultTime
+		}
 	}
-	// A VM that is stopped ahead of its deadline can be back before that deadline.
 	result.Seconds = max(0, firstReply.Sub(since).Seconds())
 	raiseMaximum(&c.result.RestartSeconds, result.Seconds)
 	c.result.Restarts = append(c.result.Restarts, result)

@@ -153,12 +153,14 @@ type EvacuationResult struct {
 	Seconds           float64  `json:"evacuation_seconds"`
 	Ratio             *float64 `json:"evacuation_ratio"`
 	// ProjectedSeconds is the host's last projection before the notice.
-	ProjectedSeconds   float64   `json:"projected_seconds"`
-	NonZeroBytes       int64     `json:"nonzero_bytes"`
-	LinkBytesPerSecond int64     `json:"link_bytes_per_second"`
-	VMCount            int       `json:"vm_count"`
-	LostVMs            []string  `json:"lost_vms"`
-	LinkUse            []LinkUse `json:"link_use"`
+	ProjectedSeconds   float64  `json:"projected_seconds"`
+	NonZeroBytes       int64    `json:"nonzero_bytes"`
+	LinkBytesPerSecond int64    `json:"link_bytes_per_second"`
+	VMCount            int      `json:"vm_count"`
+	LostVMs            []string `json:"lost_vms"`
+	// MissedDeadline is true if the host's deadline ended one of LostVMs.
+	MissedDeadline bool      `json:"missed_deadline"`
+	LinkUse        []LinkUse `json:"link_use"`
 }
 
 // LinkUse is the fraction of its link rate at which a host sent during an interval.
@@ -187,7 +189,8 @@ type MigrationResult struct {
 // RestartResult describes one change of a boot ID.
 type RestartResult struct {
 	VM string `json:"vm"`
-	// Fault is empty if no fault explains the restart. Seconds then counts from the last reply.
+	// Fault is empty if no fault explains the restart. Seconds then counts from the last reply, as it does
+	// for a VM that was stopped ahead of a deadline.
 	Fault               string  `json:"fault"`
 	FirstReplyAtSeconds float64 `json:"first_reply_at_seconds"`
 	Seconds             float64 `json:"restart_seconds"`

@@ -39,6 +39,8 @@ type vmHistory struct {
 	downExcuse string
 	// breaks are the connections that broke while their guest went on running.
 	breaks []history.Connection
+	// latencyP99MS covers the VM's requests while it was being evacuated.
+	latencyP99MS float64
 }
 
 // instance is a pair of epoch and boot ID that clients saw in replies.

@@ -9,15 +9,20 @@ import (
 	"evac/internal/testing/drill/checker"
 )
 
-// Chart geometry in SVG user units. The template's viewBox is 1000 wide.
+// Horizontal coordinates are percentages of the chart's width and vertical ones are pixels, so that text
+// has the same size on every screen.
 const (
-	plotLeft        = 130.0
-	plotWidth       = 840.0
-	plotTop         = 22.0
-	rowHeight       = 14.0
+	plotWidth       = 100.0
+	minBarWidth     = 0.3
+	lineHeight      = 14.0
+	plotTop         = 2*lineHeight + 6
+	barHeight       = 8.0
 	linkHeight      = 44.0
 	histogramHeight = 140.0
 	axisHeight      = 24.0
+	// maxLineLength characters and maxTickCount labels fit a screen of 390 pixels.
+	maxLineLength = 46
+	maxTickCount  = 5
 )
 
 // chart is a list of shapes with their final coordinates, so that the template does no arithmetic.
@@ -40,15 +45,15 @@ type line struct {
 }
 
 type label struct {
-	X, Y        float64
-	Class, Text string
+	X, Y         float64
+	Anchor, Text string
 }
 
 // axis maps the values from start to start+span onto the width of the plot.
 type axis struct{ start, span float64 }
 
 func (a axis) getX(value float64) float64 {
-	return math.Round(10*(plotLeft+plotWidth*min(max((value-a.start)/a.span, 0), 1))) / 10
+	return math.Round(100*plotWidth*min(max((value-a.start)/a.span, 0), 1)) / 100
 }
 
 // selectStep returns the least of 1, 2 and 5 times a power of ten that divides span into at most
@@ -65,25 +70,45 @@ func selectStep(span float64, maxCount int) float64 {
 
 // addAxis draws the axis below bottom and sets the height of the chart.
 func (c *chart) addAxis(a axis, bottom float64, unit string) {
-	step := selectStep(a.span, 10)
+	step := selectStep(a.span, maxTickCount)
 	for index := 0.0; index*step <= a.span*1.0001; index++ {
 		x := a.getX(a.start + index*step)
 		c.GridLines = append(c.GridLines, line{X: x, Top: plotTop, Bottom: bottom})
-		c.Labels = append(c.Labels, label{x, bottom + 15, "middle", fmt.Sprintf("%.4g %s", index*step, unit)})
+		c.addLabel(x, bottom+lineHeight, fmt.Sprintf("%.4g %s", index*step, unit))
 	}
 	c.Height = bottom + axisHeight
 }
 
 func (c *chart) addInterval(a axis, start, end, y, height float64, class, title string) {
 	x := a.getX(start)
-	c.Bars = append(c.Bars, bar{x, y, max(a.getX(end)-x, 1), height, class, title})
+	c.Bars = append(c.Bars, bar{x, y, max(a.getX(end)-x, minBarWidth), height, class, title})
 }
 
-func shortenName(name string) string {
-	if characters := []rune(name); len(characters) > 18 {
-		return string(characters[:17]) + "…"
+// addLabel centers text on x, except near an edge of the chart.
+func (c *chart) addLabel(x, y float64, text string) {
+	anchor := "middle"
+	if x < 0.1*plotWidth {
+		anchor = "start"
+	} else if x > 0.9*plotWidth {
+		anchor = "end"
 	}
-	return name
+	c.Labels = append(c.Labels, label{x, y, anchor, text})
+}
+
+// addHeading writes all of text below top, and returns the bottom of its last line.
+func (c *chart) addHeading(top float64, text string) float64 {
+	for characters := range slices.Chunk([]rune(text), maxLineLength) {
+		top += lineHeight
+		c.addLabel(0, top, string(characters))
+	}
+	return top + 4
+}
+
+// addMarker draws a vertical line whose text stands in line 0 or 1 above the plot.
+func (c *chart) addMarker(x, lineIndex, bottom float64, class, text string) {
+	y := (lineIndex + 1) * lineHeight
+	c.addLabel(x, y-3, text)
+	c.Markers = append(c.Markers, line{x, y, bottom, class})
 }
 
 // buildTimeline draws the migrations from a revoked host, and its link use, from notice to deadline.
@@ -100,9 +125,9 @@ func buildTimeline(evacuation checker.EvacuationResult, migrations []checker.Mig
 	slices.SortStableFunc(own, func(a, b checker.MigrationResult) int { return cmp.Compare(a.EndAtSeconds, b.EndAtSeconds) })
 	y := plotTop
 	addRow := func(vm string, start, end float64, class, title string) {
-		c.addInterval(a, start, end, y+2, rowHeight-4, class, title)
-		c.Labels = append(c.Labels, label{plotLeft - 6, y + rowHeight - 3, "end", shortenName(vm)})
-		y += rowHeight
+		y = c.addHeading(y, vm)
+		c.addInterval(a, start, end, y, barHeight, class, title)
+		y += barHeight
 	}
 	for _, m := range own {
 		class := "precopy"
@@ -116,16 +141,16 @@ func buildTimeline(evacuation checker.EvacuationResult, migrations []checker.Mig
 	for _, vm := range evacuation.LostVMs {
 		addRow(vm, notice, evacuation.GoneAtSeconds, "lost", vm+" did not stay live")
 	}
-	y += 8 + linkHeight
+	y = c.addHeading(y, "link use, 0 to 100%") + linkHeight
 	c.addInterval(a, notice, evacuation.DeadlineAtSeconds, y-linkHeight, linkHeight, "track", "link rate")
 	for _, use := range evacuation.LinkUse {
 		height := math.Round(10*linkHeight*min(use.Fraction, 1)) / 10
 		c.addInterval(a, use.StartAtSeconds, use.EndAtSeconds, y-height, height, "link", fmt.Sprintf("%.0f%% of the link rate", 100*use.Fraction))
 	}
-	c.Labels = append(c.Labels, label{plotLeft - 6, y - linkHeight/2 + 4, "end", "link use, 0 to 100%"})
-	evacuatedX, deadlineX := a.getX(notice+evacuation.Seconds), a.getX(evacuation.DeadlineAtSeconds)
-	c.Markers = []line{{evacuatedX, plotTop - 6, y, "evacuated"}, {deadlineX, plotTop - 6, y, "deadline"}}
-	c.Labels = append(c.Labels, label{deadlineX, plotTop - 10, "middle", "deadline"}, label{min(evacuatedX, deadlineX-60), plotTop - 10, "middle", "evacuated"})
+	c.addMarker(a.getX(evacuation.DeadlineAtSeconds), 0, y, "deadline", "deadline")
+	if len(evacuation.LostVMs) == 0 {
+		c.addMarker(a.getX(notice+evacuation.Seconds), 1, y, "evacuated", "evacuated")
+	}
 	c.addAxis(a, y, "s")
 	return c
 }
@@ -146,8 +171,8 @@ func buildPauseHistogram(r *checker.Result) chart {
 			c.addInterval(a, start, start+0.92*binWidth, bottom-height, height, "precopy", fmt.Sprintf("%.4g to %.4g ms: %d migrations", start, start+binWidth, count))
 		}
 	}
-	c.Markers = []line{{a.getX(r.PauseMS.P99), plotTop - 6, bottom, "evacuated"}}
-	c.Labels = []label{{a.getX(r.PauseMS.P99), plotTop - 10, "middle", "p99"}, {plotLeft - 6, plotTop + 8, "end", fmt.Sprintf("%d migrations", maxCount)}, {plotLeft - 6, bottom, "end", "0"}}
+	c.addMarker(a.getX(r.PauseMS.P99), 1, bottom, "evacuated", "p99")
+	c.addHeading(0, fmt.Sprintf("migrations, 0 to %d", maxCount))
 	c.addAxis(a, bottom, "ms")
 	return c
 }

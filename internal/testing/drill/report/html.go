@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"strings"
 
 	"evac/internal/base/units"
 	"evac/internal/testing/drill/checker"
@@ -17,7 +18,9 @@ type page struct {
 	*checker.Result
 	Description    string
 	Measures       []measure
-	Findings       []finding
+	FailedMeasures map[string]bool
+	// Failures precede everything else on the page.
+	Failures       []finding
 	Timelines      []hostTimeline
 	PauseHistogram chart
 	// FaultedMigrations are those that the pause distribution leaves out.
@@ -32,12 +35,13 @@ type hostTimeline struct {
 // WriteHTML writes the content of report.html.
 func WriteHTML(w io.Writer, result *checker.Result) error {
 	parsed, err := template.New("report").Funcs(template.FuncMap{
-		"formatOptional": formatOptional, "formatVerdict": formatVerdict, "formatBytes": units.FormatBytes,
+		"formatOptional": formatOptional, "formatVerdict": formatVerdict, "formatBytes": units.FormatBytes, "join": strings.Join,
 	}).Parse(pageTemplate)
 	if err != nil {
 		return fmt.Errorf("parse the report template: %w", err)
 	}
-	content := page{Result: result, Description: describeRun(result), Measures: listMeasures(result), Findings: listFindings(result), PauseHistogram: buildPauseHistogram(result)}
+	content := page{Result: result, Description: describeRun(result), Measures: listMeasures(result), Failures: listFailures(result), PauseHistogram: buildPauseHistogram(result)}
+	content.FailedMeasures = findFailedMeasures(result)
 	for _, evacuation := range result.Evacuations {
 		content.Timelines = append(content.Timelines, hostTimeline{evacuation, buildTimeline(evacuation, result.Migrations)})
 	}

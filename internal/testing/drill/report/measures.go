@@ -2,6 +2,8 @@ package report
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"evac/internal/base/units"
 	"evac/internal/testing/drill/checker"
@@ -66,20 +68,40 @@ func listMeasures(r *checker.Result) []measure {
 	}
 }
 
+// measureNames holds the measure that each key of a scenario's expect section limits.
+var measureNames = map[string]string{
+	"min_live_fraction": "Live fraction", "max_evacuation_time": "Evacuation time", "max_evacuation_ratio": "Evacuation ratio",
+	"max_pause_p99": "Pause p99", "max_latency_p99": "Request latency p99", "max_restart_time": "Restart time",
+	"min_refused_placements": "Refused placements", "max_refused_placements": "Refused placements",
+	"max_outage_time": "Outage time", "max_avoidable_restarts": "Outage time", "max_detection_time": "Detection time",
+}
+
+// findFailedMeasures returns the set of the names of the measures that fail an expectation.
+func findFailedMeasures(r *checker.Result) map[string]bool {
+	failed := map[string]bool{}
+	for key, name := range measureNames {
+		if slices.ContainsFunc(r.FailedExpectations, func(message string) bool { return strings.HasPrefix(message, key) }) {
+			failed[name] = true
+		}
+	}
+	return failed
+}
+
 // finding is a titled list of messages.
 type finding struct {
 	Title    string
 	Messages []string
 }
 
+// listFailures returns the findings that fail a drill.
+func listFailures(r *checker.Result) []finding {
+	return slices.DeleteFunc([]finding{{"Violations", r.Violations}, {"Failed expectations", r.FailedExpectations}, {"Untested events", r.Untested}},
+		func(candidate finding) bool { return len(candidate.Messages) == 0 })
+}
+
 func listFindings(r *checker.Result) []finding {
-	var findings []finding
-	for _, candidate := range []finding{
-		{"Violations", r.Violations}, {"Failed expectations", r.FailedExpectations}, {"Untested events", r.Untested}, {"Warnings", r.Warnings},
-	} {
-		if len(candidate.Messages) > 0 {
-			findings = append(findings, candidate)
-		}
+	if len(r.Warnings) == 0 {
+		return listFailures(r)
 	}
-	return findings
+	return append(listFailures(r), finding{"Warnings", r.Warnings})
 }

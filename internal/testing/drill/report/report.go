@@ -32,7 +32,7 @@ func writeFile(path string, result *checker.Result, write func(io.Writer, *check
 	var content bytes.Buffer
 	err := write(&content, result)
 	if err == nil {
-		err = os.WriteFile(path, content.Bytes(), 0o600)
+		err = os.WriteFile(path, content.Bytes(), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("write report %s: %w", path, err)
