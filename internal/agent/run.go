@@ -197,7 +197,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	cleanup.pushFallible(server.Close)
 	failures, identityLoss := make(chan error, 1), make(chan error, 1)
 	go func() { failures <- server.ServeTLS(listener, "", "") }()
-	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { identityLoss <- watchIdentity(ctx, directory, gossip) }))
+	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { identityLoss <- watchIdentity(ctx, directory, gossip, t) }))
 	if config.Metrics != nil {
 		node.Metrics.Overlay = endpoint
 		cleanup.pushCloser(config.Metrics.SetSource(node.Metrics))

@@ -67,7 +67,7 @@ func claimIdentity(ctx context.Context, files vfs.FS, dataDirectory string, goss
 	previous, _ := netip.ParseAddrPort(strings.TrimSpace(string(content)))
 	gossip.ServeClaims(t)
 	if err := gossip.ClaimIdentity(ctx, t, previous); err != nil || previous == t.GetAddress() {
-		return classifyDuplicate(err)
+		return reportDuplicate(ctx, gossip, t, err)
 	}
 	return durable.ReplaceFile(files, path, []byte(t.GetAddress().String()+"\n"))
 }

@@ -77,10 +77,12 @@ func (l *claimLog) addClaim(claimant Member) (duplicates []Member) {
 	return duplicates
 }
 
-// ServeClaims answers the ClaimIdentity calls of other nodes.
+// ServeClaims answers the ClaimIdentity and ReportDuplicate calls of other nodes.
 func (g *Gossip) ServeClaims(t *transport.Transport) {
+	serveRefusals(t)
 	var received claimLog
 	claimMethod.Handle(t, func(_ context.Context, _ ids.HostID, claimant Member) ([]Member, error) {
+		t.RecordAdmission(transport.Admission{Address: claimant.Address.Addr()})
 		duplicates := received.addClaim(claimant)
 		for _, member := range g.ListMembers() {
 			if isDuplicate(member, claimant) {
@@ -152,23 +154,14 @@ func (g *Gossip) listClaimTargets() []string {
 func (g *Gossip) sendClaims(ctx context.Context, t *transport.Transport) []Member {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	defer g.claimTargets.Clear()
-	local, targets := g.config.Local, g.listClaimTargets()
+	targets := g.listClaimTargets()
 	answers := make([][]Member, len(targets))
-	var calls sync.WaitGroup
-	for index, target := range targets {
-		calls.Go(func() {
-			host, address, err := g.config.Authority.IdentifyNode(ctx, local.Address.Addr(), target)
-			if err != nil || host == local.ID {
-				return
-			}
-			g.claimTargets.Store(host, address)
-			if answers[index], err = claimMethod.Call(ctx, t, host, local); err == nil {
-				time.AfterFunc(claimGracePeriod, cancel)
-			}
-		})
-	}
-	calls.Wait()
+	g.callTargets(ctx, targets, func(index int, host ids.HostID) {
+		var err error
+		if answers[index], err = claimMethod.Call(ctx, t, host, g.config.Local); err == nil {
+			time.AfterFunc(claimGracePeriod, cancel)
+		}
+	})
 	return slices.Concat(answers...)
 }
 

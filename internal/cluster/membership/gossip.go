@@ -74,7 +74,7 @@ type Gossip struct {
 	subscribers sync.Map
 	// pendingExchanges holds the addresses, as strings, with an exchange in progress.
 	pendingExchanges sync.Map
-	// claimTargets maps an ids.HostID to its netip.AddrPort during ClaimIdentity.
+	// claimTargets maps an ids.HostID to its netip.AddrPort during callTargets.
 	claimTargets sync.Map
 	shutdownOnce sync.Once
 }

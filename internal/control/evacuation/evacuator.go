@@ -67,8 +67,9 @@ type Evacuator struct {
 	// linkDeadline is the placement.Demand.LinkDeadline of the latest plan.
 	linkDeadline time.Time
 	// started holds the instances whose migration this evacuator is running.
-	started   map[migration.Key]bool
-	shortages map[migration.Key]string
+	started    map[migration.Key]bool
+	shortages  map[migration.Key]string
+	stoppedVMs []string
 	// retargetCounts counts the changes of target that slow transfers have caused.
 	retargetCounts map[migration.Key]int
 
@@ -113,6 +114,12 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	e.mu.Lock()
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.retargetCounts)
+	if !leaving {
+		e.stoppedVMs = nil
+		for key := range e.shortages {
+			e.endShortageLocked(key)
+		}
+	}
 	e.mu.Unlock()
 	e.Supervisor.SetDeadline(getTransferDeadline(deadline))
 	e.Wake()
@@ -121,14 +128,10 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 // Wake makes the evacuator plan again at once.
 func (e *Evacuator) Wake() { workqueue.Notify(e.WakeSignal) }
 
-// GetUnplacedBytes returns the memory of the VMs that have to leave and have no room elsewhere.
+// GetUnplacedBytes returns the memory of the VMs that have to leave and have no reservation yet.
 func (e *Evacuator) GetUnplacedBytes() int64 { return e.reservations.getUnplacedBytes() }
 
-// ProjectEvacuation returns the plan that would be followed with timeToDeadline left.
-func (e *Evacuator) ProjectEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Plan {
-	return projectEvacuation(instances, e.Link.GetAverageRate(), timeToDeadline)
-}
-
+// projectEvacuation returns the plan that would be followed with timeToDeadline left.
 func projectEvacuation(instances []supervisor.InstanceStatus, linkRate int64, timeToDeadline time.Duration) Plan {
 	var transfers []Transfer
 	var loads []pendingLoad
@@ -193,11 +196,12 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	if timeToDeadline <= StopMargin {
 		e.reservations.keepForRestarts()
+		e.recordStoppedVMs()
 		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, fmt.Sprintf("the deadline of host %s came before the migration ended", e.Supervisor.Local.Name))
 		return false
 	}
 	instances := e.Supervisor.ListInstances()
-	plan := e.ProjectEvacuation(instances, timeToDeadline)
+	plan := projectEvacuation(instances, e.Link.GetAverageRate(), timeToDeadline)
 	e.updateLinkDeadline(plan)
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
@@ -347,34 +351,7 @@ func (e *Evacuator) runMigration(request supervisor.MigrationRequest) {
 	_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
 	e.mu.Lock()
 	delete(e.started, request.Key)
-	delete(e.shortages, request.Key)
+	e.endShortageLocked(request.Key)
 	e.mu.Unlock()
 	e.Wake()
-}
-
-// reportShortage records, once per instance, that a VM has nowhere to go.
-func (e *Evacuator) reportShortage(record vmrecord.Record, reason error) {
-	key := migration.Key{VM: record.ID, Epoch: record.Epoch}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if _, reported := e.shortages[key]; reported || !errors.Is(reason, placement.ErrNoCapacity) {
-		return
-	}
-	e.Logger.Warn("no target for VM", "vm", record.Spec.Name, "error", reason)
-	e.shortages[key] = fmt.Sprintf("cannot leave host %s: %v", record.Owner.Name, reason)
-	e.reports.Add(key)
-}
-
-func (e *Evacuator) commitShortage(ctx context.Context, key migration.Key) error {
-	e.mu.Lock()
-	reason, ok := e.shortages[key]
-	e.mu.Unlock()
-	if !ok {
-		return nil
-	}
-	_, err := vmrecord.Type.Propose(ctx, e.Groups, key.VM, vmrecord.ReportWait(key.Epoch, vmrecord.EventCapacityNeeded, reason))
-	if multiraft.IsRejected(err) || errors.Is(err, multiraft.ErrGroupNotFound) {
-		return nil
-	}
-	return err
 }

@@ -1,16 +1,15 @@
 package hostcontrol
 
 import (
-	"slices"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
-	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
+	"evac/internal/disk/blockstore"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -44,7 +43,13 @@ type Status struct {
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
 	Conditions             []health.Condition `cbor:"70,keyasint,omitempty"`
-	// VMsAtRisk is set if the request has a notice.
+	// UnplacedVMs is that of evacuation.Forecast. StoppedVMs holds the VMs that the deadline has stopped.
+	UnplacedVMs        map[string]int64      `cbor:"80,keyasint,omitempty"`
+	StoppedVMs         []string              `cbor:"81,keyasint,omitempty"`
+	StalledDisks       []StalledDisk         `cbor:"82,keyasint,omitempty"`
+	DamagedExtentCount int64                 `cbor:"83,keyasint,omitempty"`
+	Admissions         []transport.Admission `cbor:"84,keyasint,omitempty"`
+	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
 }
@@ -53,6 +58,13 @@ type Status struct {
 type Migration struct {
 	VM string
 	supervisor.MigrationStatus
+}
+
+// StalledDisk is the stalled disk of a local instance.
+type StalledDisk struct {
+	blockstore.Stall
+	VM       string `cbor:"10,keyasint"`
+	IsBooted bool   `cbor:"11,keyasint,omitempty"`
 }
 
 // Instance is a guest process.
@@ -91,14 +103,14 @@ func (c *Controller) GetLoad() placement.Load {
 func (c *Controller) buildStatus(request StatusRequest) Status {
 	// The state is read first: a host that was leaving then has admitted no instance since.
 	state := c.GetState()
-	instances, replicas, raft := c.Supervisor.ListInstances(), c.Disks.GetUsage().Replicas, c.Groups.GetStats()
+	instances, usage, raft := c.Supervisor.ListInstances(), c.Disks.GetUsage(), c.Groups.GetStats()
 	status := Status{
 		Load: c.GetLoad(), Cordoned: state.Cordoned, Draining: state.Draining, Revoked: !state.Deadline.IsZero(),
-		VMCount: len(instances), DiskReplicaCount: len(replicas), QuarantinedReplicaCount: len(c.Disks.GetUsage().Quarantined),
+		VMCount: len(instances), DiskReplicaCount: len(usage.Replicas), QuarantinedReplicaCount: len(usage.Quarantined),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
 		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(), Conditions: c.Health.ListConditions(),
 	}
-	status.Released = status.VMsEvacuated && !c.isNeeded(state, replicas)
+	status.Released = status.VMsEvacuated && !c.isNeeded(state, usage.Replicas)
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)
@@ -107,8 +119,17 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if request.Notice > 0 && (!status.Revoked || request.Notice < notice) {
 		notice = request.Notice
 	}
-	plan := c.Evacuator.ProjectEvacuation(instances, notice)
-	status.TransferBytes, status.ProjectedTime, status.Slack = plan.Bytes, plan.Duration, notice-plan.Duration
+	forecast := c.Evacuator.ForecastEvacuation(instances, notice)
+	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
+	status.UnplacedVMs, status.StoppedVMs = forecast.UnplacedVMs, c.Evacuator.ListStoppedVMs()
+	if len(forecast.VMsAtRisk) > 0 {
+		status.Slack = min(status.Slack, 0)
+	}
+	if status.Revoked || request.Notice > 0 {
+		status.VMsAtRisk = forecast.VMsAtRisk
+	}
+	status.DamagedExtentCount, status.Admissions = usage.DamagedExtents, c.Transport.ListAdmissions()
+	stalls := c.Disks.ListStalls()
 	for _, instance := range instances {
 		name := instance.Record.Spec.Name
 		for _, migration := range []*supervisor.MigrationStatus{instance.Incoming, instance.Outgoing} {
@@ -116,8 +137,10 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 				status.Migrations = append(status.Migrations, Migration{VM: name, MigrationStatus: *migration})
 			}
 		}
-		if request.Notice > 0 && slices.ContainsFunc(plan.AtRisk, func(transfer evacuation.Transfer) bool { return transfer.VM == instance.Key.VM }) {
-			status.VMsAtRisk = append(status.VMsAtRisk, name)
+		for _, stall := range stalls {
+			if stall.Disk == instance.Key.VM {
+				status.StalledDisks = append(status.StalledDisks, StalledDisk{Stall: stall, VM: name, IsBooted: instance.Record.Booted})
+			}
 		}
 	}
 	if request.WithDetail {

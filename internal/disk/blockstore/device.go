@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -40,6 +42,10 @@ type Device struct {
 	watchedVersion     diskrecord.Version
 	calls              sync.WaitGroup
 
+	attachTime time.Time
+	// waitStartTime is when the pipeline last completed a round or ceased to be idle. It is nil while idle.
+	waitStartTime atomic.Pointer[time.Time]
+
 	// encodeMu is held from the dequeuing of writes until their data has been copied.
 	encodeMu sync.Mutex
 
@@ -60,7 +66,7 @@ var _ driver.BlockDevice = (*Device)(nil)
 // with the same or a higher epoch supersedes the device.
 func (s *Store) Attach(disk ids.VMID, sizeBytes int64, epoch ids.Epoch) *Device {
 	d := &Device{
-		store: s, disk: disk, sizeBytes: sizeBytes, epoch: epoch,
+		store: s, disk: disk, sizeBytes: sizeBytes, epoch: epoch, attachTime: time.Now(),
 		ready: make(chan struct{}), failed: make(chan struct{}), stopped: make(chan struct{}),
 		submitted: workqueue.NewSignal(), changed: workqueue.NewSignal(),
 	}

@@ -133,6 +133,7 @@ func (p *pipeline) startRound(batch replicastore.Batch) *round {
 	r.encodedBlocks = r.payload[len(header):]
 	if p.rounds, p.unannouncedBlockCount = append(p.rounds, r), 0; len(p.rounds) == 1 {
 		p.ticker.Reset(roundTickInterval)
+		p.restartWait()
 	}
 	return r
 }
@@ -206,6 +207,7 @@ func (p *pipeline) removeRound(r *round) {
 	if p.rounds = slices.DeleteFunc(p.rounds, func(other *round) bool { return other == r }); len(p.rounds) == 0 {
 		p.ticker.Stop()
 	}
+	p.restartWait()
 }
 
 func (p *pipeline) acknowledgeRound(r *round) {

@@ -36,6 +36,9 @@ func (r Role) String() string {
 // ErrInvalidToken reports a malformed, forged or expired token.
 var ErrInvalidToken = errors.New("invalid token")
 
+// ErrExpiredToken is the ErrInvalidToken of a token that this cluster has signed.
+var ErrExpiredToken = fmt.Errorf("%w: it expired", ErrInvalidToken)
+
 // A token is a prefix, which names its type and version, followed by the base64url encoding of
 //
 //	expiration in Unix seconds (8) | payload | HMAC-SHA256 (32)
@@ -116,7 +119,7 @@ func (a *Authority) verifyToken(format tokenFormat, token string) (payload []byt
 		return nil, fmt.Errorf("%w: it was not signed by this cluster", ErrInvalidToken)
 	}
 	if expiration := int64(binary.BigEndian.Uint64(body)); time.Now().Unix() > expiration {
-		return nil, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, time.Unix(expiration, 0).UTC().Format(time.RFC3339))
+		return nil, fmt.Errorf("%w at %s", ErrExpiredToken, time.Unix(expiration, 0).UTC().Format(time.RFC3339))
 	}
 	return body[expirationSize:], nil
 }

@@ -130,6 +130,7 @@ func (t *Transport) authenticatePeer(conn *secureConn, handshake *record.Handsha
 	state := handshake.ConnectionState()
 	if state.NegotiatedProtocol == pki.JoinProtocol {
 		err := t.config.Authority.ServeJoin(handshake.Conn)
+		t.recordJoin(conn.socket.RemoteAddr(), err)
 		t.config.Logger.Info("served join request", "address", conn.socket.RemoteAddr(), "error", err)
 		handshake.Close()
 		return 0, frame{}, nil

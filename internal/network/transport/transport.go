@@ -78,6 +78,7 @@ type Transport struct {
 	datagramHandler registry[func(ids.HostID, []byte)]
 	localMessages   *frameQueue
 	receiveBudget   receiveBudget
+	admissions      admissionLog
 
 	mu               sync.RWMutex
 	closed           bool
@@ -136,6 +137,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.serveAdmissions()
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.receiveDatagrams)
 	t.goroutines.Go(t.sendProbes)

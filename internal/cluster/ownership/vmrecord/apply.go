@@ -78,6 +78,9 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.finishPostcopy(command)
 	case operationReportWait:
 		return r.reportWait(command)
+	case operationEndWait:
+		r.WaitReason = ""
+		return nil
 	case operationSetStandbyHolder:
 		r.StandbyHolder = command.Owner.Host
 		return nil

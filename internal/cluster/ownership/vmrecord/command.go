@@ -36,6 +36,9 @@ const (
 	operationSetIdentity
 )
 
+// The value is part of the disk format.
+const operationEndWait operation = 45
+
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[operation]version.Number{
 	operationAssign:           version.V1,
@@ -55,6 +58,7 @@ var operationVersions = map[operation]version.Number{
 	operationClaimDisk:        version.V1,
 	operationTrimEvents:       version.V2,
 	operationSetIdentity:      version.V2,
+	operationEndWait:          version.V2,
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
 }
@@ -146,6 +150,11 @@ func FinishPostcopy(epoch ids.Epoch) Command {
 // ReportWait records why the VM cannot start or cannot leave its host.
 func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
 	return Command{Operation: operationReportWait, Time: time.Now(), Epoch: epoch, EventType: eventType, Message: reason}
+}
+
+// EndWait withdraws the reason of a ReportWait.
+func EndWait(epoch ids.Epoch) Command {
+	return Command{Operation: operationEndWait, Time: time.Now(), Epoch: epoch}
 }
 
 // SetIntent changes the intent of the record with the given revision. Deletion is final.

@@ -1,0 +1,57 @@
+package evacuation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
+	"evac/internal/memory/migration"
+)
+
+// reportShortage records, once per instance, that a VM has nowhere to go.
+func (e *Evacuator) reportShortage(record vmrecord.Record, reason error) {
+	key := migration.Key{VM: record.ID, Epoch: record.Epoch}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, reported := e.shortages[key]; reported || !e.leaving || !errors.Is(reason, placement.ErrNoCapacity) {
+		return
+	}
+	e.Logger.Warn("no target for VM", "vm", record.Spec.Name, "error", reason)
+	e.shortages[key] = fmt.Sprintf("cannot leave host %s: %v", record.Owner.Name, reason)
+	e.reports.Add(key)
+}
+
+// endShortageLocked withdraws the report about key, if there is one.
+func (e *Evacuator) endShortageLocked(key migration.Key) {
+	if _, reported := e.shortages[key]; reported {
+		delete(e.shortages, key)
+		e.reports.Add(key)
+	}
+}
+
+// isUnplaced is false for a VM whose first search for a target is still in progress.
+func (e *Evacuator) isUnplaced(key migration.Key) bool {
+	e.mu.Lock()
+	_, reported := e.shortages[key]
+	e.mu.Unlock()
+	return reported && e.reservations.needsReservation(key.VM)
+}
+
+// commitShortage makes the VM's record agree with e.shortages.
+func (e *Evacuator) commitShortage(ctx context.Context, key migration.Key) error {
+	e.mu.Lock()
+	reason, reported := e.shortages[key]
+	e.mu.Unlock()
+	command := vmrecord.EndWait(key.Epoch)
+	if reported {
+		command = vmrecord.ReportWait(key.Epoch, vmrecord.EventCapacityNeeded, reason)
+	}
+	_, err := vmrecord.Type.Propose(ctx, e.Groups, key.VM, command)
+	if multiraft.IsRejected(err) || errors.Is(err, multiraft.ErrGroupNotFound) {
+		return nil
+	}
+	return err
+}
