@@ -42,7 +42,9 @@ import (
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/operator/apiserver"
+	"evac/internal/operator/clusterstate"
 	"evac/internal/operator/metrics"
+	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
@@ -184,6 +186,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	catalogClient := &catalog.Client{Groups: n.Groups, Transport: t, Members: config.Members, Network: settings.VMNetwork}
 	catalogClient.ServeLocations(t)
 	catalogClient.ServeBatches(t)
+	catalogClient.ServeViews()
 	n.cleanup.pushCloser(catalogClient.FollowSettings())
 	coordinator := clusterversion.Coordinator{Catalog: catalogClient, DowngradeWindow: config.DowngradeWindow, Logger: logger}
 	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
@@ -263,7 +266,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Provisioner: provisioner, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Reconciler.Close)
-	n.Metrics.Host = n.Controller
+	collector := clusterstate.Start(clusterstate.Config{
+		Transport: t, Members: config.Members, Liveness: monitor, Groups: n.Groups, Catalog: catalogClient, GetGroupSize: provisioner.GetGroupSize,
+	})
+	n.cleanup.pushCloser(collector.Close)
+	n.Metrics.Host, n.Metrics.Problems = n.Controller, problems.NewSummarizer(collector)
 	if config.Webhook != nil {
 		n.Metrics.Webhook = webhook.Start(*config.Webhook, config.Authority.GetClusterID(), catalogClient, logger)
 		n.cleanup.pushCloser(n.Metrics.Webhook.Close)
@@ -271,7 +278,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	apiserver.ServeClock(t)
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
-		Provisioner: provisioner, Drivers: config.Drivers, Failpoints: config.Failpoints,
+		Provisioner: provisioner, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
 	})
 	return nil
 }

@@ -42,7 +42,9 @@ func (*fakeService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.Li
 
 // GetStatus reports a cluster whose only problem is its size.
 func (*fakeService) GetStatus(context.Context, *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error) {
-	return &evacv1.GetStatusResponse{HostCounts: map[string]int32{"ready": 2}, GatewayCount: 1}, nil
+	return &evacv1.GetStatusResponse{
+		Problems: []*evacv1.Problem{{Kind: "too_few_hosts", Severity: "warning", SubjectType: "cluster", Cause: "ready hosts: 2"}}, ProblemCounts: map[string]int32{"too_few_hosts": 1},
+	}, nil
 }
 
 // GetVM fails with the code that the name spells.

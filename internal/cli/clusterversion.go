@@ -9,6 +9,9 @@ import (
 )
 
 func formatVersions(host *evacv1.Host) string {
+	if host.MaxClusterVersion == 0 {
+		return "" // The host is down.
+	}
 	return version.Range{Min: version.Number(host.MinClusterVersion), Max: version.Number(host.MaxClusterVersion)}.String()
 }
 
@@ -24,15 +27,4 @@ func describeClusterVersion(versions *evacv1.VersionStatus) string {
 	default:
 		return fmt.Sprint(current)
 	}
-}
-
-// listVersionProblems omits outdated hosts, because a rolling upgrade waits for evac status --check.
-func listVersionProblems(versions *evacv1.VersionStatus) (problems []string) {
-	if hosts := versions.GetRefusedHosts(); len(hosts) > 0 {
-		problems = append(problems, fmt.Sprintf("nodes that are refused because they do not support the cluster version: %s; install this release on them", formatCountedNames(hosts)))
-	}
-	if hosts := versions.GetHaltedHosts(); len(hosts) > 0 {
-		problems = append(problems, fmt.Sprintf("hosts with Raft entries that they cannot apply: %s; see their logs, and upgrade or drain them", formatCountedNames(hosts)))
-	}
-	return problems
 }

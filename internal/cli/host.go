@@ -31,7 +31,7 @@ func newHostListCommand() *cobra.Command {
 	var zone, state, role, lifecycle string
 	command := newClientCommand(&cobra.Command{
 		Use: "list", Aliases: []string{"ls"}, Short: "List agents and gateways", Args: cobra.NoArgs,
-		Long: "List the hosts that match all filters. EVACUATION is the time that moving a host's VMs would take,\nand SLACK is its remaining or expected notice minus that time.",
+		Long: "List the hosts that match all filters. EVACUATION is the time that moving a host's VMs would take,\nand SLACK is its remaining or expected notice minus that time. A host that ended without a\nrelease stays listed as down for a day.",
 	}, func(ctx context.Context, s *session, _ []string) error {
 		response, err := s.ListHosts(ctx, &evacv1.ListHostsRequest{})
 		if err != nil {
@@ -61,7 +61,7 @@ func (s *session) printHosts(hosts []*evacv1.Host) error {
 		printRow(table, "NAME", "ROLE", "ZONE", "LIFECYCLE", "STATE", "VMS", "MEMORY", "EVACUATION", "SLACK", "DEADLINE", "VERSIONS")
 		for _, host := range hosts {
 			vmCount, memory := fmt.Sprint(host.VmCount), formatUsage(host.MemoryUsedBytes, host.MemoryBytes)
-			if host.Role == roleGateway || host.State == evacv1.HostState_HOST_STATE_UNREACHABLE {
+			if host.Role == roleGateway || host.State == evacv1.HostState_HOST_STATE_UNREACHABLE || host.State == evacv1.HostState_HOST_STATE_DOWN {
 				vmCount, memory = "", ""
 			}
 			printRow(table, host.Name, host.Role, host.Zone, host.Lifecycle, formatEnum(host.State), vmCount, memory,

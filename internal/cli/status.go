@@ -11,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/cluster/placement"
 )
+
+// maxListedCauseCount bounds the rows for one kind of problem.
+const maxListedCauseCount = 8
 
 func newStatusCommand() *cobra.Command {
 	var isCheck bool
@@ -22,10 +24,9 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			problems := listProblems(status)
-			err = s.printResult(status, func(table io.Writer) { printStatus(table, status, problems) })
-			if err == nil && isCheck && len(problems) > 0 {
-				return newExitError(exitAtRisk, "%s", strings.Join(problems, "\n"))
+			err = s.printResult(status, func(table io.Writer) { printStatus(table, status) })
+			if err == nil && isCheck && len(status.Problems) > 0 {
+				return newExitError(exitAtRisk, "problems: %s\nthe first is %s", formatCounts(status.ProblemCounts), describeProblems(status.Problems[:1]))
 			}
 			return err
 		})
@@ -33,7 +34,7 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printStatus(table io.Writer, status *evacv1.GetStatusResponse, problems []string) {
+func printStatus(table io.Writer, status *evacv1.GetStatusResponse) {
 	printRow(table, "Cluster:", status.ClusterId)
 	printRow(table, "Cluster version:", describeClusterVersion(status.Versions))
 	printRow(table, "Hosts:", formatCounts(status.HostCounts))
@@ -49,56 +50,48 @@ func printStatus(table io.Writer, status *evacv1.GetStatusResponse, problems []s
 	}
 	printRow(table, "Groups short of voters:", formatCountedNames(status.DegradedGroups))
 	printRow(table, "Catalog shards:", fmt.Sprintf("%d of %d available", status.AvailableCatalogShardCount, status.CatalogShardCount))
-	if len(problems) == 0 {
+	printProblems(table, status)
+}
+
+// printProblems writes, for each kind, one row for all subjects with the same cause, and then the remedy.
+func printProblems(table io.Writer, status *evacv1.GetStatusResponse) {
+	if len(status.Problems) == 0 {
 		printRow(table, "Problems:", "none")
 	}
-	for _, problem := range problems {
-		printRow(table, "Problem:", problem)
+	for _, sameKind := range groupProblems(status.Problems, (*evacv1.Problem).GetKind) {
+		kind, remainingCount := sameKind[0].Kind, int(status.ProblemCounts[sameKind[0].Kind])
+		causes := groupProblems(sameKind, func(problem *evacv1.Problem) string { return problem.SubjectType + problem.Cause })
+		for _, sameCause := range causes[:min(len(causes), maxListedCauseCount)] {
+			printRow(table, "Problem:", describeProblems(sameCause))
+			remainingCount -= len(sameCause)
+		}
+		if remainingCount > 0 {
+			printRow(table, "Problem:", fmt.Sprintf("%s (%s): %d more", kind, sameKind[0].Severity, remainingCount))
+		}
+		printRow(table, "  Remedy:", sameKind[0].Remedy)
 	}
 }
 
-// listProblems names the next step for each problem.
-func listProblems(status *evacv1.GetStatusResponse) (problems []string) {
-	addProblem := func(count int32, description string) {
-		if count > 0 {
-			problems = append(problems, fmt.Sprintf(description, count))
+// describeProblems takes problems that differ only in their subjects.
+func describeProblems(problems []*evacv1.Problem) string {
+	first, subjects := problems[0], []string{}
+	for _, problem := range problems {
+		subjects = append(subjects, problem.Subject)
+	}
+	subject := strings.TrimSpace(strings.ReplaceAll(first.SubjectType, "_", " ") + " " + formatNames(subjects))
+	return fmt.Sprintf("%s (%s): %s: %s", first.Kind, first.Severity, subject, first.Cause)
+}
+
+// groupProblems orders the groups by their first members.
+func groupProblems(problems []*evacv1.Problem, getKey func(*evacv1.Problem) string) (groups [][]*evacv1.Problem) {
+	for _, problem := range problems {
+		if index := slices.IndexFunc(groups, func(group []*evacv1.Problem) bool { return getKey(group[0]) == getKey(problem) }); index >= 0 {
+			groups[index] = append(groups[index], problem)
+		} else {
+			groups = append(groups, []*evacv1.Problem{problem})
 		}
 	}
-	addProblem(status.CatalogShardCount-status.AvailableCatalogShardCount,
-		"catalog shards without a majority, being rebuilt, or whose restarted voters wait for a missing one: %d, so the VM figures are incomplete; restart their hosts, or see evac recover --help")
-	if len(status.ConflictedVms) > 0 {
-		problems = append(problems, fmt.Sprintf("VMs that were stopped because another VM has their name or address: %s; their disks are kept; see evac vm show", formatCountedNames(status.ConflictedVms)))
-	}
-	addProblem(status.VmCounts["disk_lost"], "VMs without a current disk copy: %d; restart a host that holds one, and run evac vm recover if the VM stays down; see evac vm list --state disk_lost")
-	addProblem(status.VmCounts["pending"], "VMs without a host: %d; see evac vm list --state pending, and evac vm show for the reason")
-	addProblem(status.HostCounts["unreachable"], "hosts that do not answer: %d; see evac host list --state unreachable")
-	problems = append(problems, describeConditions(status.HostConditions)...)
-	addProblem(int32(len(status.DegradedDisks)), "disks short of copies: %d; they are repaired as soon as hosts have room")
-	addProblem(int32(len(status.DegradedGroups))+status.DegradedCatalogShardCount, "groups short of voters: %d; they are repaired while they have a majority")
-	if groups := status.ColocatedAntiAffinityGroups; len(groups) > 0 {
-		problems = append(problems, fmt.Sprintf("anti-affinity groups with two VMs on one host: %s; they are separated as soon as another host has room", formatCountedNames(groups)))
-	}
-	// The counts above are relative to what these hosts allow.
-	if readyCount := status.HostCounts["ready"]; readyCount < placement.DiskReplicaCount {
-		problems = append(problems, fmt.Sprintf("ready hosts: %d, but the copies of a disk need %d; add or uncordon hosts", readyCount, placement.DiskReplicaCount))
-	}
-	if status.GatewayCount == 0 {
-		problems = append(problems, "no gateway runs, so clients cannot reach VMs; start evac gateway")
-	}
-	return append(problems, listVersionProblems(status.Versions)...)
-}
-
-// describeConditions returns one line for all hosts with the same condition.
-func describeConditions(conditions []*evacv1.HostCondition) (lines []string) {
-	hosts := map[string][]string{}
-	for _, condition := range conditions {
-		description := fmt.Sprintf("%s: the host %s, and is %s", condition.Kind, condition.Message, condition.Severity)
-		hosts[description] = append(hosts[description], condition.Host)
-	}
-	for _, description := range slices.Sorted(maps.Keys(hosts)) {
-		lines = append(lines, description+": "+formatNames(hosts[description]))
-	}
-	return lines
+	return groups
 }
 
 func formatCounts(counts map[string]int32) string {

@@ -1,8 +1,12 @@
-# Example rules for one cluster that is scraped as job "evac". A notice lasts about two minutes, so
-# scrape and evaluate every 5 to 15 seconds. No rule fires just because a spot host disappears.
+# Rules for one cluster. A notice lasts about two minutes, so scrape and evaluate every 5 to 15 seconds.
+# No rule fires just because a spot host disappears.
 groups:
   - name: evac
     rules:
+      # Every agent exports the whole cluster's problems. The median ignores a partitioned minority.
+      - record: cluster:evac_problems:median
+        expr: ceil(quantile by (kind, severity) (0.5, evac_problems))
+
       - alert: EvacDeadlineAtRisk
         expr: evac_evacuation_vms_at_risk > 0 and on (instance) evac_host_condition{condition="revoked"} == 1
         labels: {severity: critical}
@@ -14,34 +18,61 @@ groups:
         annotations:
           summary: "{{ $value | humanize1024 }}B of VM memory must move and fits on no host. Add hosts."
       - alert: EvacVMsPending
-        expr: sum(evac_vms{state="pending"}) > 0
+        expr: sum(cluster:evac_problems:median{kind="vm_pending"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} VMs have no host. evac vm show gives the reason."
+          summary: "{{ $value }} VMs have no host. evac status gives the reason."
       - alert: EvacDiskLost
-        expr: sum(evac_disks_lost) > 0
+        expr: sum(cluster:evac_problems:median{kind="disk_lost"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} disks have no current copy."
+          summary: "{{ $value }} disks have no current copy on a host that answers."
       - alert: EvacDisksAtLastCopy
-        expr: sum(evac_disks_at_last_copy) > 0
+        expr: sum(cluster:evac_problems:median{kind="disk_at_last_copy"}) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} disks have at most one copy on a host that is not leaving."
       - alert: EvacGroupsWithoutLeader
-        expr: sum(evac_raft_leaderless_replicas) > 0 or sum(evac_catalog_shards_led) < 16
-        for: 2m
+        expr: sum(cluster:evac_problems:median{kind=~"vm_unavailable|catalog_unavailable"}) > 0
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Raft groups have no leader. evac status names the affected VMs and catalog shards."
+          summary: "{{ $value }} VMs and catalog shards are unavailable. evac status names them."
       - alert: EvacNoGateway
-        expr: absent(evac_gateway_agents > 0)
+        expr: absent(evac_gateway_agents > 0) or sum(cluster:evac_problems:median{kind="no_gateway"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No gateway is connected to the cluster, so clients reach no VM."
+      # The next two rules cover every kind of problem that has no rule of its own.
+      - alert: EvacCriticalProblem
+        expr: |
+          cluster:evac_problems:median{severity="critical",
+            kind!~"deadline_at_risk|capacity_needed|vm_pending|disk_lost|disk_at_last_copy|vm_unavailable|catalog_unavailable|no_gateway"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} problems of kind {{ $labels.kind }}. evac status gives causes and remedies."
+      - alert: EvacProblem
+        expr: cluster:evac_problems:median{severity="warning", kind!~"disk_short_of_copies|disk_damaged|fence_port_blocked"} > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} problems of kind {{ $labels.kind }}. evac status gives causes and remedies."
+      - alert: EvacProblemsUnknown
+        expr: absent(evac_problems_age_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No scraped agent has the list of problems, so the other rules cannot fire."
+      - alert: EvacDisksShortOfCopies
+        expr: sum(cluster:evac_problems:median{kind=~"disk_short_of_copies|disk_at_last_copy"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks are short of copies. Check the free disk space in evac host list."
       - alert: EvacGatewayRoutesMissing
         expr: evac_gateway_leased_routes < scalar(sum(evac_vms{state="running"}))
         for: 2m
@@ -60,12 +91,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not be evacuated within its expected notice. Migrate VMs away."
-      - alert: EvacDisksShortOfCopies
-        expr: sum(evac_disks_short_of_copies) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} disks are short of copies. Check the free disk space in evac host list."
       - alert: EvacDiskDamaged
         expr: evac_disk_damaged_extents > 0
         for: 15m

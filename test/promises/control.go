@@ -104,7 +104,7 @@ func recordUsage(ctx context.Context, agent *client.Client, history *historyWrit
 	defer cancel()
 	hosts, _ := agent.ListHosts(ctx, &evacv1.ListHostsRequest{})
 	for _, listed := range hosts.GetHosts() {
-		if listed.GetRole() != "agent" || listed.GetState() == evacv1.HostState_HOST_STATE_UNREACHABLE {
+		if listed.GetRole() != "agent" || listed.GetState() == evacv1.HostState_HOST_STATE_UNREACHABLE || listed.GetDownTime() != nil {
 			continue
 		}
 		response, err := agent.GetHost(ctx, &evacv1.GetHostRequest{Name: listed.GetName()})

@@ -23,7 +23,7 @@ func recordFill(ctx context.Context, agents agentClients, history *historyWriter
 	hosts := map[string]*evacv1.Host{}
 	var memoryBytes, diskBytes int64
 	for _, host := range response.GetHosts() {
-		if host.GetRole() == "agent" && host.GetState() != evacv1.HostState_HOST_STATE_UNREACHABLE {
+		if host.GetRole() == "agent" && host.GetState() != evacv1.HostState_HOST_STATE_UNREACHABLE && host.GetDownTime() == nil {
 			hosts[host.GetName()] = host
 			memoryBytes, diskBytes = max(memoryBytes, host.GetMemoryBytes()), max(diskBytes, host.GetDiskBytes())
 		}

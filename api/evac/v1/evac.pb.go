@@ -35,7 +35,8 @@ type VMState int32
 
 const (
 	VMState_VM_STATE_UNSPECIFIED VMState = 0
-	// The VM should run but has no owner; state_reason says why.
+	// The VM should run, but has no owner, a group without a leader or a start that waits for its
+	// disk. state_reason says why.
 	VMState_VM_STATE_PENDING   VMState = 1
 	VMState_VM_STATE_STARTING  VMState = 2
 	VMState_VM_STATE_RUNNING   VMState = 3
@@ -164,6 +165,8 @@ const (
 	HostState_HOST_STATE_DRAINING    HostState = 3
 	HostState_HOST_STATE_REVOKED     HostState = 4
 	HostState_HOST_STATE_UNREACHABLE HostState = 5
+	// The host ended without a release. It is listed for a day, or until its name is used again.
+	HostState_HOST_STATE_DOWN HostState = 6
 	// The host has a condition of severity "avoided" or higher.
 	HostState_HOST_STATE_DEGRADED HostState = 7
 )
@@ -177,6 +180,7 @@ var (
 		3: "HOST_STATE_DRAINING",
 		4: "HOST_STATE_REVOKED",
 		5: "HOST_STATE_UNREACHABLE",
+		6: "HOST_STATE_DOWN",
 		7: "HOST_STATE_DEGRADED",
 	}
 	HostState_value = map[string]int32{
@@ -186,6 +190,7 @@ var (
 		"HOST_STATE_DRAINING":    3,
 		"HOST_STATE_REVOKED":     4,
 		"HOST_STATE_UNREACHABLE": 5,
+		"HOST_STATE_DOWN":        6,
 		"HOST_STATE_DEGRADED":    7,
 	}
 )
@@ -847,7 +852,8 @@ type Host struct {
 	// Set while the host is under notice.
 	TimeToDeadline          *durationpb.Duration `protobuf:"bytes,18,opt,name=time_to_deadline,json=timeToDeadline,proto3" json:"time_to_deadline,omitempty"`
 	ProjectedEvacuationTime *durationpb.Duration `protobuf:"bytes,19,opt,name=projected_evacuation_time,json=projectedEvacuationTime,proto3" json:"projected_evacuation_time,omitempty"`
-	// The expected or remaining notice minus the projected evacuation time.
+	// The expected or remaining notice minus the projected evacuation time, but at most zero while a
+	// VM is at risk.
 	Slack *durationpb.Duration `protobuf:"bytes,20,opt,name=slack,proto3" json:"slack,omitempty"`
 	// Under notice or draining, and no VM needs the host for pages or forwarding.
 	VmsEvacuated bool `protobuf:"varint,21,opt,name=vms_evacuated,json=vmsEvacuated,proto3" json:"vms_evacuated,omitempty"`
@@ -856,12 +862,17 @@ type Host struct {
 	// Migrations from and to this host.
 	Migrations []*Migration `protobuf:"bytes,23,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	// The version of the host's binary, and the range of cluster versions that it supports.
-	Release           string           `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
-	MinClusterVersion uint32           `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
-	MaxClusterVersion uint32           `protobuf:"varint,42,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	Conditions        []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Release           string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
+	MinClusterVersion uint32 `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,42,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// Set while the host is down.
+	DownTime *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=down_time,json=downTime,proto3" json:"down_time,omitempty"`
+	// Under notice: the VMs that will not leave in time, and those that the deadline has stopped.
+	VmsAtRisk     []string         `protobuf:"bytes,81,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
+	StoppedVms    []string         `protobuf:"bytes,82,rep,name=stopped_vms,json=stoppedVms,proto3" json:"stopped_vms,omitempty"`
+	Conditions    []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -1074,6 +1085,27 @@ func (x *Host) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *Host) GetDownTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DownTime
+	}
+	return nil
+}
+
+func (x *Host) GetVmsAtRisk() []string {
+	if x != nil {
+		return x.VmsAtRisk
+	}
+	return nil
+}
+
+func (x *Host) GetStoppedVms() []string {
+	if x != nil {
+		return x.StoppedVms
+	}
+	return nil
 }
 
 func (x *Host) GetConditions() []*HostCondition {
@@ -4251,11 +4283,15 @@ type GetStatusResponse struct {
 	// VMs that have had a conflict event, and have not been started since.
 	ConflictedVms []string `protobuf:"bytes,30,rep,name=conflicted_vms,json=conflictedVms,proto3" json:"conflicted_vms,omitempty"`
 	// Anti-affinity groups that have two VMs on one host.
-	ColocatedAntiAffinityGroups []string         `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
-	Versions                    *VersionStatus   `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
-	HostConditions              []*HostCondition `protobuf:"bytes,70,rep,name=host_conditions,json=hostConditions,proto3" json:"host_conditions,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	ColocatedAntiAffinityGroups []string       `protobuf:"bytes,60,rep,name=colocated_anti_affinity_groups,json=colocatedAntiAffinityGroups,proto3" json:"colocated_anti_affinity_groups,omitempty"`
+	Versions                    *VersionStatus `protobuf:"bytes,40,opt,name=versions,proto3" json:"versions,omitempty"`
+	// Empty if the cluster is healthy. The most severe come first, and at most 100 of each kind.
+	Problems []*Problem `protobuf:"bytes,80,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The number of all problems, by kind.
+	ProblemCounts  map[string]int32 `protobuf:"bytes,81,rep,name=problem_counts,json=problemCounts,proto3" json:"problem_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HostConditions []*HostCondition `protobuf:"bytes,70,rep,name=host_conditions,json=hostConditions,proto3" json:"host_conditions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -4421,11 +4457,114 @@ func (x *GetStatusResponse) GetVersions() *VersionStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetProblemCounts() map[string]int32 {
+	if x != nil {
+		return x.ProblemCounts
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetHostConditions() []*HostCondition {
 	if x != nil {
 		return x.HostConditions
 	}
 	return nil
+}
+
+// One thing that is wrong with one subject. docs/runbook.md lists the kinds.
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stable, unlike the text of cause and remedy.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// "critical" or "warning".
+	Severity string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	// "cluster", "host", "vm", "catalog_shard", "address" or "anti_affinity_group".
+	SubjectType string `protobuf:"bytes,3,opt,name=subject_type,json=subjectType,proto3" json:"subject_type,omitempty"`
+	// Empty for the cluster.
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	Remedy        string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Problem) GetSubjectType() string {
+	if x != nil {
+		return x.SubjectType
+	}
+	return ""
+}
+
+func (x *Problem) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Problem) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Problem) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
 }
 
 type VersionStatus struct {
@@ -4447,7 +4586,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4598,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4611,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -4530,7 +4669,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4681,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4694,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4594,7 +4733,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4745,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4758,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -4668,7 +4807,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4819,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4832,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4739,7 +4878,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4890,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4903,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -4825,7 +4964,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xc6\b\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xc0\t\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4856,7 +4995,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"migrations\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12.\n" +
 	"\x13min_cluster_version\x18) \x01(\rR\x11minClusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\x126\n" +
+	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\x127\n" +
+	"\tdown_time\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bdownTime\x12\x1e\n" +
+	"\vvms_at_risk\x18Q \x03(\tR\tvmsAtRisk\x12\x1f\n" +
+	"\vstopped_vms\x18R \x03(\tR\n" +
+	"stoppedVms\x126\n" +
 	"\n" +
 	"conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\n" +
 	"conditions\"\xec\x01\n" +
@@ -5075,7 +5218,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x11_accept_disk_risk\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
-	"\x10GetStatusRequest\"\xfc\t\n" +
+	"\x10GetStatusRequest\"\xc2\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12K\n" +
@@ -5099,7 +5242,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x1cdegraded_catalog_shard_count\x18\x0e \x01(\x05R\x19degradedCatalogShardCount\x12%\n" +
 	"\x0econflicted_vms\x18\x1e \x03(\tR\rconflictedVms\x12C\n" +
 	"\x1ecolocated_anti_affinity_groups\x18< \x03(\tR\x1bcolocatedAntiAffinityGroups\x122\n" +
-	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x12?\n" +
+	"\bversions\x18( \x01(\v2\x16.evac.v1.VersionStatusR\bversions\x12,\n" +
+	"\bproblems\x18P \x03(\v2\x10.evac.v1.ProblemR\bproblems\x12T\n" +
+	"\x0eproblem_counts\x18Q \x03(\v2-.evac.v1.GetStatusResponse.ProblemCountsEntryR\rproblemCounts\x12?\n" +
 	"\x0fhost_conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\x0ehostConditions\x1a=\n" +
 	"\x0fHostCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5109,7 +5254,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aK\n" +
 	"\x1dQuarantinedReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x94\x02\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a@\n" +
+	"\x12ProblemCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa4\x01\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12!\n" +
+	"\fsubject_type\x18\x03 \x01(\tR\vsubjectType\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06remedy\x18\x06 \x01(\tR\x06remedy\"\x94\x02\n" +
 	"\rVersionStatus\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x120\n" +
 	"\x14next_cluster_version\x18\x02 \x01(\rR\x12nextClusterVersion\x129\n" +
@@ -5149,14 +5304,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x18IMPORT_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_STATE_AWAITED\x10\x01\x12\x1b\n" +
 	"\x17IMPORT_STATE_INCOMPLETE\x10\x02\x12\x19\n" +
-	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xbc\x01\n" +
+	"\x15IMPORT_STATE_COMPLETE\x10\x03*\xd1\x01\n" +
 	"\tHostState\x12\x1a\n" +
 	"\x16HOST_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HOST_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13HOST_STATE_CORDONED\x10\x02\x12\x17\n" +
 	"\x13HOST_STATE_DRAINING\x10\x03\x12\x16\n" +
 	"\x12HOST_STATE_REVOKED\x10\x04\x12\x1a\n" +
-	"\x16HOST_STATE_UNREACHABLE\x10\x05\x12\x17\n" +
+	"\x16HOST_STATE_UNREACHABLE\x10\x05\x12\x13\n" +
+	"\x0fHOST_STATE_DOWN\x10\x06\x12\x17\n" +
 	"\x13HOST_STATE_DEGRADED\x10\a*\xc8\x01\n" +
 	"\x0eMigrationPhase\x12\x1f\n" +
 	"\x1bMIGRATION_PHASE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -5211,7 +5367,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -5278,136 +5434,141 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*UpdateSettingsResponse)(nil),  // 62: evac.v1.UpdateSettingsResponse
 	(*GetStatusRequest)(nil),        // 63: evac.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),       // 64: evac.v1.GetStatusResponse
-	(*VersionStatus)(nil),           // 65: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 66: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 67: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 68: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 69: evac.v1.SetFailpointResponse
-	nil,                             // 70: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 71: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 72: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 73: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 74: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 75: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	(*durationpb.Duration)(nil),     // 76: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 77: google.protobuf.Timestamp
+	(*Problem)(nil),                 // 65: evac.v1.Problem
+	(*VersionStatus)(nil),           // 66: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 67: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 68: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 69: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 70: evac.v1.SetFailpointResponse
+	nil,                             // 71: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 72: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 73: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 74: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 75: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 76: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 77: evac.v1.GetStatusResponse.ProblemCountsEntry
+	(*durationpb.Duration)(nil),     // 78: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 79: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	70, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	71, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	71, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	72, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	76, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	76, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	78, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	78, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,  // 5: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 6: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,  // 7: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,  // 8: evac.v1.VM.groups:type_name -> evac.v1.Group
-	77, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	79, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 10: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 11: evac.v1.Host.state:type_name -> evac.v1.HostState
-	76, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	76, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	76, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	78, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	78, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	78, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	11, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	9,  // 16: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	3,  // 17: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	13, // 18: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	76, // 19: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	77, // 20: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	4,  // 21: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 22: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 23: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	72, // 24: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,  // 25: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,  // 26: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,  // 27: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 28: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,  // 29: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 30: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 31: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	76, // 32: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,  // 33: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 34: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	76, // 35: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	76, // 36: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10, // 37: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10, // 38: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12, // 39: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	76, // 40: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10, // 41: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10, // 42: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10, // 43: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	76, // 44: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	57, // 45: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	76, // 46: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	76, // 47: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	58, // 48: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	58, // 49: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	73, // 50: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	74, // 51: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	75, // 52: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	65, // 53: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	9,  // 54: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	77, // 55: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14, // 56: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	76, // 57: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	15, // 58: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	17, // 59: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	19, // 60: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	21, // 61: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	23, // 62: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	25, // 63: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	27, // 64: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	29, // 65: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	31, // 66: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	33, // 67: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	35, // 68: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	37, // 69: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	39, // 70: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	41, // 71: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	43, // 72: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	45, // 73: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	47, // 74: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	49, // 75: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	51, // 76: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	53, // 77: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	55, // 78: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	63, // 79: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	59, // 80: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	61, // 81: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	66, // 82: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	68, // 83: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	16, // 84: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	18, // 85: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	20, // 86: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	22, // 87: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	24, // 88: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	26, // 89: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	28, // 90: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	30, // 91: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	32, // 92: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	34, // 93: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	36, // 94: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	38, // 95: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	40, // 96: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	42, // 97: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	44, // 98: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	46, // 99: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	48, // 100: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	50, // 101: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	52, // 102: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	54, // 103: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	56, // 104: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	64, // 105: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	60, // 106: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	62, // 107: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	67, // 108: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	69, // 109: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	84, // [84:110] is the sub-list for method output_type
-	58, // [58:84] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	79, // 16: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	9,  // 17: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	3,  // 18: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	13, // 19: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	78, // 20: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	79, // 21: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	4,  // 22: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 23: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 24: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	73, // 25: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,  // 26: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,  // 27: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,  // 28: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 29: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,  // 30: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 31: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 32: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	78, // 33: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,  // 34: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 35: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	78, // 36: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	78, // 37: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10, // 38: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10, // 39: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12, // 40: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	78, // 41: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10, // 42: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10, // 43: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10, // 44: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	78, // 45: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	57, // 46: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	78, // 47: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	78, // 48: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	58, // 49: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	58, // 50: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	74, // 51: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	75, // 52: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	76, // 53: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	66, // 54: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	65, // 55: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	77, // 56: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,  // 57: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	79, // 58: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14, // 59: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	78, // 60: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	15, // 61: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	17, // 62: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	19, // 63: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	21, // 64: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	23, // 65: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	25, // 66: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	27, // 67: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	29, // 68: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	31, // 69: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	33, // 70: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	35, // 71: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	37, // 72: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	39, // 73: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	41, // 74: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	43, // 75: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	45, // 76: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	47, // 77: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	49, // 78: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	51, // 79: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	53, // 80: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	55, // 81: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	63, // 82: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	59, // 83: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	61, // 84: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	67, // 85: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	69, // 86: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	16, // 87: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	18, // 88: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	20, // 89: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	22, // 90: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	24, // 91: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	26, // 92: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	28, // 93: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	30, // 94: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	32, // 95: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	34, // 96: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	36, // 97: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	38, // 98: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	40, // 99: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	42, // 100: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	44, // 101: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	46, // 102: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	48, // 103: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	50, // 104: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	52, // 105: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	54, // 106: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	56, // 107: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	64, // 108: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	60, // 109: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	62, // 110: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	68, // 111: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	70, // 112: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	87, // [87:113] is the sub-list for method output_type
+	61, // [61:87] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -5422,7 +5583,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

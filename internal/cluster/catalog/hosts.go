@@ -2,6 +2,10 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -10,17 +14,30 @@ import (
 	"evac/internal/format/wire"
 )
 
-// hostEntry records a live agent in the shard of its name, so that whichever host leads the shard when
-// the agent disappears reports that once.
-type hostEntry struct {
-	ID         ids.HostID `cbor:"1,keyasint"`
-	Name       string     `cbor:"2,keyasint"`
-	IsDraining bool       `cbor:"3,keyasint,omitempty"`
-	IsRevoked  bool       `cbor:"4,keyasint,omitempty"`
-	IsReleased bool       `cbor:"5,keyasint,omitempty"`
+// downHostRetention is how long a shard keeps a host that ended without a release.
+const downHostRetention = 24 * time.Hour
+
+// HostEntry records a node in the shard of its name, so that whichever host leads the shard when the
+// node disappears reports that once.
+type HostEntry struct {
+	ID         ids.HostID      `cbor:"1,keyasint"`
+	Name       string          `cbor:"2,keyasint"`
+	IsDraining bool            `cbor:"3,keyasint,omitempty"`
+	IsRevoked  bool            `cbor:"4,keyasint,omitempty"`
+	IsReleased bool            `cbor:"5,keyasint,omitempty"`
+	Zone       string          `cbor:"6,keyasint,omitempty"`
+	Role       membership.Role `cbor:"7,keyasint,omitempty"`
+	OnDemand   bool            `cbor:"8,keyasint,omitempty"`
+	Address    netip.AddrPort  `cbor:"9,keyasint,omitzero"`
+	// DownTime is the time of the host_down event, or zero.
+	DownTime time.Time `cbor:"10,keyasint,omitzero"`
 }
 
-// ListLocalHosts returns the agents that the local replica of shard has recorded.
+func (h HostEntry) formatDownKey() string { return downHostPrefix + h.Role.String() + "/" + h.Name }
+
+func (h HostEntry) hasExpired(now time.Time) bool { return now.Sub(h.DownTime) > downHostRetention }
+
+// ListLocalHosts returns the live nodes that the local replica of shard has recorded.
 func (c *Client) ListLocalHosts(shard Shard) (hosts []ids.HostID) {
 	c.Groups.ViewLocal(shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
 		state.Scan(hostPrefix, func(key string, _ []byte) bool {
@@ -33,29 +50,58 @@ func (c *Client) ListLocalHosts(shard Shard) (hosts []ids.HostID) {
 	return hosts
 }
 
-// AddHost records a live agent. It is idempotent.
+// AddHost records a live node. It is idempotent.
 func (c *Client) AddHost(ctx context.Context, member membership.Member) error {
-	return c.proposeCommand(ctx, GetShard(member.Name), command{AddHost: &hostEntry{ID: member.ID, Name: member.Name, IsDraining: member.Leaving}})
+	return c.proposeCommand(ctx, GetShard(member.Name), command{AddHost: &HostEntry{
+		ID: member.ID, Name: member.Name, Zone: member.Zone, Role: member.Role, OnDemand: member.OnDemand, Address: member.Address, IsDraining: member.Leaving,
+	}})
 }
 
-// RemoveHost adds a host_down event for an agent that shard has recorded, unless it was released. It is
+// RemoveHost adds a host_down event for a node that shard has recorded, unless it was released. It is
 // idempotent.
 func (c *Client) RemoveHost(ctx context.Context, shard Shard, host ids.HostID) error {
 	return c.proposeCommand(ctx, shard, command{RemoveHost: host})
 }
 
 // getHost returns the zero entry for a host that is not recorded.
-func (s shardState) getHost(host ids.HostID) (hostEntry, error) {
+func (s shardState) getHost(host ids.HostID) (HostEntry, error) {
 	if data := s.Get(hostPrefix + host.String()); data != nil {
-		return wire.Decode[hostEntry](data)
+		return wire.Decode[HostEntry](data)
 	}
-	return hostEntry{}, nil
+	return HostEntry{}, nil
 }
 
-func (s shardState) addHost(host hostEntry) {
+func (s shardState) addHost(host HostEntry) {
 	if key := hostPrefix + host.ID.String(); s.Get(key) == nil {
 		s.Put(key, wire.Encode(host))
+		s.Delete(host.formatDownKey())
 	}
+}
+
+// listHosts returns the live nodes and then those that are down, without any that it cannot decode.
+func (s shardState) listHosts(now time.Time) []HostEntry {
+	live, _ := decodeValues[HostEntry](s.State, hostPrefix)
+	down, _ := decodeValues[HostEntry](s.State, downHostPrefix)
+	return append(live, slices.DeleteFunc(down, func(host HostEntry) bool { return host.hasExpired(now) })...)
+}
+
+// retainDownHost keeps host unless another node has taken its name, and drops the expired ones.
+func (s shardState) retainDownHost(host HostEntry) error {
+	live, liveErr := decodeValues[HostEntry](s.State, hostPrefix)
+	down, downErr := decodeValues[HostEntry](s.State, downHostPrefix)
+	if err := errors.Join(liveErr, downErr); err != nil {
+		return err
+	}
+	for _, earlier := range down {
+		if earlier.hasExpired(s.commandTime) {
+			s.Delete(earlier.formatDownKey())
+		}
+	}
+	if !slices.ContainsFunc(live, func(other HostEntry) bool { return other.formatDownKey() == host.formatDownKey() }) {
+		host.DownTime = s.commandTime
+		s.Put(host.formatDownKey(), wire.Encode(host))
+	}
+	return nil
 }
 
 func (s shardState) updateHost(event Event) error {
@@ -88,6 +134,8 @@ func (s shardState) removeHost(id ids.HostID) error {
 	switch {
 	case host.IsReleased:
 		return err
+	case host.Role == membership.RoleGateway:
+		event.Message = "the gateway has stopped or failed"
 	case host.IsRevoked:
 		event.Message = "under notice, before its release"
 	case host.IsDraining:
@@ -96,5 +144,5 @@ func (s shardState) removeHost(id ids.HostID) error {
 		event.Cause = vmrecord.CauseHostFailure
 	}
 	s.appendEvent(Event{ID: formatEventID(uint64(id) ^ uint64(s.commandTime.UnixNano())), HostID: id, Event: event})
-	return err
+	return errors.Join(err, s.retainDownHost(host))
 }

@@ -25,7 +25,8 @@ const (
 
 	generationStartPrefix = "generation-start/" // + generation in hexadecimal: the index of its first event
 	eventIDPrefix         = "event-id/"         // + event ID: present for a retained event that no VM record holds
-	hostPrefix            = "host/"             // + host ID: hostEntry
+	hostPrefix            = "host/"             // + host ID: HostEntry
+	downHostPrefix        = "down-host/"        // + role, "/" and name: HostEntry
 	rebuiltGenerationKey  = "rebuilt-generation"
 	eventGenerationKey    = "event-generation"
 
@@ -54,7 +55,7 @@ type command struct {
 	SetAddress     *addressCommand `cbor:"13,keyasint,omitempty"`
 	Adopt          *adoptCommand   `cbor:"14,keyasint,omitempty"`
 	FinishRebuild  *finishCommand  `cbor:"15,keyasint,omitempty"`
-	AddHost        *hostEntry      `cbor:"16,keyasint,omitempty"`
+	AddHost        *HostEntry      `cbor:"16,keyasint,omitempty"`
 	RemoveHost     ids.HostID      `cbor:"17,keyasint,omitempty"`
 
 	// The other fields are not operations.

@@ -12,7 +12,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
-	"evac/internal/cluster/membership"
 )
 
 // hostWatchDuration lets a new watch of a silent host reach its failure timeout.
@@ -20,7 +19,7 @@ const hostWatchDuration = liveness.FailureTimeout + time.Second
 
 var errHostStillAnswers = errors.New("a host that gossip does not list still answers")
 
-// reconcileHosts compares the agents that a shard has recorded with gossip, if this host leads the shard.
+// reconcileHosts compares the nodes that a shard has recorded with gossip, if this host leads the shard.
 func (r *Reconciler) reconcileHosts(ctx context.Context, shard catalog.Shard) error {
 	if info, _ := r.Groups.GetLocalInfo(shard.GetGroup()); !info.IsLeader {
 		return nil
@@ -30,7 +29,7 @@ func (r *Reconciler) reconcileHosts(ctx context.Context, shard catalog.Shard) er
 	recorded := r.Catalog.ListLocalHosts(shard)
 	var changes errgroup.Group
 	for _, member := range r.Placer.Members.ListMembers() {
-		if member.Role == membership.RoleAgent && catalog.GetShard(member.Name) == shard && !slices.Contains(recorded, member.ID) {
+		if catalog.GetShard(member.Name) == shard && !slices.Contains(recorded, member.ID) {
 			changes.Go(func() error { return r.Catalog.AddHost(ctx, member) })
 		}
 	}

@@ -1,7 +1,7 @@
 package apiserver
 
 import (
-	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,10 +11,9 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
-	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
+	"evac/internal/operator/clusterstate"
 )
 
 func (s *Server) getHostName(host ids.HostID) string { return membership.GetName(s.Members, host) }
@@ -23,27 +22,15 @@ func (s *Server) listHostNames(hosts []ids.HostID) []string {
 	return membership.ListNames(s.Members, hosts)
 }
 
-func getVMState(summary catalog.Summary) evacv1.VMState {
-	switch record := summary.Record; {
-	case record.Intent == vmrecord.IntentDeleted:
-		return evacv1.VMState_VM_STATE_DELETING
-	case summary.DiskLost:
-		return evacv1.VMState_VM_STATE_DISK_LOST
-	case record.Intent == vmrecord.IntentStopped && record.HasOwner():
-		return evacv1.VMState_VM_STATE_STOPPING
-	case record.Intent == vmrecord.IntentStopped:
-		return evacv1.VMState_VM_STATE_STOPPED
-	case !record.HasOwner():
-		return evacv1.VMState_VM_STATE_PENDING
-	case !record.Booted:
-		return evacv1.VMState_VM_STATE_STARTING
-	case record.Migration != nil || record.PageSource.Host != 0:
-		return evacv1.VMState_VM_STATE_MIGRATING
-	}
-	return evacv1.VMState_VM_STATE_RUNNING
+// convertVM describes a VM whose groups have just answered.
+func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
+	return s.convertVMWithOutage(summary, clusterstate.Outage{})
 }
 
-func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
+func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstate.Outage) *evacv1.VM {
+	if slices.Contains(outage.LeaderlessGroups, ids.KindVM) {
+		summary.Leader = 0
+	}
 	record, spec := summary.Record, summary.Record.Spec
 	vm := &evacv1.VM{
 		Id: record.ID.String(),
@@ -52,15 +39,12 @@ func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 			Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
 			Probe: ConvertProbe(spec.Probe),
 		},
-		State: getVMState(summary), StateReason: cmp.Or(record.WaitReason, record.Conflict),
+		State: clusterstate.GetVMState(&summary, outage), StateReason: clusterstate.GetStateReason(&summary, outage),
 		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: ids.FormatOptional(record.BootID),
 		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
-	if record.HasUnfinishedImport() {
-		vm.StateReason = "a disk import is unfinished"
-	}
 	if record.Address.IsValid() {
 		vm.Address = record.Address.String()
 	}
@@ -78,28 +62,33 @@ func (s *Server) convertGroup(kind ids.GroupKind, info multiraft.GroupInfo) *eva
 	return &evacv1.Group{Kind: kind.String(), Leader: s.getHostName(info.Leader), Voters: s.listHostNames(info.Voters), Learners: s.listHostNames(info.Learners)}
 }
 
-func getHostState(report hostReport) evacv1.HostState {
+func getHostState(report clusterstate.Host) evacv1.HostState {
 	switch {
-	case !report.isReachable:
+	case !report.DownTime.IsZero():
+		return evacv1.HostState_HOST_STATE_DOWN
+	case !report.IsReachable:
 		return evacv1.HostState_HOST_STATE_UNREACHABLE
-	case report.status.Revoked:
+	case report.Status.Revoked:
 		return evacv1.HostState_HOST_STATE_REVOKED
-	case report.status.Draining:
+	case report.Status.Draining:
 		return evacv1.HostState_HOST_STATE_DRAINING
-	case report.status.Load.IsDegraded && !report.status.Cordoned:
+	case report.Status.Load.IsDegraded && !report.Status.Cordoned:
 		return evacv1.HostState_HOST_STATE_DEGRADED
-	case report.status.Cordoned:
+	case report.Status.Cordoned:
 		return evacv1.HostState_HOST_STATE_CORDONED
 	}
 	return evacv1.HostState_HOST_STATE_READY
 }
 
-func convertHost(report hostReport) *evacv1.Host {
-	member, status := report.member, report.status
+func convertHost(report clusterstate.Host) *evacv1.Host {
+	member, status := report.Member, report.Status
 	host := &evacv1.Host{
 		Id: member.ID.String(), Name: member.Name, Zone: member.Zone, Role: member.Role.String(), Address: member.Address.String(),
 		State: getHostState(report), MemoryBytes: member.MemoryBytes, DiskBytes: member.DiskBytes, LinkBytesPerSecond: member.LinkBytesPerSecond,
 		Release: member.Release, MinClusterVersion: uint32(member.Versions.Min), MaxClusterVersion: uint32(member.Versions.Max),
+	}
+	if !report.DownTime.IsZero() {
+		host.DownTime = timestamppb.New(report.DownTime)
 	}
 	if member.Role != membership.RoleAgent {
 		return host
@@ -108,7 +97,7 @@ func convertHost(report hostReport) *evacv1.Host {
 		host.Lifecycle = "on-demand"
 	}
 	host.Conditions = convertConditions(report)
-	if !report.isReachable {
+	if !report.IsReachable {
 		return host
 	}
 	host.MemoryUsedBytes, host.MemoryReserveBytes, host.DiskUsedBytes = status.Load.Memory.UsedBytes, status.Load.Memory.ReserveBytes, status.Load.DiskUsedBytes
@@ -117,7 +106,7 @@ func convertHost(report hostReport) *evacv1.Host {
 	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)
 	host.VmsEvacuated, host.Released = status.VMsEvacuated, status.Released
 	if status.Revoked {
-		host.TimeToDeadline = durationpb.New(status.TimeToDeadline)
+		host.TimeToDeadline, host.VmsAtRisk, host.StoppedVms = durationpb.New(status.TimeToDeadline), status.VMsAtRisk, status.StoppedVMs
 	}
 	for _, migration := range status.Migrations {
 		host.Migrations = append(host.Migrations, &evacv1.Migration{
@@ -128,15 +117,10 @@ func convertHost(report hostReport) *evacv1.Host {
 	return host
 }
 
-// convertConditions uses gossip for a host that does not answer.
-func convertConditions(report hostReport) (converted []*evacv1.HostCondition) {
-	conditions := report.status.Conditions
-	if !report.isReachable {
-		conditions = health.ListGossipedConditions(report.member)
-	}
-	for _, condition := range conditions {
+func convertConditions(report clusterstate.Host) (converted []*evacv1.HostCondition) {
+	for _, condition := range report.ListConditions() {
 		converted = append(converted, &evacv1.HostCondition{
-			Host: report.member.Name, Kind: condition.Kind.String(), Severity: condition.Severity.String(), Message: condition.FormatMessage(),
+			Host: report.Member.Name, Kind: condition.Kind.String(), Severity: condition.Severity.String(), Message: condition.FormatMessage(),
 		})
 	}
 	return converted

@@ -1,11 +1,9 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,69 +11,10 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/hostcontrol"
-	"evac/internal/route/gateway"
+	"evac/internal/operator/clusterstate"
 )
 
-const (
-	// hostTimeout is how long a listing waits for one host.
-	hostTimeout = 700 * time.Millisecond
-	// cacheTimePerHost scales the lifetime of the cached statuses with the cost of fetching them:
-	// 45 ms for 9 hosts, 2 s for 400.
-	cacheTimePerHost = 5 * time.Millisecond
-	maxNotice        = 24 * time.Hour
-)
-
-// hostReport is a host's gossip entry and, if it is a reachable agent, its own status.
-type hostReport struct {
-	member      membership.Member
-	isReachable bool
-	status      hostcontrol.Status
-}
-
-type fleetCache struct {
-	// turn is held while the other fields are used. It is a channel, because a fetch holds it too.
-	turn    chan struct{}
-	reports []hostReport
-	expiry  time.Time
-}
-
-// getFleet returns the reports of all hosts, ordered by name. The caller must not modify them.
-func (s *Server) getFleet(ctx context.Context) ([]hostReport, error) {
-	select {
-	case s.fleet.turn <- struct{}{}:
-		defer func() { <-s.fleet.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if time.Now().After(s.fleet.expiry) {
-		s.fleet.reports = s.fetchReports(context.WithoutCancel(ctx), s.Members.ListMembers(), hostcontrol.StatusRequest{})
-		s.fleet.expiry = time.Now().Add(cacheTimePerHost * time.Duration(len(s.fleet.reports)))
-	}
-	return s.fleet.reports, nil
-}
-
-func (s *Server) fetchReports(ctx context.Context, members []membership.Member, request hostcontrol.StatusRequest) []hostReport {
-	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
-	defer cancel()
-	reports := make([]hostReport, len(members))
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() {
-			report := hostReport{member: member}
-			var err error
-			if member.Role == membership.RoleGateway {
-				_, err = gateway.StatsMethod.Call(ctx, s.Transport, member.ID, struct{}{})
-			} else {
-				report.status, err = hostcontrol.StatusMethod.Call(ctx, s.Transport, member.ID, request)
-			}
-			report.isReachable = err == nil
-			reports[index] = report
-		})
-	}
-	calls.Wait()
-	slices.SortFunc(reports, func(a, b hostReport) int { return cmp.Compare(a.member.Name, b.member.Name) })
-	return reports
-}
+const maxNotice = 24 * time.Hour
 
 func (s *Server) findHost(name string) (membership.Member, error) {
 	members := s.Members.ListMembers()
@@ -95,7 +34,7 @@ func (s *Server) findAgent(name string) (membership.Member, error) {
 
 // ListHosts implements the API call of the same name.
 func (s *Server) ListHosts(ctx context.Context, _ *evacv1.ListHostsRequest) (*evacv1.ListHostsResponse, error) {
-	reports, err := s.getFleet(ctx)
+	reports, err := s.Cluster.ListHosts(ctx)
 	response := &evacv1.ListHostsResponse{}
 	for _, report := range reports {
 		response.Hosts = append(response.Hosts, convertHost(report))
@@ -114,18 +53,13 @@ func (s *Server) GetHost(ctx context.Context, request *evacv1.GetHostRequest) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	report := hostReport{member: member, isReachable: true}
-	var detail *evacv1.HostDetail
-	if member.Role == membership.RoleGateway {
-		var stats gateway.Stats
-		stats, err = gateway.StatsMethod.Call(ctx, s.Transport, member.ID, struct{}{})
-		detail = &evacv1.HostDetail{StalePacketsRejected: stats.StalePacketsRejected, GuestIoBytes: stats.ForwardedBytes}
-	} else {
-		report.status, err = hostcontrol.StatusMethod.Call(ctx, s.Transport, member.ID, hostcontrol.StatusRequest{WithDetail: true})
-		detail = convertDetail(report.status.Detail)
-	}
+	report, err := s.Cluster.FetchHost(ctx, member, hostcontrol.StatusRequest{WithDetail: true})
 	if err != nil {
 		return nil, fmt.Errorf("host %s does not answer: %w", member.Name, err)
+	}
+	detail := convertDetail(report.Status.Detail)
+	if member.Role == membership.RoleGateway {
+		detail = &evacv1.HostDetail{StalePacketsRejected: report.Gateway.StalePacketsRejected, GuestIoBytes: report.Gateway.ForwardedBytes}
 	}
 	return &evacv1.GetHostResponse{Host: convertHost(report), Detail: detail}, nil
 }
@@ -144,7 +78,7 @@ func (s *Server) changeHost(ctx context.Context, name, expectedID string, change
 	if err != nil {
 		return nil, fmt.Errorf("host %s does not answer: %w", name, err)
 	}
-	return convertHost(hostReport{member: member, isReachable: true, status: status}), nil
+	return convertHost(clusterstate.Host{Member: member, IsReachable: true, Status: status}), nil
 }
 
 func validateNotice(notice time.Duration) error {

@@ -13,6 +13,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/operator/clusterstate"
 )
 
 // PlanEvacuation implements the API call of the same name.
@@ -24,7 +25,7 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := s.getFleet(ctx)
+	fleet, err := s.Cluster.ListHosts(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -33,13 +34,13 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		return nil, err
 	}
 	response := &evacv1.PlanEvacuationResponse{}
-	for _, report := range s.fetchReports(ctx, selected, hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}) {
-		if !report.isReachable {
-			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.member.Name)
+	for _, report := range s.Cluster.FetchHosts(ctx, selected, hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}) {
+		if !report.IsReachable {
+			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.Member.Name)
 		}
-		status := report.status
+		status := report.Status
 		response.Hosts = append(response.Hosts, &evacv1.HostPlan{
-			Host: report.member.Name, VmCount: int32(status.VMCount), TransferBytes: status.TransferBytes,
+			Host: report.Member.Name, VmCount: int32(status.VMCount), TransferBytes: status.TransferBytes,
 			ProjectedEvacuationTime: durationpb.New(status.ProjectedTime), Slack: durationpb.New(status.Slack), VmsAtRisk: status.VMsAtRisk,
 		})
 	}
@@ -69,16 +70,16 @@ func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error
 
 // addRisks places the selected hosts' VMs as an evacuation would: by priority, largest first, each
 // on the host with the most free memory.
-func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Member, fleet []hostReport, entries []catalog.Entry) {
+func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Member, fleet []clusterstate.Host, entries []catalog.Entry) {
 	isSelected, isSurvivor := map[ids.HostID]bool{}, map[ids.HostID]bool{}
 	for _, member := range selected {
 		isSelected[member.ID] = true
 	}
 	freeBytes := []int64{0}
 	for _, report := range fleet {
-		status := report.status
-		if report.member.Role == membership.RoleAgent && report.isReachable && !isSelected[report.member.ID] && !status.Revoked && !status.Draining {
-			isSurvivor[report.member.ID] = true
+		status := report.Status
+		if report.IsStaying() && !isSelected[report.Member.ID] {
+			isSurvivor[report.Member.ID] = true
 			if status.Load.Memory.ClosedReason == "" {
 				freeBytes = append(freeBytes, status.Load.Memory.GetAvailableBytes(true))
 			}

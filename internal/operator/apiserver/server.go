@@ -28,6 +28,7 @@ import (
 	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
+	"evac/internal/operator/clusterstate"
 	"evac/internal/vm/driver"
 )
 
@@ -47,6 +48,7 @@ type Config struct {
 	Groups      *multiraft.Node
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
+	Cluster     *clusterstate.Collector
 	Drivers     map[string]driver.Driver
 	// Failpoints is nil unless failpoints are enabled.
 	Failpoints *failpoint.Set
@@ -55,7 +57,6 @@ type Config struct {
 // Server implements evacv1connect.EvacServiceHandler.
 type Server struct {
 	Config
-	fleet          fleetCache
 	isolation      isolationCache
 	refusalLimiter *rate.Limiter
 }
@@ -63,7 +64,7 @@ type Server struct {
 // New returns a server.
 func New(config Config) *Server {
 	return &Server{
-		Config: config, fleet: fleetCache{turn: make(chan struct{}, 1)}, isolation: isolationCache{turn: make(chan struct{}, 1)},
+		Config: config, isolation: isolationCache{turn: make(chan struct{}, 1)},
 		refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst),
 	}
 }

@@ -2,86 +2,59 @@ package apiserver
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/operator/clusterstate"
+	"evac/internal/operator/problems"
 )
 
-// shardTimeout is how long GetStatus waits for a catalog shard before it counts it as unavailable.
-const shardTimeout = 3 * time.Second
-
-type shardReport struct {
-	isAvailable bool
-	voters      []ids.HostID
-	entries     []catalog.Entry
-}
-
-func (s *Server) fetchShard(ctx context.Context, shard catalog.Shard) shardReport {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
-	info, err := s.Groups.GetGroupInfo(ctx, shard.GetGroup())
-	if err != nil {
-		return shardReport{}
-	}
-	entries, err := s.Catalog.ListShardEntries(ctx, shard)
-	return shardReport{isAvailable: err == nil, voters: info.Voters, entries: entries}
-}
-
-// fleetHealth says which agents can be relied on.
-type fleetHealth struct {
-	// staying holds the reachable agents that are not leaving.
-	staying map[ids.HostID]membership.Member
-	// openCount counts those that also accept new replicas.
-	openCount int
-}
-
-func (h fleetHealth) isShort(hosts []ids.HostID, targetCount int) bool {
-	healthyCount := len(slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool { return h.staying[host].ID == 0 }))
-	return healthyCount < min(targetCount, h.openCount)
-}
+// maxListedProblemCount bounds the problems of one kind in a response. A wave has thousands.
+const maxListedProblemCount = 100
 
 // GetStatus implements the API call of the same name.
 func (s *Server) GetStatus(ctx context.Context, _ *evacv1.GetStatusRequest) (*evacv1.GetStatusResponse, error) {
-	var shards [catalog.ShardCount]shardReport
-	var reads sync.WaitGroup
-	for shard := range catalog.Shard(catalog.ShardCount) {
-		reads.Go(func() { shards[shard] = s.fetchShard(ctx, shard) })
-	}
-	reports, err := s.getFleet(ctx)
-	reads.Wait()
+	snapshot, err := s.Cluster.CollectSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	status := &evacv1.GetStatusResponse{
-		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount,
-		HostCounts: map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{},
-		Versions: s.describeVersions(reports),
+		ClusterId: s.Authority.GetClusterID(), CatalogShardCount: catalog.ShardCount, Versions: s.describeVersions(snapshot.Hosts),
+		HostCounts: map[string]int32{}, VmCounts: map[string]int32{}, QuarantinedReplicaCounts: map[string]int32{}, ProblemCounts: map[string]int32{},
+		ColocatedAntiAffinityGroups: slices.Sorted(maps.Keys(snapshot.ListColocatedGroups())),
 	}
-	health := addHosts(status, reports)
-	for _, shard := range shards {
-		if !shard.isAvailable {
-			continue
+	for _, host := range snapshot.Hosts {
+		addHost(status, host)
+	}
+	for _, shard := range snapshot.Shards {
+		if shard.Err == nil {
+			status.AvailableCatalogShardCount++
 		}
-		status.AvailableCatalogShardCount++
-		if health.isShort(shard.voters, catalog.VoterCount) {
+		if snapshot.IsShardDegraded(shard) {
 			status.DegradedCatalogShardCount++
 		}
-		for _, entry := range shard.entries {
-			s.addVM(status, entry.Summary, health)
+	}
+	for vm := range snapshot.ListVMs() {
+		s.addVM(status, snapshot, vm)
+	}
+	for _, names := range [][]string{status.DegradedDisks, status.AtRiskDisks, status.ConflictedVms, status.DegradedGroups} {
+		slices.Sort(names)
+	}
+	for _, problem := range problems.ListProblems(snapshot) {
+		kind := string(problem.Kind)
+		if status.ProblemCounts[kind]++; status.ProblemCounts[kind] <= maxListedProblemCount {
+			status.Problems = append(status.Problems, &evacv1.Problem{
+				Kind: kind, Severity: string(problem.Severity), SubjectType: string(problem.SubjectType),
+				Subject: problem.Subject, Cause: problem.Cause, Remedy: problem.Remedy,
+			})
 		}
 	}
-	slices.Sort(status.DegradedDisks)
-	slices.Sort(status.AtRiskDisks)
-	slices.Sort(status.ConflictedVms)
-	slices.Sort(status.DegradedGroups)
-	status.ColocatedAntiAffinityGroups = listColocatedGroups(shards[:])
 	return status, nil
 }
 
@@ -89,55 +62,44 @@ func formatState(state, prefix string) string {
 	return strings.ToLower(strings.TrimPrefix(state, prefix))
 }
 
-func addHosts(status *evacv1.GetStatusResponse, reports []hostReport) fleetHealth {
-	health := fleetHealth{staying: map[ids.HostID]membership.Member{}}
-	for _, report := range reports {
-		state := getHostState(report)
-		if report.member.Role == membership.RoleGateway {
-			if report.isReachable {
-				status.GatewayCount++
-			}
-			continue
+func addHost(status *evacv1.GetStatusResponse, host clusterstate.Host) {
+	if host.Member.Role == membership.RoleGateway {
+		if host.IsReachable {
+			status.GatewayCount++
 		}
-		status.HostCounts[formatState(state.String(), "HOST_STATE_")]++
-		if count := report.status.QuarantinedReplicaCount; count > 0 {
-			status.QuarantinedReplicaCounts[report.member.Name] = int32(count)
-		}
-		status.HostConditions = append(status.HostConditions, convertConditions(report)...)
-		load := report.status.Load
-		status.MemoryBytes += load.Memory.CapacityBytes
-		status.MemoryUsedBytes += load.Memory.UsedBytes
-		status.DiskBytes += load.DiskBytes
-		status.DiskUsedBytes += load.DiskUsedBytes
-		if state == evacv1.HostState_HOST_STATE_READY {
-			health.openCount++
-		}
-		if state == evacv1.HostState_HOST_STATE_READY || state == evacv1.HostState_HOST_STATE_CORDONED || state == evacv1.HostState_HOST_STATE_DEGRADED && !report.member.Leaving {
-			health.staying[report.member.ID] = report.member
-		}
+		return
 	}
-	return health
+	status.HostCounts[formatState(getHostState(host).String(), "HOST_STATE_")]++
+	if count := host.Status.QuarantinedReplicaCount; count > 0 {
+		status.QuarantinedReplicaCounts[host.Member.Name] = int32(count)
+	}
+	status.HostConditions = append(status.HostConditions, convertConditions(host)...)
+	load := host.Status.Load
+	status.MemoryBytes += load.Memory.CapacityBytes
+	status.MemoryUsedBytes += load.Memory.UsedBytes
+	status.DiskBytes += load.DiskBytes
+	status.DiskUsedBytes += load.DiskUsedBytes
 }
 
-func (s *Server) addVM(status *evacv1.GetStatusResponse, summary catalog.Summary, health fleetHealth) {
-	name, completeHosts := summary.Record.Spec.Name, summary.ListCompleteHosts()
-	status.VmCounts[formatState(getVMState(summary).String(), "VM_STATE_")]++
-	if summary.Record.Conflict != "" {
+func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm *catalog.Summary) {
+	name, completeHosts := vm.Record.Spec.Name, vm.ListCompleteHosts()
+	status.VmCounts[formatState(clusterstate.GetVMState(vm, snapshot.Outages[vm.Record.ID]).String(), "VM_STATE_")]++
+	if vm.Record.Conflict != "" {
 		status.ConflictedVms = append(status.ConflictedVms, name)
 	}
-	if health.isShort(completeHosts, placement.DiskReplicaCount) {
+	if snapshot.IsDiskDegraded(vm) {
 		status.DegradedDisks = append(status.DegradedDisks, name)
 	}
-	if groupSize, _ := s.Provisioner.GetGroupSize(); !summary.GroupsConverged || health.isShort(summary.Voters, groupSize) {
+	if snapshot.AreGroupsDegraded(vm) {
 		status.DegradedGroups = append(status.DegradedGroups, name)
 	}
-	if !slices.ContainsFunc(completeHosts, func(host ids.HostID) bool { return health.staying[host].OnDemand }) {
+	if !slices.ContainsFunc(snapshot.SelectStaying(completeHosts), func(member membership.Member) bool { return member.OnDemand }) {
 		status.SpotOnlyDiskCount++
-		spotHosts := slices.DeleteFunc(slices.Clone(completeHosts), func(host ids.HostID) bool {
+		spotHosts := slices.DeleteFunc(completeHosts, func(host ids.HostID) bool {
 			member, _ := s.Members.GetMember(host)
 			return member.OnDemand // It is leaving or does not answer.
 		})
-		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, summary.Record.Spec.DiskBytes); isAtRisk {
+		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, vm.Record.Spec.DiskBytes); isAtRisk {
 			status.AtRiskDisks = append(status.AtRiskDisks, name)
 		}
 	}

@@ -5,10 +5,11 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/clusterversion"
+	"evac/internal/operator/clusterstate"
 )
 
 // describeVersions reports the cluster version, the progress of an upgrade and the hosts that need one.
-func (s *Server) describeVersions(reports []hostReport) *evacv1.VersionStatus {
+func (s *Server) describeVersions(reports []clusterstate.Host) *evacv1.VersionStatus {
 	state := clusterversion.GetState(s.Catalog)
 	status := &evacv1.VersionStatus{ClusterVersion: uint32(state.Current), NextClusterVersion: uint32(state.Next)}
 	if state.Next != 0 {
@@ -16,14 +17,14 @@ func (s *Server) describeVersions(reports []hostReport) *evacv1.VersionStatus {
 	}
 	latest := state.Current
 	for _, report := range reports {
-		latest = max(latest, report.member.Versions.Max)
+		latest = max(latest, report.Member.Versions.Max)
 	}
 	for _, report := range reports {
-		if report.member.Alive && report.member.Versions.Max < latest {
-			status.OutdatedHosts = append(status.OutdatedHosts, report.member.Name)
+		if report.Member.Alive && report.Member.Versions.Max < latest {
+			status.OutdatedHosts = append(status.OutdatedHosts, report.Member.Name)
 		}
-		if report.status.HaltedReplicaCount > 0 {
-			status.HaltedHosts = append(status.HaltedHosts, report.member.Name)
+		if report.Status.HaltedReplicaCount > 0 {
+			status.HaltedHosts = append(status.HaltedHosts, report.Member.Name)
 		}
 	}
 	for _, member := range s.Members.ListRefusedMembers() {

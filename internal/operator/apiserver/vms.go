@@ -84,7 +84,7 @@ func (s *Server) refreshEntry(ctx context.Context, entry catalog.Entry) (_ catal
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, entry.Record.ID); err != nil {
-		return entry, fmt.Errorf("the group of VM %s does not answer; if most of its hosts are gone for good, run evac vm recover: %w", name, err)
+		return entry, fmt.Errorf("the group of VM %s does not answer; see evac status: %w", name, err)
 	}
 	return entry, nil
 }
@@ -135,8 +135,19 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 
 // GetVM implements the API call of the same name.
 func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
-	entry, err := s.readVM(ctx, request.Name)
+	entry, err := s.findVM(ctx, request.Name)
 	if err != nil {
+		return nil, err
+	}
+	outages, err := s.Cluster.FindOutages(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	outage := outages[entry.Record.ID]
+	if len(outage.LeaderlessGroups) > 0 {
+		return &evacv1.GetVMResponse{Vm: s.convertVMWithOutage(entry.Summary, outage)}, nil
+	}
+	if entry, err = s.refreshEntry(ctx, entry); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -157,7 +168,7 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 		})
 	}
 	reads.Wait()
-	converted := s.convertVM(entry.Summary)
+	converted := s.convertVMWithOutage(entry.Summary, outage)
 	converted.Groups = groups
 	getArrival(ctx).connection.recordSpecRead(entry.Record)
 	return &evacv1.GetVMResponse{Vm: converted}, nil
@@ -165,16 +176,19 @@ func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evac
 
 // ListVMs implements the API call of the same name.
 func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	entries, unavailableShards, err := s.listEntries(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool { return !matchesFilter(entry.Summary, request) })
+	outages, err := s.Cluster.FindOutages(ctx, entries...)
 	if err != nil {
 		return nil, err
 	}
 	response := &evacv1.ListVMsResponse{UnavailableCatalogShards: unavailableShards}
 	for _, entry := range entries {
-		if matchesFilter(entry.Summary, request) {
-			response.Vms = append(response.Vms, s.convertVM(entry.Summary))
+		if vm := s.convertVMWithOutage(entry.Summary, outages[entry.Record.ID]); request.State == evacv1.VMState_VM_STATE_UNSPECIFIED || request.State == vm.State {
+			response.Vms = append(response.Vms, vm)
 		}
 	}
 	slices.SortFunc(response.Vms, func(a, b *evacv1.VM) int { return strings.Compare(a.Spec.Name, b.Spec.Name) })
@@ -183,6 +197,8 @@ func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*
 
 // listEntries returns the entry of request.Name, if there is one, or all entries if that is empty.
 func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest) (_ []catalog.Entry, unavailableShards []int32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	if request.Name == "" {
 		entries, errs := s.Catalog.ListEntries(ctx)
 		unavailableShards, err = convertShardErrors(errs, request.AllowPartial)
@@ -195,14 +211,14 @@ func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest
 	return []catalog.Entry{entry}, nil, err
 }
 
+// matchesFilter ignores filter.State.
 func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool {
 	for key, expected := range filter.Labels {
 		if value, ok := summary.Record.Spec.Labels[key]; !ok || value != expected {
 			return false
 		}
 	}
-	return (filter.Host == "" || filter.Host == summary.Record.Owner.Name) &&
-		(filter.State == evacv1.VMState_VM_STATE_UNSPECIFIED || filter.State == getVMState(summary))
+	return filter.Host == "" || filter.Host == summary.Record.Owner.Name
 }
 
 // UpdateVM implements the API call of the same name.

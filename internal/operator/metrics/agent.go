@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
-	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
+	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/overlay"
 )
@@ -26,14 +21,13 @@ const (
 	// single shard makes no agent unready.
 	probeShardCount = 3
 	probeTimeout    = 300 * time.Millisecond
-	// recentRestartWindow is how long a restart counts in evac_vms_recently_restarted.
-	recentRestartWindow = 10 * time.Minute
 )
 
 // Agent is the Source of an agent.
 type Agent struct {
 	Host       *hostcontrol.Controller
 	Migrations *Migrations
+	Problems   *problems.Summarizer
 	// Overlay and Webhook may be nil.
 	Overlay *overlay.Endpoint
 	Webhook *webhook.Sender
@@ -61,28 +55,41 @@ func (a Agent) Collect(samples chan<- prometheus.Metric) {
 	a.collectHost(samples)
 	a.collectCounters(samples)
 	a.collectRaft(samples)
-	a.collectLedGroups(samples)
+	a.collectCluster(samples)
 	a.Migrations.collectSamples(samples)
 }
 
 func (a Agent) collectHost(samples chan<- prometheus.Metric) {
-	status := a.Host.GetStatus(hostcontrol.StatusRequest{Notice: a.Host.ExpectedNotice})
+	var request hostcontrol.StatusRequest
+	if a.Host.GetState().Deadline.IsZero() {
+		request.Notice = a.Host.ExpectedNotice
+	}
+	status := a.Host.GetStatus(request)
+	var unplacedBytes int64
+	for _, memoryBytes := range status.UnplacedVMs {
+		unplacedBytes += memoryBytes
+	}
 	member, _ := a.Host.Members.GetMember(a.Host.Transport.GetHost())
 	lifecycle, load := "spot", status.Load
 	if member.OnDemand {
 		lifecycle = "on-demand"
 	}
 	sendGauge(samples, "evac_host_info", "Constant 1.", 1, "host", member.Name, "zone", member.Zone, "lifecycle", lifecycle)
-	for condition, isSet := range map[string]bool{"cordoned": status.Cordoned, "draining": status.Draining, "revoked": status.Revoked, "released": status.Released} {
+	for condition, isSet := range map[string]bool{
+		"cordoned": status.Cordoned, "draining": status.Draining, "revoked": status.Revoked, "released": status.Released, "degraded": load.IsDegraded,
+	} {
 		sendFlag(samples, "evac_host_condition", "1 if the condition holds.", isSet, "condition", condition)
+	}
+	for _, condition := range status.Conditions {
+		sendGauge(samples, "evac_host_fault", "1 for each thing that the host cannot do.", 1, "kind", condition.Kind.String(), "response", condition.Severity.String())
 	}
 	if status.Revoked {
 		sendGauge(samples, "evac_host_deadline_seconds", "Time until the revocation deadline. Absent without a notice.", status.TimeToDeadline.Seconds())
 	}
 	sendGauge(samples, "evac_evacuation_projected_seconds", "Time that moving all guests would take.", status.ProjectedTime.Seconds())
-	sendGauge(samples, "evac_evacuation_slack_seconds", "Expected notice, or the remaining one if it is shorter, minus the projected time.", status.Slack.Seconds())
+	sendGauge(samples, "evac_evacuation_slack_seconds", "The remaining notice, or else the expected one, minus the projected time.", status.Slack.Seconds())
 	sendGauge(samples, "evac_evacuation_vms_at_risk", "Guests that would not be moved within that notice.", len(status.VMsAtRisk))
-	sendGauge(samples, "evac_evacuation_unplaced_bytes", "Memory of guests that must leave and fit on no other host.", load.UnplacedBytes)
+	sendGauge(samples, "evac_evacuation_unplaced_bytes", "Memory of guests that must leave and fit on no other host.", unplacedBytes)
 	sendGauge(samples, "evac_guests", "Guest processes, including paused and arriving ones.", status.VMCount)
 	sendGauge(samples, "evac_memory_capacity_bytes", "Memory for guests.", load.Memory.CapacityBytes)
 	sendGauge(samples, "evac_memory_used_bytes", "Memory of guests and reservations.", load.Memory.UsedBytes)
@@ -144,74 +151,4 @@ func (a Agent) collectRaft(samples chan<- prometheus.Metric) {
 	latency := stats.CommitLatency
 	description := prometheus.NewDesc("evac_raft_commit_seconds", "Time from a proposal's arrival at the leader until it is applied.", nil, nil)
 	samples <- prometheus.MustNewConstHistogram(description, latency.Count, latency.SumSeconds, latency.Buckets)
-}
-
-// collectLedGroups counts each VM and disk on the leader of its group, so that the sum over all
-// agents is the count of the cluster.
-func (a Agent) collectLedGroups(samples chan<- prometheus.Metric) {
-	isStaying := map[ids.HostID]bool{}
-	for _, member := range a.Host.Members.ListMembers() {
-		isStaying[member.ID] = member.Role == membership.RoleAgent && !member.Leaving
-	}
-	vmCounts := map[string]int{"pending": 0, "starting": 0, "running": 0, "stopped": 0}
-	restartCounts := map[vmrecord.Cause]int{}
-	var leaderlessCount, catalogCount, shortCount, singleCopyCount, lostCount int
-	for _, info := range a.Host.Groups.ListLocalGroups() {
-		switch vm := ids.VMID(info.Group.Key); {
-		case info.Leader == 0:
-			leaderlessCount++
-		case !info.IsLeader:
-		case info.Group.Kind == ids.KindCatalog:
-			catalogCount++
-		case info.Group.Kind == ids.KindVM:
-			if record, _, ok := vmrecord.Type.GetLocal(a.Host.Groups, vm); ok && record.Intent != vmrecord.IntentDeleted {
-				vmCounts[classifyVM(record)]++
-				if cause, ok := findRecentRestart(record); ok {
-					restartCounts[cause]++
-				}
-			}
-		case info.Group.Kind == ids.KindDisk:
-			record, _, ok := diskrecord.Type.GetLocal(a.Host.Groups, vm)
-			copyCount := len(slices.DeleteFunc(record.ListCompleteHosts(), func(host ids.HostID) bool { return !isStaying[host] }))
-			if record.Lost {
-				lostCount++
-			} else if ok && !record.Deleted && copyCount < placement.DiskReplicaCount {
-				if shortCount++; copyCount <= 1 {
-					singleCopyCount++
-				}
-			}
-		}
-	}
-	for state, count := range vmCounts {
-		sendGauge(samples, "evac_vms", "VMs whose group this agent leads.", count, "state", state)
-	}
-	for cause, count := range restartCounts {
-		sendGauge(samples, "evac_vms_recently_restarted", "Of those VMs, the ones that lost their memory within 10 minutes.", count, "cause", string(cause))
-	}
-	sendGauge(samples, "evac_disks_short_of_copies", "Led disks with too few complete replicas on hosts that are not leaving.", shortCount)
-	sendGauge(samples, "evac_disks_at_last_copy", "Of those disks, the ones with at most one such replica.", singleCopyCount)
-	sendGauge(samples, "evac_disks_lost", "Led disks without a current replica.", lostCount)
-	sendGauge(samples, "evac_catalog_shards_led", "Catalog shards that this agent leads.", catalogCount)
-	sendGauge(samples, "evac_raft_leaderless_replicas", "Local replicas that know no leader.", leaderlessCount)
-}
-
-func classifyVM(record vmrecord.Record) string {
-	switch {
-	case record.Intent == vmrecord.IntentStopped:
-		return "stopped"
-	case !record.HasOwner():
-		return "pending"
-	case !record.Booted:
-		return "starting"
-	}
-	return "running"
-}
-
-func findRecentRestart(record vmrecord.Record) (vmrecord.Cause, bool) {
-	for _, event := range slices.Backward(record.Events) {
-		if event.Type == vmrecord.EventRestarted {
-			return event.Cause, time.Since(event.Time) < recentRestartWindow
-		}
-	}
-	return "", false
 }

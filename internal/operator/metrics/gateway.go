@@ -34,6 +34,8 @@ func (g Gateway) Collect(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_gateway_agents", "Agents that gossip reports alive.", stats.AgentCount)
 	sendGauge(samples, "evac_gateway_fence_blocked_agents", "Agents that reach the packet port but not the fence port.", stats.FenceBlockedAgentCount)
 	sendGauge(samples, "evac_gateway_leased_routes", "Routes with an owner and a valid lease.", stats.RouteCount)
+	sendFlag(samples, "evac_gateway_forwarding", "0 while the kernel's configuration keeps packets from clients or VMs.", stats.ForwardingFailure == "")
+	sendCounter(samples, "evac_gateway_repairs_total", "Restorations of the kernel's configuration.", stats.RepairCount)
 	sendCounter(samples, "evac_gateway_forwarded_packets_total", "IP packets forwarded in either direction.", stats.ForwardedPackets)
 	sendCounter(samples, "evac_gateway_forwarded_bytes_total", "IP bytes forwarded in either direction.", stats.ForwardedBytes)
 	for kind, count := range map[string]int64{"packet": stats.StalePacketsRejected, "announcement": stats.StaleAnnouncementsRejected} {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/gateway"
+	"evac/internal/testing/alerttest"
 	"evac/internal/testing/simulation"
 )
 
@@ -123,7 +123,7 @@ func TestRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 		c.RequireNoError(host.Revoke(time.Hour))
 		exposition += querySource(host.GetNode().Metrics, "/metrics").Body.String()
 	})
-	exposition += "evac_vms_recently_restarted" // It has no series without a restart.
+	exposition += "evac_vms_recently_restarted evac_host_fault" // They have no series in a healthy cluster.
 	findNames := func(text string) map[string]bool {
 		names := map[string]bool{}
 		for _, match := range regexp.MustCompile(`\b(evac_[a-z_]+?)(_bucket|_sum|_count)?\b`).FindAllStringSubmatch(text, -1) {
@@ -132,12 +132,8 @@ func TestRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 		return names
 	}
 	exported := findNames(exposition)
-	for path, isComplete := range map[string]bool{"../../../docs/monitoring.md": true, "../../../packaging/prometheus/alerts.yaml": false} {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		mentioned := findNames(string(text))
+	for path, isComplete := range map[string]bool{"../../../docs/monitoring.md": true, rulePath: false, grafanaPath: false} {
+		mentioned := findNames(readFile(t, path))
 		for name := range mentioned {
 			if !exported[name] {
 				t.Errorf("%s names %s, which is not exported", path, name)
@@ -152,10 +148,5 @@ func TestRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 }
 
 func TestAlertRulesPassPromtool(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not on PATH; Debian's prometheus package has it, but also enables a server")
-	}
-	if output, err := exec.Command("promtool", "test", "rules", "../../../packaging/prometheus/alerts_test.yaml").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
+	alerttest.RunPromtool(t, "test", "rules", "../../../packaging/prometheus/alerts_test.yaml")
 }

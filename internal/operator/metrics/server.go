@@ -1,8 +1,8 @@
 // Package metrics serves the Prometheus metrics, health checks and profiles of an agent or gateway.
 //
 // Values are read from the components during a scrape, so an unscraped process does no work for
-// them. A scrape sends nothing to other hosts, and no label holds the name of a VM. The endpoint has
-// no authentication.
+// them. The scrape of an agent calls one other agent, for the counts of problems. No label holds the
+// name of a VM. The endpoint has no authentication.
 package metrics
 
 import (

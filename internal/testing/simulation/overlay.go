@@ -25,6 +25,8 @@ type gateway struct {
 	id        ids.HostID
 	client    *routelease.Client
 	stopRelay context.CancelFunc
+
+	stalePacketCount atomic.Int64
 }
 
 func (c *Cluster) startGateway() *gateway {
@@ -34,7 +36,9 @@ func (c *Cluster) startGateway() *gateway {
 	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
 	ctx, cancel := context.WithCancel(context.Background())
 	c.tasks.Go(func() { membership.RelayCatalogGeneration(ctx, directory, id) })
-	return &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory)}
+	g := &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory)}
+	c.serveGatewayStats(g, peers)
+	return g
 }
 
 // endpoint implements agent.Network.
@@ -105,6 +109,9 @@ func (p *port) sendToGateways(handleVerdict func(routelease.Verdict)) {
 		}
 		_, verdict := g.client.GetTable().ObserveOwner(p.vm, host, p.epoch)
 		handleVerdict(verdict)
+		if verdict == routelease.VerdictStale {
+			g.stalePacketCount.Add(1)
+		}
 		if verdict == routelease.VerdictStale && p.isDelivering.Load() && c.canDeliver(g.id, host) {
 			p.staleOnce.Do(func() { close(p.stale) })
 		}

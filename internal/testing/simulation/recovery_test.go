@@ -173,7 +173,7 @@ func TestRecoveryFromCurrentSurvivorKeepsWritesAndIsReported(t *testing.T) {
 					replicas[0].Start()
 				}
 				time.Sleep(restartLimit)
-				if vm, err := getAPIHost(c).GetVM(subjectVM); err == nil {
+				if vm, err := getAPIHost(c).GetVM(subjectVM); err == nil && (vm.State == evacv1.VMState_VM_STATE_RUNNING || vm.StateReason == "" || vm.Groups[0].Leader != "") {
 					t.Errorf("GetVM returned %v without a majority", vm)
 				}
 				requireRecovery(c, "")

@@ -106,7 +106,8 @@ type EvacServiceClient interface {
 	// Returns when the VM has an owner. Repeating a call with an equal spec succeeds; another spec
 	// under the same name gives ALREADY_EXISTS. RESOURCE_EXHAUSTED names what ran short.
 	CreateVM(context.Context, *v1.CreateVMRequest) (*v1.CreateVMResponse, error)
-	// Reads the VM's groups, so the answer is current.
+	// Reads the VM's groups, so the answer is current. While one has no leader, it returns the
+	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
@@ -592,7 +593,8 @@ type EvacServiceHandler interface {
 	// Returns when the VM has an owner. Repeating a call with an equal spec succeeds; another spec
 	// under the same name gives ALREADY_EXISTS. RESOURCE_EXHAUSTED names what ran short.
 	CreateVM(context.Context, *v1.CreateVMRequest) (*v1.CreateVMResponse, error)
-	// Reads the VM's groups, so the answer is current.
+	// Reads the VM's groups, so the answer is current. While one has no leader, it returns the
+	// catalog's copy instead, with that in state and state_reason.
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)

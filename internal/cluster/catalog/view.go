@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// viewHedgeDelay is the time without a response after which ViewShard asks the next replica as well.
+const viewHedgeDelay = 100 * time.Millisecond
+
+var viewMethod = transport.Method[ViewRequest, ShardView]{Name: "catalog.view", Class: linksched.ClassControl}
+
+// ViewRequest selects the content of a ShardView.
+type ViewRequest struct {
+	Shard       Shard `cbor:"1,keyasint,omitempty"`
+	WithEntries bool  `cbor:"2,keyasint,omitempty"`
+}
+
+// ShardView is the possibly outdated state of one voter of a shard.
+type ShardView struct {
+	Voters []ids.HostID `cbor:"1,keyasint,omitempty"`
+	Hosts  []HostEntry  `cbor:"2,keyasint,omitempty"`
+	// Entries holds the active entries.
+	Entries []Entry `cbor:"3,keyasint,omitempty"`
+}
+
+// ServeViews answers ViewShard from the local shard replicas.
+func (c *Client) ServeViews() {
+	viewMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request ViewRequest) (view ShardView, err error) {
+		c.Groups.ViewLocal(request.Shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
+			view = ShardView{Voters: info.Voters, Hosts: shardState{State: state}.listHosts(time.Now())}
+			if request.WithEntries {
+				view.Entries, err = decodeValues[Entry](state, entryPrefix)
+				view.Entries = slices.DeleteFunc(view.Entries, func(entry Entry) bool { return entry.State != EntryActive })
+			}
+		})
+		if !slices.Contains(view.Voters, c.Transport.GetHost()) {
+			return ShardView{}, fmt.Errorf("this host is no voter of catalog shard %d", request.Shard)
+		}
+		return view, err
+	})
+}
+
+// decodeValues returns the values under prefix that can be decoded, and the errors of the others.
+func decodeValues[Value any](state *multiraft.State, prefix string) (values []Value, err error) {
+	state.Scan(prefix, func(_ string, data []byte) bool {
+		value, decodeErr := wire.Decode[Value](data)
+		if err = errors.Join(err, decodeErr); decodeErr == nil {
+			values = append(values, value)
+		}
+		return true
+	})
+	return values, err
+}
+
+// ViewShard returns the view of any voter, or the zero view if none answers before ctx ends. It needs no
+// quorum and wakes no group.
+func (c *Client) ViewShard(ctx context.Context, request ViewRequest) ShardView {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hosts := listShardHosts(c.Members, request.Shard)
+	rand.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
+	views := make(chan ShardView, len(hosts))
+	for pendingCount := 0; pendingCount > 0 || len(hosts) > 0; {
+		if len(hosts) > 0 {
+			go func(host ids.HostID) {
+				view, _ := viewMethod.Call(ctx, c.Transport, host, request) // A failed call has no voters.
+				views <- view
+			}(hosts[0])
+			hosts, pendingCount = hosts[1:], pendingCount+1
+		}
+		select {
+		case view := <-views:
+			if pendingCount--; len(view.Voters) > 0 {
+				return view
+			}
+		case <-time.After(viewHedgeDelay):
+		}
+	}
+	return ShardView{}
+}
+
+// ViewHosts returns the hosts of ViewShard for every shard.
+func (c *Client) ViewHosts(ctx context.Context) []HostEntry {
+	hosts, _ := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]HostEntry, error) {
+		return c.ViewShard(ctx, ViewRequest{Shard: shard}).Hosts, nil
+	})
+	return hosts
+}

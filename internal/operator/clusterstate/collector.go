@@ -1,0 +1,122 @@
+// Package clusterstate collects one agent's view of the whole cluster.
+//
+// No part of the view needs a quorum. Hosts describe themselves, a catalog shard without a leader is read
+// from any surviving replica, and a group counts as available only if one of its replicas says so. The
+// groups of VMs are not woken. A snapshot costs O(hosts + VMs), and an agent that is not asked does no work.
+package clusterstate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/liveness"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/network/transport"
+)
+
+// shardTimeout bounds the read of a catalog shard that has a leader.
+const shardTimeout = 3 * time.Second
+
+// Config holds the collector's dependencies.
+type Config struct {
+	Transport    *transport.Transport
+	Members      membership.Directory
+	Liveness     *liveness.Monitor
+	Groups       *multiraft.Node
+	Catalog      *catalog.Client
+	GetGroupSize func() (size int, isKnown bool)
+}
+
+// Collector is safe for concurrent use.
+type Collector struct {
+	Config
+	hosts       hostCache
+	elections   electionTracker
+	unsubscribe func()
+}
+
+// Start returns a collector that also answers the collectors of other agents.
+func Start(config Config) *Collector {
+	c := &Collector{Config: config, hosts: hostCache{turn: make(chan struct{}, 1)}}
+	c.unsubscribe = c.elections.followGroups(c.Groups)
+	leadersMethod.Handle(c.Transport, c.describeLeaders)
+	return c
+}
+
+// Close ends the subscriptions.
+func (c *Collector) Close() { c.unsubscribe() }
+
+// CollectSnapshot fails only if ctx ends, because silent hosts and groups are part of the result.
+func (c *Collector) CollectSnapshot(ctx context.Context) (*Snapshot, error) {
+	s := &Snapshot{Members: c.Members, Observer: membership.GetName(c.Members, c.Transport.GetHost()), Time: time.Now()}
+	s.GroupSize, _ = c.GetGroupSize()
+	var reads sync.WaitGroup
+	reads.Go(func() {
+		shardSurvey := c.surveyShards(ctx)
+		s.Shards = c.readShards(ctx, shardSurvey)
+		var entries []catalog.Entry
+		for _, shard := range s.Shards {
+			entries = append(entries, shard.Entries...)
+		}
+		// The voters in the entries of an unavailable shard may all have been replaced.
+		outages, vmSurvey := c.findOutages(ctx, entries, membership.ListAgents(c.Members))
+		s.Outages, s.HasSilentAgent = outages, shardSurvey.hasSilentAgent() || vmSurvey.hasSilentAgent()
+	})
+	hosts, err := c.ListHosts(ctx)
+	if reads.Wait(); err != nil {
+		return nil, err
+	}
+	s.setHosts(hosts)
+	return s, ctx.Err()
+}
+
+// Shard is the state of one catalog shard.
+type Shard struct {
+	Leadership
+	// Err is nil if the shard is available. Otherwise Entries comes from any replica and may be outdated.
+	Err     error
+	Voters  []ids.HostID
+	Entries []catalog.Entry
+}
+
+func (c *Collector) surveyShards(ctx context.Context) *leaderSurvey {
+	candidates := map[ids.GroupID][]ids.HostID{}
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		candidates[shard.GetGroup()] = slices.Concat(catalog.LocateGroup(ctx, c.Transport, c.Members, shard.GetGroup()), c.Groups.GetHints(shard.GetGroup()))
+	}
+	return c.surveyLeaders(ctx, candidates, nil)
+}
+
+func (c *Collector) readShards(ctx context.Context, survey *leaderSurvey) (shards [catalog.ShardCount]Shard) {
+	var reads sync.WaitGroup
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		reads.Go(func() { shards[shard] = c.readShard(ctx, shard, survey.getLeadership(shard.GetGroup())) })
+	}
+	reads.Wait()
+	return shards
+}
+
+func (c *Collector) readShard(ctx context.Context, index catalog.Shard, leadership Leadership) Shard {
+	shard := Shard{Leadership: leadership, Err: ErrNoLeader}
+	if leadership.HasLeader {
+		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+		defer cancel()
+		var info multiraft.GroupInfo
+		if info, shard.Err = c.Groups.GetGroupInfo(ctx, index.GetGroup()); shard.Err == nil {
+			shard.Voters = info.Voters
+			shard.Entries, shard.Err = c.Catalog.ListShardEntries(ctx, index)
+		}
+	}
+	if shard.Err != nil {
+		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+		defer cancel()
+		view := c.Catalog.ViewShard(ctx, catalog.ViewRequest{Shard: index, WithEntries: true})
+		shard.Voters, shard.Entries = view.Voters, view.Entries
+	}
+	return shard
+}

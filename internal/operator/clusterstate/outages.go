@@ -1,0 +1,114 @@
+package clusterstate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
+)
+
+var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
+
+// Outage is a reason why a VM does not work that its record cannot state. The zero value is no outage.
+type Outage struct {
+	Reason string
+	// LeaderlessGroups is empty if the VM's start waits for its disk instead.
+	LeaderlessGroups []ids.GroupKind
+	// IsDiskGone is set if no host with a complete copy of the disk answers.
+	IsDiskGone bool
+}
+
+// FindOutages returns the outages among entries. It calls only the hosts that they name.
+func (c *Collector) FindOutages(ctx context.Context, entries ...catalog.Entry) (map[ids.VMID]Outage, error) {
+	outages, _ := c.findOutages(ctx, entries, nil)
+	return outages, ctx.Err()
+}
+
+func (c *Collector) findOutages(ctx context.Context, entries []catalog.Entry, otherHosts []ids.HostID) (outages map[ids.VMID]Outage, _ *leaderSurvey) {
+	var calls sync.WaitGroup
+	calls.Go(func() { outages = c.findBlockedStarts(ctx, entries) })
+	candidates := map[ids.GroupID][]ids.HostID{}
+	var surveyed []*catalog.Entry
+	for index := range entries {
+		if entry := &entries[index]; entry.Record.Intent != vmrecord.IntentDeleted {
+			surveyed = append(surveyed, entry)
+			hosts := slices.Concat(entry.Voters, entry.ListCompleteHosts(), c.Groups.GetHints(entry.Record.ID.GetGroup(ids.KindVM)))
+			for _, kind := range vmGroupKinds {
+				candidates[entry.Record.ID.GetGroup(kind)] = hosts
+			}
+		}
+	}
+	survey := c.surveyLeaders(ctx, candidates, otherHosts)
+	calls.Wait()
+	for _, entry := range surveyed {
+		if outage := c.describeOutage(&entry.Summary, survey); outage.Reason != "" {
+			outages[entry.Record.ID] = outage
+		}
+	}
+	return outages, survey
+}
+
+func (c *Collector) describeOutage(vm *catalog.Summary, survey *leaderSurvey) (outage Outage) {
+	for _, kind := range vmGroupKinds {
+		if !survey.getLeadership(vm.Record.ID.GetGroup(kind)).HasLeader {
+			outage.LeaderlessGroups = append(outage.LeaderlessGroups, kind)
+		}
+	}
+	if len(outage.LeaderlessGroups) == 0 {
+		return Outage{}
+	}
+	holders := vm.ListCompleteHosts()
+	if outage.IsDiskGone = len(holders) > 0 && len(survey.selectSilent(holders)) == len(holders); outage.IsDiskGone {
+		outage.Reason = "no host with a current disk copy answers (" + FormatHostNames(c.Members, holders) + ")"
+	} else {
+		outage.Reason = fmt.Sprintf("its %s group has no leader: %s", outage.LeaderlessGroups[0], DescribeMissingLeader(c.Members, vm.Voters, survey.selectSilent(vm.Voters)))
+	}
+	return outage
+}
+
+// DescribeMissingLeader says why a group of voters, of which silent do not answer, has no leader.
+func DescribeMissingLeader(members membership.Directory, voters, silent []ids.HostID) string {
+	switch {
+	case len(voters) == 0:
+		return "no host with a replica answers"
+	case len(silent) == 0:
+		return "every voter answers, but no election succeeds"
+	case 2*len(silent) < len(voters):
+		return "its voters wait for " + FormatHostNames(members, silent) + ", without which too few of them can vote"
+	}
+	return fmt.Sprintf("%d of %d voters do not answer (%s)", len(silent), len(voters), FormatHostNames(members, silent))
+}
+
+// FormatHostNames returns the sorted names of hosts.
+func FormatHostNames(members membership.Directory, hosts []ids.HostID) string {
+	return strings.Join(slices.Sorted(slices.Values(membership.ListNames(members, hosts))), ", ")
+}
+
+// findBlockedStarts asks the owners of the VMs that have not booted whether they wait for their disks.
+func (c *Collector) findBlockedStarts(ctx context.Context, entries []catalog.Entry) map[ids.VMID]Outage {
+	ownerIDs, owners := map[ids.VMID]ids.HostID{}, map[ids.HostID]membership.Member{}
+	for index := range entries {
+		if record := &entries[index].Record; record.Intent == vmrecord.IntentRunning && record.HasOwner() && !record.Booted {
+			if owner, _ := c.Members.GetMember(record.Owner.Host); owner.Alive {
+				ownerIDs[record.ID], owners[owner.ID] = owner.ID, owner
+			}
+		}
+	}
+	outages := map[ids.VMID]Outage{}
+	for _, owner := range c.FetchHosts(ctx, slices.Collect(maps.Values(owners)), hostcontrol.StatusRequest{}) {
+		for _, stall := range owner.Status.StalledDisks {
+			if ownerIDs[stall.Disk] == owner.Member.ID {
+				outages[stall.Disk] = Outage{Reason: "its start waits for a verified disk copy (copies: " + FormatHostNames(c.Members, stall.Hosts) + ")"}
+			}
+		}
+	}
+	return outages
+}

@@ -1,0 +1,107 @@
+package clusterstate
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+)
+
+// Snapshot is the cluster as the agent named Observer saw it from Time on.
+type Snapshot struct {
+	Observer  string
+	Time      time.Time
+	Members   membership.Directory
+	GroupSize int
+	Hosts     []Host
+	Shards    [catalog.ShardCount]Shard
+	Outages   map[ids.VMID]Outage
+	// HasSilentAgent is set if an agent that gossip lists, and that other hosts may thus reach, missed a call.
+	HasSilentAgent bool
+	// ReadyCount counts the agents that accept new VMs and replicas without restriction.
+	ReadyCount int
+
+	hostsByID map[ids.HostID]*Host
+}
+
+func (s *Snapshot) setHosts(hosts []Host) {
+	s.Hosts, s.hostsByID = hosts, make(map[ids.HostID]*Host, len(hosts))
+	for index, host := range hosts {
+		if s.hostsByID[host.Member.ID] = &hosts[index]; host.IsStaying() && !host.Status.Cordoned && !host.Status.Load.IsDegraded {
+			s.ReadyCount++
+		}
+		if host.Member.Role == membership.RoleAgent && host.Member.Alive && !host.IsReachable {
+			s.HasSilentAgent = true
+		}
+	}
+}
+
+// ListVMs yields the entries of the available catalog shards. Nothing updates those of the other shards,
+// so it yields only the ones that have an outage.
+func (s *Snapshot) ListVMs() iter.Seq[*catalog.Summary] {
+	return func(yield func(*catalog.Summary) bool) {
+		for _, shard := range s.Shards {
+			for index := range shard.Entries {
+				if vm := &shard.Entries[index].Summary; (shard.Err == nil || s.Outages[vm.Record.ID].Reason != "") && !yield(vm) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SelectStaying returns those of hosts that answer and are not leaving.
+func (s *Snapshot) SelectStaying(hosts []ids.HostID) (members []membership.Member) {
+	for _, id := range hosts {
+		if host := s.hostsByID[id]; host != nil && host.IsStaying() {
+			members = append(members, host.Member)
+		}
+	}
+	return members
+}
+
+// SelectSilent returns those of hosts that do not answer.
+func (s *Snapshot) SelectSilent(hosts []ids.HostID) []ids.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(id ids.HostID) bool { return s.hostsByID[id] != nil && s.hostsByID[id].IsReachable })
+}
+
+// isShort reports whether fewer of hosts are staying than both targetCount and the ready hosts allow.
+func (s *Snapshot) isShort(hosts []ids.HostID, targetCount int) bool {
+	return len(s.SelectStaying(hosts)) < min(targetCount, s.ReadyCount)
+}
+
+// IsDiskDegraded reports whether a repair of the VM's disk is due.
+func (s *Snapshot) IsDiskDegraded(vm *catalog.Summary) bool {
+	return s.isShort(vm.ListCompleteHosts(), placement.DiskReplicaCount)
+}
+
+// AreGroupsDegraded reports whether a change of the VM's voters is due or in progress.
+func (s *Snapshot) AreGroupsDegraded(vm *catalog.Summary) bool {
+	return !vm.GroupsConverged || s.isShort(vm.Voters, s.GroupSize)
+}
+
+// IsShardDegraded reports whether shard is available and a change of its voters is due.
+func (s *Snapshot) IsShardDegraded(shard Shard) bool {
+	return shard.Err == nil && s.isShort(shard.Voters, catalog.VoterCount)
+}
+
+// ListColocatedGroups returns, for each anti-affinity group that has two VMs on one host, that host's name.
+func (s *Snapshot) ListColocatedGroups() map[string]string {
+	type groupOnHost struct {
+		group string
+		host  ids.HostID
+	}
+	seen, colocated := map[groupOnHost]bool{}, map[string]string{}
+	for vm := range s.ListVMs() {
+		key := groupOnHost{vm.Record.Spec.AntiAffinityGroup, vm.Record.Owner.Host}
+		if key.group != "" && key.host != 0 && seen[key] {
+			colocated[key.group] = vm.Record.Owner.Name
+		}
+		seen[key] = true
+	}
+	return colocated
+}

@@ -1,0 +1,89 @@
+package problems
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/operator/clusterstate"
+)
+
+// checkCatalog finds the problems of the catalog shards and of the VMs that they list.
+func (f *finder) checkCatalog() {
+	zones := map[string]bool{}
+	for _, host := range f.Hosts {
+		if host.IsStaying() {
+			zones[host.Member.Zone] = true
+		}
+	}
+	for index, shard := range f.Shards {
+		f.checkShard(strconv.Itoa(index), shard)
+	}
+	for vm := range f.ListVMs() {
+		f.checkVM(vm, f.Outages[vm.Record.ID], len(zones))
+	}
+}
+
+func (f *finder) checkShard(name string, shard clusterstate.Shard) {
+	switch {
+	case f.IsShardDegraded(shard):
+		f.addProblem(KindGroupShortOfVoters, SubjectCatalogShard, name, "%d of %d voters answer and are not leaving", len(f.SelectStaying(shard.Voters)), catalog.VoterCount)
+	case errors.Is(shard.Err, clusterstate.ErrNoLeader):
+		f.addRecoverableProblem(KindCatalogUnavailable, SubjectCatalogShard, name,
+			"it has no leader, so the VM figures are incomplete: "+clusterstate.DescribeMissingLeader(f.Members, shard.Voters, f.SelectSilent(shard.Voters)))
+	case errors.Is(shard.Err, catalog.ErrRebuilding):
+		f.addProblem(KindCatalogRebuilding, SubjectCatalogShard, name, "%v", catalog.ErrRebuilding)
+	case shard.Err != nil:
+		f.addProblem(KindCatalogUnreachable, SubjectCatalogShard, name, "its leader (%s) did not answer %s in time, so the VM figures are incomplete",
+			cmp.Or(membership.GetName(f.Members, shard.Leader), "being elected"), f.Observer)
+	}
+}
+
+// checkVM takes the number of zones that have a staying host.
+func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCount int) {
+	record, name := &vm.Record, vm.Record.Spec.Name
+	switch state := clusterstate.GetVMState(vm, outage); {
+	case state == evacv1.VMState_VM_STATE_DELETING:
+		return
+	case state == evacv1.VMState_VM_STATE_DISK_LOST:
+		f.addRecoverableProblem(KindDiskLost, SubjectVM, name, cmp.Or(outage.Reason, "it has no current disk copy"))
+		return
+	case outage.Reason != "":
+		f.addRecoverableProblem(KindVMUnavailable, SubjectVM, name, outage.Reason)
+	case record.IsCrashLooping(f.Time):
+		f.addProblem(KindVMFailing, SubjectVM, name, "its guest has failed %d times in a row", record.FailureCount)
+	case state == evacv1.VMState_VM_STATE_PENDING:
+		f.addProblem(KindVMPending, SubjectVM, name, "%s", clusterstate.GetStateReason(vm, outage))
+	case record.Conflict != "":
+		f.addProblem(KindVMConflict, SubjectVM, name, "it was stopped: %s", record.Conflict)
+	}
+	f.checkCopies(vm, zoneCount)
+	if !f.AreGroupsDegraded(vm) || outage.Reason != "" {
+		return
+	}
+	if stayingCount := len(f.SelectStaying(vm.Voters)); stayingCount < f.GroupSize {
+		f.addProblem(KindGroupShortOfVoters, SubjectVM, name, "%d of %d voters answer and are not leaving", stayingCount, f.GroupSize)
+	} else {
+		f.addProblem(KindGroupShortOfVoters, SubjectVM, name, "its voters are being changed")
+	}
+}
+
+func (f *finder) checkCopies(vm *catalog.Summary, zoneCount int) {
+	const shortage = "%d of %d disk copies are complete and on hosts that answer and are not leaving"
+	name, holders := vm.Record.Spec.Name, f.SelectStaying(vm.ListCompleteHosts())
+	switch {
+	case len(vm.DiskReplicas) == 0:
+		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, "its disk copies are not known")
+	case len(holders) <= 1:
+		f.addProblem(KindDiskAtLastCopy, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
+	case f.IsDiskDegraded(vm):
+		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
+	case zoneCount > 1 && !slices.ContainsFunc(holders, func(holder membership.Member) bool { return holder.Zone != holders[0].Zone }):
+		f.addProblem(KindDiskInOneZone, SubjectVM, name, "all copies of its disk are in zone %s", holders[0].Zone)
+	}
+}

@@ -1,0 +1,105 @@
+package problems
+
+import (
+	"net/netip"
+	"time"
+
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/network/transport"
+	"evac/internal/operator/clusterstate"
+)
+
+// checkFleet finds the problems that concern the number of hosts.
+func (f *finder) checkFleet() {
+	var agentCount, answerCount, gatewayCount int
+	for _, host := range f.Hosts {
+		switch {
+		case host.Member.Role == membership.RoleGateway:
+			if host.IsReachable && host.Gateway.ForwardingFailure == "" {
+				gatewayCount++
+			}
+		case host.IsReachable:
+			agentCount++
+			answerCount++
+		case isUnexpectedlySilent(&host):
+			agentCount++
+		}
+	}
+	if 2*answerCount <= agentCount {
+		f.addProblem(KindMinorityView, SubjectHost, f.Observer, "it made this list and reaches only %d of %d agents", answerCount, agentCount)
+	}
+	if gatewayCount == 0 {
+		f.addProblem(KindNoGateway, SubjectCluster, "", "no gateway answers and forwards packets, so clients cannot reach VMs")
+	}
+	// Shortages of copies and voters are relative to what these hosts allow.
+	if f.ReadyCount < placement.DiskReplicaCount {
+		f.addProblem(KindTooFewHosts, SubjectCluster, "", "ready hosts: %d, but the copies of a disk need %d", f.ReadyCount, placement.DiskReplicaCount)
+	}
+	// Outdated hosts are no problem, because a rolling upgrade waits for an empty list between hosts.
+	for _, member := range f.Members.ListRefusedMembers() {
+		f.addProblem(KindVersionRefused, SubjectHost, member.Name, "it is refused because it does not support the cluster version")
+	}
+}
+
+// isUnexpectedlySilent is false for a host that has announced its end. What it still held has problems of its own.
+func isUnexpectedlySilent(host *clusterstate.Host) bool {
+	return !host.IsReachable && host.DownTime.IsZero() && (!host.Member.Leaving || host.Member.IsDrainAdvisory)
+}
+
+// checkAdmissions reports each address whose latest attempt, at any node, was refused.
+func (f *finder) checkAdmissions() {
+	latest := map[netip.Addr]transport.Admission{}
+	for _, host := range f.Hosts {
+		for _, admission := range host.Admissions {
+			if known, isKnown := latest[admission.Address]; !isKnown || admission.Age < known.Age {
+				latest[admission.Address] = admission
+			}
+		}
+	}
+	for address, admission := range latest {
+		kind := KindJoinTokenExpired
+		if admission.IsDuplicate {
+			kind = KindDuplicateHost
+		}
+		if admission.Refusal != "" {
+			f.addProblem(kind, SubjectAddress, address.String(), "a node was refused %v ago: %s", admission.Age.Round(time.Second), admission.Refusal)
+		}
+	}
+}
+
+// checkHost finds the problems in a host's own report. They show even while the catalog is unavailable.
+func (f *finder) checkHost(host *clusterstate.Host) {
+	name, status := host.Member.Name, &host.Status
+	if isUnexpectedlySilent(host) {
+		f.addProblem(KindHostUnreachable, SubjectHost, name, "the %s does not answer %s", host.Member.Role, f.Observer)
+	}
+	for _, condition := range host.ListConditions() {
+		f.addProblem(convertKind(condition.Kind), SubjectHost, name, "the host %s, and is %s", condition.FormatMessage(), condition.Severity)
+	}
+	if status.HaltedReplicaCount > 0 {
+		f.addProblem(KindReplicasHalted, SubjectHost, name, "%d Raft replicas wait at an entry that they cannot apply", status.HaltedReplicaCount)
+	}
+	if status.DamagedExtentCount > 0 {
+		f.addProblem(KindDiskDamaged, SubjectHost, name, "%d extents of its disk replicas are damaged", status.DamagedExtentCount)
+	}
+	if failure := host.Gateway.ForwardingFailure; failure != "" {
+		f.addProblem(KindGatewayNotForwarding, SubjectHost, name, "%s", failure)
+	}
+	if count := host.Gateway.FenceBlockedAgentCount; count > 0 {
+		f.addProblem(KindFencePortBlocked, SubjectHost, name, "%d agents reach the gateway's packet port but not its fence port", count)
+	}
+	for _, stall := range status.StalledDisks {
+		if stall.IsBooted {
+			f.addProblem(KindDiskStalled, SubjectVM, stall.VM, "its disk writes do not complete (copies: %s)", clusterstate.FormatHostNames(f.Members, stall.Hosts))
+		}
+	}
+	for vm := range status.UnplacedVMs {
+		f.addProblem(KindCapacityNeeded, SubjectVM, vm, "it must leave %s and fits on no other host", name)
+	}
+	for _, vm := range status.VMsAtRisk {
+		if _, isUnplaced := status.UnplacedVMs[vm]; !isUnplaced {
+			f.addProblem(KindDeadlineAtRisk, SubjectVM, vm, "it will not leave %s before the deadline, and will be restarted", name)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package problems
+
+import "evac/internal/control/health"
+
+// Kind identifies a class of problems. Its values are part of the API, and label metrics and alerts.
+type Kind string
+
+// The kinds, apart from those of health.Kind.
+const (
+	KindMinorityView         Kind = "minority_view"
+	KindDiskLost             Kind = "disk_lost"
+	KindVMUnavailable        Kind = "vm_unavailable"
+	KindCatalogUnavailable   Kind = "catalog_unavailable"
+	KindNoGateway            Kind = "no_gateway"
+	KindDiskStalled          Kind = "disk_stalled"
+	KindVMPending            Kind = "vm_pending"
+	KindVMFailing            Kind = "vm_failing"
+	KindCapacityNeeded       Kind = "capacity_needed"
+	KindDeadlineAtRisk       Kind = "deadline_at_risk"
+	KindDiskAtLastCopy       Kind = "disk_at_last_copy"
+	KindGatewayNotForwarding Kind = "gateway_not_forwarding"
+	KindHostUnreachable      Kind = "host_unreachable"
+	KindTooFewHosts          Kind = "too_few_hosts"
+	KindJoinTokenExpired     Kind = "join_token_expired"
+	KindDuplicateHost        Kind = "duplicate_host"
+	KindVersionRefused       Kind = "version_refused"
+	KindReplicasHalted       Kind = "replicas_halted"
+	KindFencePortBlocked     Kind = "fence_port_blocked"
+	KindCatalogUnreachable   Kind = "catalog_unreachable"
+	KindCatalogRebuilding    Kind = "catalog_rebuilding"
+	KindVMConflict           Kind = "vm_conflict"
+	KindDiskDamaged          Kind = "disk_damaged"
+	KindDiskShortOfCopies    Kind = "disk_short_of_copies"
+	KindDiskInOneZone        Kind = "disk_in_one_zone"
+	KindGroupShortOfVoters   Kind = "group_short_of_voters"
+	KindAntiAffinityViolated Kind = "anti_affinity_violated"
+)
+
+// Severity is the same for all problems of one kind.
+type Severity string
+
+const (
+	// SeverityCritical means that VMs are down, or about to lose memory or data.
+	SeverityCritical Severity = "critical"
+	// SeverityWarning means that the next failure or wave is at risk.
+	SeverityWarning Severity = "warning"
+)
+
+// SubjectType says what the subject of a problem is the name of.
+type SubjectType string
+
+// The subject types.
+const (
+	SubjectCluster           SubjectType = "cluster"
+	SubjectHost              SubjectType = "host"
+	SubjectVM                SubjectType = "vm"
+	SubjectCatalogShard      SubjectType = "catalog_shard"
+	SubjectAddress           SubjectType = "address"
+	SubjectAntiAffinityGroup SubjectType = "anti_affinity_group"
+)
+
+// Definition holds what the problems of one kind have in common.
+type Definition struct {
+	Kind     Kind
+	Severity Severity
+	Remedy   string
+}
+
+// recoveryAdvice extends the remedy of a problem that a forced recovery ends.
+const recoveryAdvice = "; only if the missing hosts are off for good, run evac recover, which can lose acknowledged changes"
+
+func convertKind(kind health.Kind) Kind { return Kind(kind.String()) }
+
+// Definitions lists every kind in the order of presentation: by severity, and causes before their effects.
+var Definitions = []Definition{
+	{KindMinorityView, SeverityCritical, "ask an agent in another zone before acting on the other problems, which may be those of a partition"},
+	{KindDiskLost, SeverityCritical, "bring back a host that held a copy, or its disks volume, and do not delete the VM"},
+	{KindVMUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},
+	{KindCatalogUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},
+	{KindNoGateway, SeverityCritical, "start evac gateway, or repair the gateways' machines"},
+	{KindDiskStalled, SeverityCritical, "check the storage and the links of the hosts with the copies, or add a host for a new copy"},
+	{KindVMPending, SeverityCritical, "add or uncordon hosts, or stop other VMs; the VM then starts by itself"},
+	{KindVMFailing, SeverityCritical, "evac events --vm VM gives each failure"},
+	{KindCapacityNeeded, SeverityCritical, "add or uncordon hosts, or stop other VMs"},
+	{KindDeadlineAtRisk, SeverityCritical, "nothing helps within the notice; afterwards check the other hosts with evac host plan"},
+	{KindDiskAtLastCopy, SeverityCritical, "add hosts, and do not restart or drain the remaining holders"},
+	{KindGatewayNotForwarding, SeverityCritical, "remove the gateway from the clients' route, and repair its network configuration"},
+	{KindHostUnreachable, SeverityWarning, "check the host, its log and its links; the VMs and replicas of a failed agent are replaced without an operator"},
+	{convertKind(health.KindGatewaysUnreachable), SeverityWarning, "check the routes, the firewall and the MTU between the host and the gateways"},
+	{convertKind(health.KindGatewayUnreachable), SeverityWarning, "check those gateways, and the routes, the firewall and the MTU toward them"},
+	{convertKind(health.KindLargePacketsLost), SeverityWarning, "correct the MTU of the host's network"},
+	{convertKind(health.KindPeersUnreachable), SeverityWarning, "open the node port for TCP in the host's firewall"},
+	{convertKind(health.KindPeerUnreachable), SeverityWarning, "check the routes, the firewall and the MTU between the hosts"},
+	{convertKind(health.KindStorageFull), SeverityWarning, "free space in the data directory, or replace the host"},
+	{convertKind(health.KindStorageFailed), SeverityWarning, "repair the volume of the data directory, or replace the host"},
+	{convertKind(health.KindStorageStalled), SeverityWarning, "check the volume of the data directory and its I/O limits, or drain the host"},
+	{convertKind(health.KindReplicaStorageFull), SeverityWarning, "enlarge the volume of the disk replicas, or drain the host"},
+	{convertKind(health.KindDriverUnusable), SeverityWarning, "install what the driver lacks on the host"},
+	{convertKind(health.KindNoticesUnreadable), SeverityWarning, "restore the host's access to its cloud's metadata service, or drain the host"},
+	{convertKind(health.KindAgentRestarting), SeverityWarning, "the agent's log gives the cause of each exit"},
+	{KindTooFewHosts, SeverityWarning, "add or uncordon hosts"},
+	{KindJoinTokenExpired, SeverityWarning, "give new hosts a token from evac token create"},
+	{KindDuplicateHost, SeverityWarning, "give each host an empty data directory and a name of its own"},
+	{KindVersionRefused, SeverityWarning, "install this release on the node"},
+	{KindReplicasHalted, SeverityWarning, "see the host's log, and upgrade or drain it"},
+	{KindFencePortBlocked, SeverityWarning, "open the gateway's fence port; its log names the agents"},
+	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
+	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
+	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},
+	{KindDiskDamaged, SeverityWarning, "other replicas repair the damage; if it stays or returns, drain the host"},
+	{KindDiskShortOfCopies, SeverityWarning, "the disk is repaired as soon as a host has room"},
+	{KindDiskInOneZone, SeverityWarning, "add or uncordon hosts in another zone"},
+	{KindGroupShortOfVoters, SeverityWarning, "the group is repaired while it has a majority"},
+	{KindAntiAffinityViolated, SeverityWarning, "the VMs are separated as soon as another host has room"},
+}

@@ -1,0 +1,63 @@
+// Package problems derives the one list of what is wrong with a cluster. The API, evac status, the
+// metrics, the alert rules and the dashboard all present that list.
+//
+// ListProblems is a function of a clusterstate.Snapshot. It advises a forced recovery only for a group
+// of which no reachable replica knows a leader, and only after gossip has given up on every silent agent.
+package problems
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"evac/internal/operator/clusterstate"
+)
+
+// Problem is one thing that is wrong with one subject.
+type Problem struct {
+	Definition
+	SubjectType SubjectType
+	// Subject is empty for SubjectCluster.
+	Subject, Cause string
+}
+
+type finder struct {
+	*clusterstate.Snapshot
+	found map[Kind][]Problem
+}
+
+// ListProblems returns the problems in the order of Definitions, and by subject within a kind.
+func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
+	f := finder{Snapshot: snapshot, found: map[Kind][]Problem{}}
+	f.checkFleet()
+	f.checkAdmissions()
+	for index := range f.Hosts {
+		f.checkHost(&f.Hosts[index])
+	}
+	f.checkCatalog()
+	for group, host := range f.ListColocatedGroups() {
+		f.addProblem(KindAntiAffinityViolated, SubjectAntiAffinityGroup, group, "two of its VMs run on %s", host)
+	}
+	for _, definition := range Definitions {
+		found := f.found[definition.Kind]
+		slices.SortFunc(found, func(a, b Problem) int { return cmp.Compare(a.Subject, b.Subject) })
+		for _, problem := range found {
+			problem.Severity, problem.Remedy = definition.Severity, definition.Remedy+problem.Remedy
+			problems = append(problems, problem)
+		}
+	}
+	return problems
+}
+
+func (f *finder) addProblem(kind Kind, subjectType SubjectType, subject, causeFormat string, arguments ...any) {
+	f.found[kind] = append(f.found[kind], Problem{Definition{Kind: kind}, subjectType, subject, fmt.Sprintf(causeFormat, arguments...)})
+}
+
+// addRecoverableProblem adds a problem that a forced recovery would end.
+func (f *finder) addRecoverableProblem(kind Kind, subjectType SubjectType, subject, cause string) {
+	problem := Problem{Definition{Kind: kind}, subjectType, subject, cause}
+	if !f.HasSilentAgent {
+		problem.Remedy = recoveryAdvice
+	}
+	f.found[kind] = append(f.found[kind], problem)
+}

@@ -1,0 +1,5 @@
+//go:build race
+
+package problems
+
+import _ "evac/internal/testing/racetest"
