@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/operator/dashboard"
+	"evac/internal/operator/problems"
 )
 
 // fakeCluster has a fixed state. While isDown is set, every call fails.
@@ -54,6 +56,19 @@ func (f *fakeCluster) ListEvents(_ context.Context, request *evacv1.ListEventsRe
 		response.Events = f.events
 	}
 	return response, f.getError()
+}
+
+// addProblem lists at most 100 problems of one kind, as the API does.
+func (f *fakeCluster) addProblem(kind problems.Kind, subjectType problems.SubjectType, subject, cause string) {
+	if f.status.ProblemCounts == nil {
+		f.status.ProblemCounts = map[string]int32{}
+	}
+	definition := problems.Definitions[slices.IndexFunc(problems.Definitions, func(definition problems.Definition) bool { return definition.Kind == kind })]
+	if f.status.ProblemCounts[string(kind)]++; f.status.ProblemCounts[string(kind)] <= 100 {
+		f.status.Problems = append(f.status.Problems, &evacv1.Problem{
+			Kind: string(kind), Severity: string(definition.Severity), SubjectType: string(subjectType), Subject: subject, Cause: cause, Remedy: definition.Remedy,
+		})
+	}
 }
 
 func (f *fakeCluster) openDashboard(t *testing.T) *browser {
@@ -119,6 +134,12 @@ func newLargeCluster() *fakeCluster {
 	}
 	for index := range 4 {
 		f.hosts = append(f.hosts, &evacv1.Host{Name: fmt.Sprintf("gateway-%d", index), Role: "gateway", State: evacv1.HostState_HOST_STATE_READY})
+	}
+	for _, vm := range []*evacv1.VM{f.vms[0], f.vms[3]} {
+		f.addProblem(problems.KindDeadlineAtRisk, problems.SubjectVM, vm.Spec.Name, "it will not leave "+vm.Host+" before the deadline, and will be restarted")
+	}
+	for _, name := range f.status.DegradedDisks {
+		f.addProblem(problems.KindDiskShortOfCopies, problems.SubjectVM, name, "2 of 3 disk copies are complete and on hosts that answer and are not leaving")
 	}
 	return f
 }

@@ -1,9 +1,9 @@
 // Package dashboard serves a read-only web page of a cluster.
 //
-// The browser gets four JSON documents and no credentials. No request parameter reaches the API,
-// and the Cluster interface has no call that changes anything. The documents are cached, so the
-// load on the cluster does not grow with the number of viewers, and is zero without one. They are
-// independent, so deadlines stay visible while the catalog is unavailable.
+// The browser gets JSON documents, whose types are in assets/data.js, and no credentials. No request
+// parameter reaches the API, and the Cluster interface has no call that changes anything. The documents
+// are cached, so the load on the cluster does not grow with the number of viewers, and is zero without
+// one. They are independent, so deadlines stay visible while the catalog is unavailable.
 package dashboard
 
 import (
@@ -19,6 +19,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 )
@@ -48,11 +51,16 @@ func NewHandler(cluster Cluster, allowedHosts []string) http.Handler {
 	files, _ := fs.Sub(assets, "assets") // The directory name is valid.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	reader := &clusterReader{cluster: cluster}
-	mux.Handle("GET /data/hosts", newDocument(reader.fetchHosts))
-	mux.Handle("GET /data/status", newDocument(reader.fetchStatus))
-	mux.Handle("GET /data/vms", newDocument(reader.fetchVMs))
-	mux.Handle("GET /data/events", newDocument(reader.fetchEvents))
+	mux.Handle("GET /data/hosts", newDocument(func(ctx context.Context) ([]byte, error) {
+		return encodeResponse(cluster.ListHosts(ctx, &evacv1.ListHostsRequest{}))
+	}))
+	mux.Handle("GET /data/status", newDocument(func(ctx context.Context) ([]byte, error) {
+		return encodeResponse(cluster.GetStatus(ctx, &evacv1.GetStatusRequest{}))
+	}))
+	vms := newVMIndex(cluster)
+	mux.Handle("GET /data/vms", vms.rows)
+	mux.HandleFunc("GET /data/vm", vms.serveDetail)
+	mux.Handle("GET /data/events", newEventLog(cluster, vms))
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
@@ -69,6 +77,13 @@ func NewHandler(cluster Cluster, allowedHosts []string) http.Handler {
 			mux.ServeHTTP(w, request)
 		}
 	})
+}
+
+func encodeResponse(response proto.Message, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(response)
 }
 
 func isHostAllowed(name string, allowedHosts []string) bool {

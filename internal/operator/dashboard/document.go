@@ -71,17 +71,30 @@ func compressBody(body []byte) []byte {
 }
 
 func (d *document) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	d.getSnapshot(request.Context()).writeResponse(w, request)
+}
+
+// serveSelection refreshes d, and answers with what selectBody derives from the state that fetch has stored.
+func (d *document) serveSelection(w http.ResponseWriter, request *http.Request, selectBody func() ([]byte, error)) {
 	current := d.getSnapshot(request.Context())
-	if current.err != nil {
-		http.Error(w, current.err.Error(), http.StatusBadGateway)
+	if current.err == nil {
+		current.body, current.err = selectBody()
+		current.compressedBody = compressBody(current.body)
+	}
+	current.writeResponse(w, request)
+}
+
+func (s snapshot) writeResponse(w http.ResponseWriter, request *http.Request) {
+	if s.err != nil {
+		http.Error(w, s.err.Error(), http.StatusBadGateway)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set(ageHeader, strconv.FormatInt(time.Since(current.fetchTime).Milliseconds(), 10))
-	body := current.body
+	w.Header().Set(ageHeader, strconv.FormatInt(time.Since(s.fetchTime).Milliseconds(), 10))
+	body := s.body
 	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")
-		body = current.compressedBody
+		body = s.compressedBody
 	}
 	_, _ = w.Write(body) // The viewer may have left.
 }

@@ -29,12 +29,23 @@
  * @property {boolean} vmsEvacuated
  * @property {boolean} released
  * @property {Migration[]} migrations
+ * @property {string[]} vmsAtRisk
+ * @property {string[]} stoppedVms
+ * @property {{message: string}[]} conditions
+ * @property {string} [downTime]
  */
+
+/** @typedef {Record<"kind" | "severity" | "subjectType" | "subject" | "cause" | "remedy", string>} Problem */
 
 /**
  * @typedef {object} Status
  * @property {string} clusterId
  * @property {Record<string, number>} vmCounts
+ * @property {Problem[]} problems
+ * @property {Record<string, number>} problemCounts
+ * @property {number} gatewayCount
+ * @property {Record<string, number>} quarantinedReplicaCounts
+ * @property {string[]} atRiskDisks
  * @property {string[]} degradedDisks
  * @property {string[]} degradedGroups
  * @property {number} availableCatalogShardCount
@@ -56,8 +67,33 @@
 
 /** @typedef {Record<"time" | "type" | "vm" | "host" | "previousHost" | "cause" | "message", string>} ClusterEvent */
 
+/**
+ * @typedef {object} EventSelection
+ * @property {ClusterEvent[]} events The newest of the matches, newest first.
+ * @property {number} matchCount
+ * @property {Record<string, string[]>} missedDeadlines The VMs that each host's deadline has recently stopped.
+ */
+
+/**
+ * @typedef {object} VMSpec
+ * @property {string} memoryBytes
+ * @property {string} diskBytes
+ * @property {number} priority
+ * @property {Record<string, string>} labels
+ * @property {string} antiAffinityGroup
+ * @property {string} driver
+ */
+
+/**
+ * It has no spec if no VM has the requested name.
+ * @typedef {Record<"id" | "address" | "state" | "stateReason" | "host" | "epoch" | "bootId" | "migrationTarget" | "standbyHolder" | "createTime", string>
+ *   & {spec?: VMSpec, diskReplicas: {host: string, zone: string, complete: boolean}[], groups: {voters: string[]}[]}} VMDetail
+ */
+
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 20000;
+/** An older value is outdated even if no request has failed. The server caches for at most 5 s. */
+const MAX_AGE_SECONDS = 10;
 
 /**
  * Keeps the last good value of one document.
@@ -71,10 +107,43 @@ export class PolledDocument {
   /** The failure of the latest poll, or "". */
   error = "";
   #text = "";
+  /** @type {string | undefined} */
+  #query;
+  /** @type {(value?: unknown) => void} */
+  #endDelay = () => {};
 
-  /** @param {string} name */
-  constructor(name) {
+  /**
+   * @param {string} name
+   * @param {{needsParameters?: boolean}} [options]
+   */
+  constructor(name, { needsParameters } = {}) {
     this.name = name;
+    this.#query = needsParameters ? undefined : "";
+  }
+
+  /** @returns {number} The age of value, or the time since the first request for it. */
+  getAgeSeconds() {
+    return (performance.now() - this.fetchTime) / 1000;
+  }
+
+  /** @returns {boolean} */
+  isOutdated() {
+    return this.#query !== undefined && (this.error !== "" || this.getAgeSeconds() > MAX_AGE_SECONDS);
+  }
+
+  /**
+   * Polls at once if the parameters have changed. Without parameters, value is dropped and the polling stops.
+   * @param {Record<string, string> | undefined} parameters
+   * @returns {void}
+   */
+  setParameters(parameters) {
+    const query = parameters && `?${new URLSearchParams(parameters)}`;
+    if (query === this.#query) return;
+    if (query === undefined || this.#query === undefined) {
+      [this.value, this.#text, this.error, this.fetchTime] = [undefined, "", "", performance.now()];
+    }
+    this.#query = query;
+    this.#endDelay();
   }
 
   /**
@@ -84,16 +153,25 @@ export class PolledDocument {
    */
   async runPolling(onChange) {
     for (;;) {
-      if (!document.hidden && (await this.#fetchValue())) requestAnimationFrame(onChange);
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      const query = this.#query;
+      if (!document.hidden && query !== undefined && (await this.#fetchValue(query))) requestAnimationFrame(onChange);
+      if (query !== this.#query) continue;
+      await new Promise((resolve) => {
+        this.#endDelay = resolve;
+        setTimeout(resolve, POLL_INTERVAL_MS);
+      });
     }
   }
 
-  /** @returns {Promise<boolean>} Whether value has changed. */
-  async #fetchValue() {
+  /**
+   * @param {string} query
+   * @returns {Promise<boolean>} Whether value has changed.
+   */
+  async #fetchValue(query) {
     try {
-      const response = await fetch(`data/${this.name}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+      const response = await fetch(`data/${this.name}${query}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
       const text = await response.text();
+      if (query !== this.#query) return false;
       if (!response.ok) throw new Error(text.trim());
       const hasChanged = text !== this.#text;
       if (hasChanged) this.value = JSON.parse(text);
@@ -160,4 +238,21 @@ export function formatCount(count, noun) {
  */
 export function sumValues(items, getValue) {
   return items.reduce((sum, item) => sum + Number(getValue(item)), 0);
+}
+
+/**
+ * Uses UTC, as the command line does.
+ * @param {string} time
+ * @returns {string}
+ */
+export function formatTime(time) {
+  return `${new Date(Date.parse(time) || 0).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/**
+ * @param {Record<string, string> | undefined} labels
+ * @returns {string}
+ */
+export function formatLabels(labels) {
+  return Object.entries(labels ?? {}).map(([key, value]) => `${key}=${value}`).join(" ");
 }

@@ -1,8 +1,8 @@
 // @ts-check
 // Strings become text nodes or attribute values only, never markup.
 
-/** The most rows that one table shows. */
-const MAX_ROW_COUNT = 200;
+/** The most rows that a table shows by default. */
+export const MAX_ROW_COUNT = 200;
 
 /**
  * @param {string} tag
@@ -80,9 +80,10 @@ function patchElement(current, expected) {
  * @param {T[]} items
  * @param {(item: T) => (HTMLElement | string)[]} createCells
  * @param {string} emptyText
+ * @param {number} [maxRowCount]
  * @returns {void}
  */
-export function renderTable(id, columns, items, createCells, emptyText) {
+export function renderTable(id, columns, items, createCells, emptyText, maxRowCount = MAX_ROW_COUNT) {
   if (items.length === 0) {
     patchChildren(getElement(id), [createElement("p", "muted", emptyText)]);
     return;
@@ -93,18 +94,20 @@ export function renderTable(id, columns, items, createCells, emptyText) {
     heading.style.width = `${(100 * width) / totalWidth}%`;
     return heading;
   });
-  const rows = items.slice(0, MAX_ROW_COUNT).map((item) => createElement("tr", "", ...createCells(item).map(createCell)));
+  const labels = Object.keys(columns);
+  const rows = items.slice(0, maxRowCount).map((item) => createElement("tr", "", ...createCells(item).map((content, index) => createCell(labels[index], content))));
   const children = [createElement("table", "", createElement("thead", "", createElement("tr", "", ...headings)), createElement("tbody", "", ...rows))];
   if (items.length > rows.length) children.push(createElement("p", "muted", `${rows.length} of ${items.length} rows are shown.`));
   patchChildren(getElement(id), children);
 }
 
 /**
+ * @param {string} label It replaces the heading on a narrow screen.
  * @param {HTMLElement | string} content
  * @returns {HTMLElement}
  */
-function createCell(content) {
+function createCell(label, content) {
   const cell = createElement("td", "", content);
-  cell.title = cell.textContent ?? "";
+  cell.dataset.label = label;
   return cell;
 }

@@ -1,8 +1,9 @@
 // @ts-check
-// The sections that depend on the hosts' reports only.
+// The sections about hosts.
 /** @import { Host, Migration } from "./data.js" */
-import { formatBytes, formatCount, formatEnum, formatSeconds, parseSeconds, sumValues } from "./data.js";
+import { formatBytes, formatCount, formatEnum, formatSeconds, formatTime, parseSeconds, sumValues } from "./data.js";
 import { createBar, createElement, getElement, patchChildren, renderTable } from "./dom.js";
+import { createHostLink, createVMLink, createVMLinks } from "./selection.js";
 
 /** A fleet with more hosts gets one-line tiles. */
 const DENSE_HOST_COUNT = 60;
@@ -41,7 +42,7 @@ export function renderMigrations(hosts) {
   renderTable("migrations", { VM: 3, From: 2, To: 2, Phase: 2, Progress: 2, Sent: 2, Remaining: 2 }, listMigrations(hosts), (migration) => {
     const sentBytes = Number(migration.sentBytes);
     const progress = createBar(sentBytes / (sentBytes + Number(migration.remainingBytes)));
-    return [migration.vm, migration.source, migration.target, formatEnum(migration.phase), progress, formatBytes(sentBytes), formatBytes(migration.remainingBytes)];
+    return [createVMLink(migration.vm), createHostLink(migration.source), createHostLink(migration.target), formatEnum(migration.phase), progress, formatBytes(sentBytes), formatBytes(migration.remainingBytes)];
   }, "No VM is migrating.");
 }
 
@@ -62,7 +63,15 @@ function createCountdown(host, ageSeconds) {
  * @returns {boolean}
  */
 function isLate(host) {
-  return host.timeToDeadline !== undefined && !host.vmsEvacuated && parseSeconds(host.slack) < 0;
+  return host.timeToDeadline !== undefined && !host.vmsEvacuated && (parseSeconds(host.slack) < 0 || host.vmsAtRisk.length > 0);
+}
+
+/**
+ * @param {string[]} stoppedVMs
+ * @returns {HTMLElement}
+ */
+function createMissedDeadline(stoppedVMs) {
+  return createElement("span", "bad", createElement("b", "", "missed deadline: "), ...createVMLinks(stoppedVMs));
 }
 
 /**
@@ -70,29 +79,38 @@ function isLate(host) {
  * @returns {HTMLElement}
  */
 function createOutlook(host) {
+  if (host.stoppedVms.length > 0) return createMissedDeadline(host.stoppedVms);
   if (host.released) return createElement("span", "good", "released");
   if (host.vmsEvacuated) return createElement("span", "good", "VMs evacuated");
   if (host.timeToDeadline === undefined) return createElement("span", "", "draining");
   const slack = formatSeconds(Math.abs(parseSeconds(host.slack)));
-  return isLate(host) ? createElement("b", "bad", `${slack} late`) : createElement("span", "", `${slack} of slack`);
+  if (!isLate(host)) return createElement("span", "", `${slack} of slack`);
+  const risks = [parseSeconds(host.slack) < 0 && `${slack} late`, host.vmsAtRisk.length > 0 && `${formatCount(host.vmsAtRisk.length, "VM")} at risk`];
+  return createElement("b", "bad", risks.filter(Boolean).join(", "));
 }
 
 /**
- * Lists the hosts that will miss their deadline first, and those without VMs last.
+ * Lists the hosts that have missed or will miss their deadline first, and those without VMs last.
  * @param {Host[]} hosts
  * @param {number} ageSeconds The age of hosts.
+ * @param {Record<string, string[]>} missedDeadlines It covers the hosts that are gone.
  * @returns {void}
  */
-export function renderEvacuations(hosts, ageSeconds) {
+export function renderEvacuations(hosts, ageSeconds, missedDeadlines) {
   /** @type {(host: Host) => number} */
-  const getRank = (host) => (isLate(host) ? 0 : 1 + Number(host.vmsEvacuated) + Number(host.released));
+  const getRank = (host) => (isLate(host) || host.stoppedVms.length > 0 ? 0 : 1 + Number(host.vmsEvacuated) + Number(host.released));
   /** @type {(host: Host) => number} */
   const getDeadline = (host) => (host.timeToDeadline === undefined ? Number.MAX_VALUE : parseSeconds(host.timeToDeadline));
   const leaving = hosts.filter(isLeaving).sort((a, b) => getRank(a) - getRank(b) || getDeadline(a) - getDeadline(b));
-  renderTable("evacuations", { Host: 3, Zone: 2.5, Deadline: 2, "VMs left": 2, "Disks left": 2, Needs: 2, Outlook: 3 }, leaving, (host) => [
-    host.name, host.zone, createCountdown(host, ageSeconds), String(host.vmCount), String(host.diskReplicaCount),
-    host.vmsEvacuated ? "" : formatSeconds(parseSeconds(host.projectedEvacuationTime)), createOutlook(host),
-  ], "No host is under notice or draining.");
+  const leavingRows = leaving.map((host) => [
+    createHostLink(host.name), createOutlook(host), createCountdown(host, ageSeconds), host.zone, String(host.vmCount), String(host.diskReplicaCount),
+    host.vmsEvacuated ? "" : formatSeconds(parseSeconds(host.projectedEvacuationTime)),
+  ]);
+  const endedRows = Object.entries(missedDeadlines).filter(([name]) => !leaving.some((host) => host.name === name))
+    .map(([name, stoppedVMs]) => [createHostLink(name), createMissedDeadline(stoppedVMs), "passed", "", "", "", ""]);
+  const urgentCount = leaving.filter((host) => getRank(host) === 0).length;
+  const rows = [...leavingRows.slice(0, urgentCount), ...endedRows, ...leavingRows.slice(urgentCount)];
+  renderTable("evacuations", { Host: 3, Outlook: 4.5, Deadline: 2, Zone: 2.5, "VMs left": 2, "Disks left": 2, Needs: 1.5 }, rows, (cells) => cells, "No host is under notice or draining.");
 }
 
 /**
@@ -101,9 +119,11 @@ export function renderEvacuations(hosts, ageSeconds) {
  */
 export function describeHost(host) {
   const state = formatEnum(host.state);
+  if (host.downTime) return `${host.name}: ${host.role}, down since ${formatTime(host.downTime)}`;
   if (host.role === "gateway" || state === "unreachable") return `${host.name}: ${host.role}, ${state}`;
   return `${host.name}: ${state}, ${host.lifecycle}, ${formatCount(host.vmCount, "VM")}, ${formatBytes(host.memoryUsedBytes)} of ${formatBytes(host.memoryBytes)}, ` +
-    `${formatCount(host.diskReplicaCount, "disk replica")}, evacuation needs ${formatSeconds(parseSeconds(host.projectedEvacuationTime))}, slack ${formatSeconds(parseSeconds(host.slack))}`;
+    `${formatCount(host.diskReplicaCount, "disk replica")}, evacuation needs ${formatSeconds(parseSeconds(host.projectedEvacuationTime))}, slack ${formatSeconds(parseSeconds(host.slack))}` +
+    host.conditions.map((condition) => `; ${condition.message}`).join("");
 }
 
 /**
@@ -114,7 +134,9 @@ function createHostTile(host) {
   const state = formatEnum(host.state);
   const tile = createElement("button", `host ${state === "ready" && parseSeconds(host.slack) < 0 ? "slow" : state}`,
     createElement("span", "", host.lifecycle === "on-demand" ? `◆${host.name}` : host.name));
-  if (host.role !== "gateway") {
+  if (host.role === "gateway" || ["unreachable", "down"].includes(state)) {
+    tile.append(createElement("span", "detail muted", state));
+  } else {
     tile.append(createElement("span", "detail muted", `${state}, ${formatCount(host.vmCount, "VM")}`), createBar(Number(host.memoryUsedBytes) / Number(host.memoryBytes)));
   }
   tile.title = describeHost(host);
