@@ -3,6 +3,7 @@ package transport_test
 import (
 	"io"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,4 +81,35 @@ func TestConnectionSurvivesZeroWindow(t *testing.T) {
 	time.AfterFunc(3500*time.Millisecond, func() { _, _ = io.Copy(io.Discard, reader) })
 	_, err = writer.Write(make([]byte, 64<<20))
 	requireError(t, err, nil)
+}
+
+func TestEitherEndLimitsSegments(t *testing.T) {
+	var network transport.SystemNetwork
+	listener, err := network.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	requireError(t, err, nil)
+	defer listener.Close()
+	for _, limitedEnd := range []string{"listener", "neither", "dialer"} {
+		network.LimitListener(listener, limitedEnd == "listener")
+		dial := network.Dial
+		if limitedEnd == "dialer" {
+			dial = network.DialLimited
+		}
+		dialed, err := dial(t.Context(), netip.MustParseAddrPort(listener.Addr().String()))
+		requireError(t, err, nil)
+		accepted, err := listener.Accept()
+		requireError(t, err, nil)
+		otherEnd := accepted
+		if limitedEnd == "listener" {
+			otherEnd = dialed
+		}
+		socket, err := otherEnd.(syscall.Conn).SyscallConn()
+		requireError(t, err, nil)
+		requireError(t, socket.Control(func(descriptor uintptr) {
+			if segmentBytes, _ := syscall.GetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG); (segmentBytes > 536) != (limitedEnd == "neither") {
+				t.Errorf("limited end %s: the other end sends segments of %d bytes", limitedEnd, segmentBytes)
+			}
+		}), nil)
+		dialed.Close()
+		accepted.Close()
+	}
 }

@@ -37,7 +37,9 @@ func (c *checker) checkFencing(vm *vmHistory) {
 	}
 	c.addRepeatedViolation(PromiseOneWriter, vm, staleReplies)
 	c.addRepeatedViolation(PromiseOneWriter, vm, stalePackets)
-	if index := slices.IndexFunc(vm.instances, func(current *instance) bool { return !capturedEpochs[uint16(current.epoch)] }); index >= 0 {
+	if index := slices.IndexFunc(vm.instances, func(current *instance) bool {
+		return !capturedEpochs[uint16(current.epoch)] && !c.couldSuccessorDeliver(vm, current)
+	}); index >= 0 {
 		c.addViolation(PromiseOneWriter, "VM %s: epoch %d replied, but the capture has no packet from %s with that epoch", vm.name, vm.instances[index].epoch, vm.client.Address)
 	}
 }

@@ -54,6 +54,22 @@ func (c *checker) endPartialFault(repair history.Fault) {
 	}
 }
 
+// couldSuccessorDeliver reports whether current began on a host that was cut from gateways and ended in a
+// live migration. The guest then retransmits the replies of current under the next epoch.
+func (c *checker) couldSuccessorDeliver(vm *vmHistory, current *instance) bool {
+	index := slices.IndexFunc(c.history.Events, func(event history.Event) bool {
+		return event.VM == vm.name && event.Epoch == current.epoch && event.Host != ""
+	})
+	if index < 0 || !slices.ContainsFunc(vm.instances, func(next *instance) bool { return next.epoch > current.epoch && next.bootID == current.bootID }) {
+		return false
+	}
+	arrival := c.history.Events[index]
+	return slices.ContainsFunc(c.getHost(arrival.Host).outages, func(o *outage) bool {
+		return o.overlaps(interval{arrival.Time, arrival.Time.Add(packetTransitAllowance)}) &&
+			slices.Contains([]string{history.ActionCutGateways, history.ActionDropLargePackets, history.ActionCutPair}, o.action)
+	})
+}
+
 // listServiceWaits takes attempts that end at their success or at endOfTime. It shortens each to the
 // first success of an attempt that began no earlier, so one connection's backoff is no outage of the VM.
 func listServiceWaits(attempts []interval, runEnd history.Time) []interval {
