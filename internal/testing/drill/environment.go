@@ -35,6 +35,8 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 		probeInterval = time.Millisecond
 	}
 	testbedConfig := testbed.Config{DataDirectory: config.DataDirectory, LogDirectory: logDirectory, HasVolumes: plan.HasAction(scenario.ActionFillDisk)}
+	// After losing only its large segments, a BBR client can wait on its own timers for 16 s although the VM answers.
+	testbedConfig.ClientsUseReno = plan.HasAction(scenario.ActionDropLargePackets)
 	if plan.HasAction(scenario.ActionBreakDriver) {
 		testbedConfig.GuestBinary = filepath.Join(filepath.Dir(config.Executable), "evac-guest")
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	HasVolumes bool
 	// GuestBinary, if set, gives each node a link of its own to that file, which scenario.ActionBreakDriver needs.
 	GuestBinary string
+	// ClientsUseReno overrides the machine's default TCP congestion control in the client namespace.
+	ClientsUseReno bool
 	// KeepsLogs appends to the files in LogDirectory instead of truncating them.
 	KeepsLogs bool
 	// OnExit, if set, is called when the main process of a node has ended by itself. The node has
@@ -88,7 +90,7 @@ func NewLocal(config Config) (*Local, error) {
 	if config.Span != nil {
 		clientAddresses = listClientAddresses(config.Span.Index)
 	}
-	if err := configureClientNamespace(config.Span != nil, clientAddresses); err != nil {
+	if err := configureClientNamespace(config.ClientsUseReno, config.Span != nil, clientAddresses); err != nil {
 		return nil, fmt.Errorf("configure client namespace: %w", err)
 	}
 	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o700)); err != nil {

@@ -63,7 +63,7 @@ func configureNamespace(forwarding bool, localAddresses ...netip.Addr) error {
 
 // configureClientNamespace prepares the sandbox's own namespace. It refuses a namespace that is in
 // use, so that it can never change the machine's network.
-func configureClientNamespace(forwarding bool, clientAddresses []netip.Addr) error {
+func configureClientNamespace(usesReno, forwarding bool, clientAddresses []netip.Addr) error {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
 	if err != nil {
 		return err
@@ -71,7 +71,11 @@ func configureClientNamespace(forwarding bool, clientAddresses []netip.Addr) err
 	if len(addresses) > 0 {
 		return fmt.Errorf("the current network namespace already has the address %s; a testbed needs a new sandbox", addresses[0].IP)
 	}
+	if usesReno {
+		err = writeNetworkSettings(map[string]string{"ipv4/tcp_congestion_control": "reno"})
+	}
 	return errors.Join(
+		err,
 		configureNamespace(forwarding, clientAddresses...),
 		writeNetworkSettings(map[string]string{
 			"ipv4/ip_local_port_range":       "1024 65535",
