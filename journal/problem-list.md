@@ -29,7 +29,10 @@ A snapshot calls every host, so one per scrape would be a million calls per inte
 |---|---|
 | The leader of a catalog shard | Silent exactly when it is needed. |
 | Only the first agents by ID export the list | Alerts reset whenever those hosts are revoked, or are not scraped yet. |
-| Every agent exports counts that it fetches from the first agent that answers | Chosen: two small calls per scrape, and 39 more series per agent. |
+| Every agent exports counts that it fetches from the first agent that answers | Chosen: two small calls per scrape, and 40 more series per agent. |
+
+In the simulation, without VMs, one scrape of every agent sent 71, 90 and 113 kB in all for 10, 20 and 40 hosts. Larger
+fleets were not measured.
 
 The first plan was `max` over the agents. But a partitioned agent that Prometheus still reaches becomes its own coordinator and
 truthfully sees every disk lost; from inside, that cannot be told from the loss of all other hosts. Prometheus can tell, because

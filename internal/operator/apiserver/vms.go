@@ -69,15 +69,6 @@ func (s *Server) findVM(ctx context.Context, name string) (catalog.Entry, error)
 	return entry, err
 }
 
-// readVM returns the VM's entry with its current record.
-func (s *Server) readVM(ctx context.Context, name string) (catalog.Entry, error) {
-	entry, err := s.findVM(ctx, name)
-	if err != nil {
-		return entry, err
-	}
-	return s.refreshEntry(ctx, entry)
-}
-
 // refreshEntry replaces the catalog's copy of the record by the current one.
 func (s *Server) refreshEntry(ctx context.Context, entry catalog.Entry) (_ catalog.Entry, err error) {
 	name := entry.Record.Spec.Name

@@ -53,8 +53,12 @@ func (f *finder) checkVM(vm *catalog.Summary, outage clusterstate.Outage, zoneCo
 	case state == evacv1.VMState_VM_STATE_DISK_LOST:
 		f.addRecoverableProblem(KindDiskLost, SubjectVM, name, cmp.Or(outage.Reason, "it has no current disk copy"))
 		return
-	case outage.Reason != "":
+	case len(outage.LeaderlessGroups) > 0:
 		f.addRecoverableProblem(KindVMUnavailable, SubjectVM, name, outage.Reason)
+	case outage.Reason != "" && len(f.SelectSilent(vm.ListCompleteHosts())) > 0:
+		f.addRecoverableProblem(KindStartBlocked, SubjectVM, name, outage.Reason)
+	case outage.Reason != "":
+		f.addProblem(KindStartBlocked, SubjectVM, name, "%s", outage.Reason)
 	case record.IsCrashLooping(f.Time):
 		f.addProblem(KindVMFailing, SubjectVM, name, "its guest has failed %d times in a row", record.FailureCount)
 	case state == evacv1.VMState_VM_STATE_PENDING:

@@ -13,6 +13,7 @@ const (
 	KindCatalogUnavailable   Kind = "catalog_unavailable"
 	KindNoGateway            Kind = "no_gateway"
 	KindDiskStalled          Kind = "disk_stalled"
+	KindStartBlocked         Kind = "start_blocked"
 	KindVMPending            Kind = "vm_pending"
 	KindVMFailing            Kind = "vm_failing"
 	KindCapacityNeeded       Kind = "capacity_needed"
@@ -79,6 +80,7 @@ var Definitions = []Definition{
 	{KindCatalogUnavailable, SeverityCritical, "bring the missing hosts back or end the partition"},
 	{KindNoGateway, SeverityCritical, "start evac gateway, or repair the gateways' machines"},
 	{KindDiskStalled, SeverityCritical, "check the storage and the links of the hosts with the copies, or add a host for a new copy"},
+	{KindStartBlocked, SeverityCritical, "check the storage and the links of the hosts with the copies, and bring back any that is missing"},
 	{KindVMPending, SeverityCritical, "add or uncordon hosts, or stop other VMs; the VM then starts by itself"},
 	{KindVMFailing, SeverityCritical, "evac events --vm VM gives each failure"},
 	{KindCapacityNeeded, SeverityCritical, "add or uncordon hosts, or stop other VMs"},

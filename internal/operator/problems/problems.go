@@ -1,8 +1,9 @@
 // Package problems derives the one list of what is wrong with a cluster. The API, evac status, the
 // metrics, the alert rules and the dashboard all present that list.
 //
-// ListProblems is a function of a clusterstate.Snapshot. It advises a forced recovery only for a group
-// of which no reachable replica knows a leader, and only after gossip has given up on every silent agent.
+// ListProblems is a function of a clusterstate.Snapshot. It advises a forced recovery only if a disk
+// lacks its copies or no reachable replica of a group knows a leader, and only after gossip has given up
+// on every silent agent.
 package problems
 
 import (

@@ -336,3 +336,18 @@ func TestEveryKindIsDefinedAndDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestStartThatWaitsForItsDiskIsPending(t *testing.T) {
+	runCluster(t, simulation.Options{HostCount: 3}, func(c *testCluster) {
+		for _, host := range c.holders {
+			host.SetReplicasStalled(true)
+		}
+		c.KillGuests(vmName, nil)
+		if problem := c.waitUntilProblem(problems.KindStartBlocked, vmName); strings.Contains(problem.Remedy, "recover") {
+			c.t.Errorf("every host answers, but %v advises a recovery", problem)
+		}
+		if vm := c.getVM(); vm.State != evacv1.VMState_VM_STATE_PENDING || !strings.Contains(vm.StateReason, c.holders[0].Name) {
+			c.t.Errorf("the VM is %v (%s), expected pending with the hosts of its disk", vm.State, vm.StateReason)
+		}
+	})
+}
