@@ -37,6 +37,9 @@ type Demand struct {
 	AllowsColocation bool `cbor:",omitempty"`
 	// AllowsPreemption lets the VM take the memory of reservations with a lower priority.
 	AllowsPreemption bool `cbor:",omitempty"`
+	// AllowsRelocation lets a search that finds no room ask a host to move smaller VMs away. Only the
+	// searching host uses it.
+	AllowsRelocation bool `cbor:"-"`
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
 	LinkDeadline time.Time `cbor:"-"`
@@ -60,6 +63,8 @@ type Ledger struct {
 	closedReason string
 	reservations map[ids.VMID]reservation
 	allocations  map[*Demand]struct{}
+	// awaited is the demand of AwaitDemand, unless it has expired.
+	awaited reservation
 	// startFailures holds the expiry of each RecordStartFailure.
 	startFailures map[ids.VMID]time.Time
 }
@@ -103,6 +108,7 @@ func (l *Ledger) reserveUnlessFuller(demand Demand, seenUsedBytes *int64) (*Memo
 		return &load, nil
 	}
 	l.reservations[demand.VM] = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
+	l.stopAwaitingLocked(demand.VM)
 	if demand.AllowsPreemption {
 		l.preemptReservationsLocked()
 	}
@@ -130,6 +136,7 @@ func (l *Ledger) Cancel(vm ids.VMID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.reservations, vm)
+	l.stopAwaitingLocked(vm)
 }
 
 // Acquire allocates memory, from the VM's reservation if it has one. The caller calls release
@@ -217,6 +224,7 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 	load := MemoryLoad{CapacityBytes: l.capacityBytes, ReserveBytes: l.reserveBytes, ClosedReason: l.closedReason, BytesByPriority: map[int32]int64{}}
 	for demand := range l.allocations {
 		load.addDemand(*demand)
+		load.AllocationSizes = append(load.AllocationSizes, demand.MemoryBytes)
 	}
 	now := time.Now()
 	for vm, reservation := range l.reservations {
@@ -226,6 +234,9 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 		}
 		load.addDemand(l.subtractReplacedLocked(reservation.demand))
 		load.Reservations = append(load.Reservations, reservation.demand)
+	}
+	if now.Before(l.awaited.expiry) {
+		load.Awaited = new(l.awaited.demand)
 	}
 	maps.DeleteFunc(l.startFailures, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
 	load.FailedVMs = slices.Collect(maps.Keys(l.startFailures))

@@ -108,6 +108,9 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 	if ctx.Err() != nil {
 		return vmrecord.Owner{}, context.Cause(ctx)
 	}
+	if demand.AllowsRelocation && search.requestRoom(ctx) {
+		return vmrecord.Owner{}, ErrMakingRoom
+	}
 	return vmrecord.Owner{}, search.explainRefusal()
 }
 
@@ -249,7 +252,7 @@ func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, 
 // lower priority leave after it, so they count for little, and important VMs spread out.
 func (s *memorySearch) computeScore(candidate Candidate) float64 {
 	// A second reservation would keep the first from other VMs until it expires.
-	if candidate.Load.Memory.hasReservation(s.demand.VM) {
+	if load := candidate.Load.Memory; load.hasReservation(s.demand.VM) || load.isAwaiting(s.demand.VM) {
 		return 0
 	}
 	score := float64(s.demand.MemoryBytes)

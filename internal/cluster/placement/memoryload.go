@@ -23,6 +23,10 @@ type MemoryLoad struct {
 	FailedVMs []ids.VMID `cbor:",omitempty"`
 	// ClosedReason is not empty if the host accepts nothing new.
 	ClosedReason string `cbor:",omitempty"`
+	// AllocationSizes holds the memory of each guest.
+	AllocationSizes []int64 `cbor:"1,keyasint,omitempty"`
+	// Awaited, unless it is nil, is the VM for which the host is making room.
+	Awaited *Demand `cbor:"2,keyasint,omitempty"`
 }
 
 func (l *MemoryLoad) addDemand(demand Demand) {
@@ -46,8 +50,12 @@ func (l MemoryLoad) GetAvailableBytes(displaced bool) int64 {
 	return max(available, 0)
 }
 
-// GetObtainableBytes is GetAvailableBytes plus the reservations that demand owns or may preempt.
+// GetObtainableBytes is GetAvailableBytes plus the reservations that demand owns or may preempt, less the
+// room that is being made for another VM.
 func (l MemoryLoad) GetObtainableBytes(demand Demand) int64 {
+	if l.isAwaitingOther(demand) {
+		l.UsedBytes += l.Awaited.MemoryBytes
+	}
 	for _, reserved := range l.Reservations {
 		if reserved.VM == demand.VM || demand.AllowsPreemption && reserved.Priority < demand.Priority {
 			l.UsedBytes -= reserved.MemoryBytes

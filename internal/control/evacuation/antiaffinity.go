@@ -6,7 +6,6 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/control/supervisor"
-	"evac/internal/memory/migration"
 )
 
 // repairAntiAffinity moves VMs away, one at a time, while this host runs several of one anti-affinity
@@ -63,8 +62,5 @@ func (e *Evacuator) moveColocated(instance supervisor.InstanceStatus) bool {
 		return false
 	}
 	e.Logger.Info("moving VM to restore anti-affinity", "vm", record.Spec.Name, "group", record.Spec.AntiAffinityGroup, "target", target.Name)
-	if err = e.migrateInstance(supervisor.MigrationRequest{Key: instance.Key, Target: target, Strategy: migration.StrategyThrottle}); err != nil {
-		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
-	}
-	return err == nil
+	return e.moveQuietly(instance.Key, target)
 }

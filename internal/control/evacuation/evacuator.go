@@ -20,6 +20,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -60,10 +61,13 @@ type Evacuator struct {
 	reports      *workqueue.Queue[migration.Key]
 	// instancesChanged wakes repairAntiAffinity.
 	instancesChanged workqueue.Signal
+	isMakingRoom     atomic.Bool
 
 	mu       sync.Mutex
 	leaving  bool
 	deadline time.Time
+	// goalTime is when the transfers should end, however much of the link the guests would use.
+	goalTime time.Time
 	// linkDeadline is the placement.Demand.LinkDeadline of the latest plan.
 	linkDeadline time.Time
 	// started holds the instances whose migration this evacuator is running.
@@ -95,6 +99,7 @@ func Start(config Config) *Evacuator {
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
 	claimMethod.Handle(e.Transport, e.handleClaim)
+	placement.MakeRoomMethod.Handle(e.Transport, e.handleMakeRoom)
 	e.instancesChanged = workqueue.NewSignal()
 	e.group.Go(e.run)
 	e.group.Go(e.repairAntiAffinity)
@@ -104,14 +109,28 @@ func Start(config Config) *Evacuator {
 
 // Close aborts the migrations that have not reached their cutover.
 func (e *Evacuator) Close() {
+	e.mu.Lock()
 	e.cancel()
+	e.mu.Unlock()
 	e.group.Wait()
 	e.reports.Close()
+}
+
+// startTask runs task in the background, unless the evacuator is closed.
+func (e *Evacuator) startTask(task func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ctx.Err() == nil {
+		e.group.Go(task)
+	}
 }
 
 // SetNotice starts or ends the evacuation. A zero deadline is a drain.
 func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	e.mu.Lock()
+	if !deadline.Equal(e.deadline) {
+		e.goalTime = time.Now().Add(computeTimeToGoal(time.Until(deadline)))
+	}
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.retargetCounts)
 	if !leaving {
@@ -183,7 +202,7 @@ func (e *Evacuator) run() {
 // advanceEvacuation reports whether work remains.
 func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Lock()
-	leaving, deadline := e.leaving, e.deadline
+	leaving, deadline, goalTime := e.leaving, e.deadline, e.goalTime
 	e.mu.Unlock()
 	if !leaving {
 		e.reservations.setWaiting(nil, nil)
@@ -203,6 +222,9 @@ func (e *Evacuator) advanceEvacuation() bool {
 	instances := e.Supervisor.ListInstances()
 	plan := projectEvacuation(instances, e.Link.GetAverageRate(), timeToDeadline)
 	e.updateLinkDeadline(plan)
+	if !deadline.IsZero() {
+		e.Link.LimitGuests(linksched.Egress, float64(plan.Bytes)/max(time.Until(goalTime), planInterval).Seconds())
+	}
 	saved, atRisk := e.selectWaiting(instances, plan.Saved), e.selectWaiting(instances, plan.AtRisk)
 	e.reservations.setWaiting(listRecords(saved), listRecords(atRisk))
 	e.reviewTransfers(instances, plan, timeToDeadline)

@@ -20,6 +20,13 @@ const (
 	payloadFraction = 0.9
 )
 
+// goalFraction is the part of a notice in which the transfers should end. The rest allows for a failed target.
+const goalFraction = 0.75
+
+func computeTimeToGoal(notice time.Duration) time.Duration {
+	return time.Duration(goalFraction * float64(max(notice, StopMargin)-StopMargin))
+}
+
 // Transfer is a VM that has to leave.
 type Transfer struct {
 	VM       ids.VMID

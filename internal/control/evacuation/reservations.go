@@ -3,6 +3,7 @@ package evacuation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -228,13 +229,16 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 		return
 	}
 	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
+	excluded := r.listExcluded(record, false)
+	demand.AllowsRelocation = len(excluded) == len(avoided)
 	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
-	if excluded := r.listExcluded(record, false); err != nil && len(excluded) < len(avoided) {
+	if err != nil && !demand.AllowsRelocation {
+		demand.AllowsRelocation = true
 		target, err = r.evacuator.Placer.ReserveMemory(ctx, demand, excluded...)
 	}
 	if err == nil {
 		r.addReservation(record.ID, target)
-	} else if !r.preemptMigrations(ctx, record) {
+	} else if !errors.Is(err, placement.ErrMakingRoom) && !r.preemptMigrations(ctx, record) {
 		r.evacuator.reportShortage(record, err)
 	}
 }

@@ -21,6 +21,9 @@ const (
 	Ended           EventKind = "ended"
 	ThrottleStarted EventKind = "throttle-started"
 	ThrottleEnded   EventKind = "throttle-ended"
+	// LinkLimitStarted and LinkLimitEnded enclose a time in which the guest's I/O yields to bulk transfers.
+	LinkLimitStarted EventKind = "link-limit-started"
+	LinkLimitEnded   EventKind = "link-limit-ended"
 )
 
 // Events of an incoming migration. All but the first two are results of effects, and have Err after a failure.

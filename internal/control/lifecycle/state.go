@@ -77,10 +77,11 @@ type State struct {
 	Guest GuestState
 	// IsSuperseded is set when a later epoch is known. A parked source acts on it only after it has
 	// resolved its migration, because the later epoch may be its target's.
-	IsSuperseded bool
-	IsThrottled  bool
-	Incoming     Incoming
-	Outgoing     Outgoing
+	IsSuperseded  bool
+	IsThrottled   bool
+	IsLinkLimited bool
+	Incoming      Incoming
+	Outgoing      Outgoing
 }
 
 // Incoming is the target's side of a migration.
@@ -122,9 +123,10 @@ type Interference string
 
 // The interferences. A guest that runs freely has the empty one.
 const (
-	InterferenceParked    Interference = "parked"
-	InterferencePostcopy  Interference = "postcopy"
-	InterferenceThrottled Interference = "throttled"
+	InterferenceParked      Interference = "parked"
+	InterferencePostcopy    Interference = "postcopy"
+	InterferenceThrottled   Interference = "throttled"
+	InterferenceLinkLimited Interference = "link-limited"
 )
 
 // GetInterference returns the strongest current interference.
@@ -136,6 +138,8 @@ func (s State) GetInterference() Interference {
 		return InterferencePostcopy
 	case s.IsThrottled:
 		return InterferenceThrottled
+	case s.IsLinkLimited:
+		return InterferenceLinkLimited
 	}
 	return ""
 }

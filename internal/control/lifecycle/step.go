@@ -55,6 +55,8 @@ func (t *transition) applyInstanceEvent() {
 		t.endInstance(t.event.Err)
 	case kind == ThrottleStarted, kind == ThrottleEnded:
 		t.IsThrottled = kind == ThrottleStarted
+	case kind == LinkLimitStarted, kind == LinkLimitEnded:
+		t.IsLinkLimited = kind == LinkLimitStarted
 	}
 }
 

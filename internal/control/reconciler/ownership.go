@@ -134,7 +134,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	}
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
-	demand.AvoidedHost = findRestartedHost(record)
+	demand.AvoidedHost, demand.AllowsRelocation = findRestartedHost(record), demand.Displaced
 	owner, err := r.Placer.ReserveMemory(ctx, demand)
 	if errors.Is(err, placement.ErrNoCapacity) {
 		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))

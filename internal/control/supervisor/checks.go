@@ -19,12 +19,15 @@ const unresponsiveTimeout = 5 * time.Second
 // sendPackets passes on the guest's output, except for its answers to probes.
 func (i *instance) sendPackets(packets [][]byte) {
 	defer i.requests.EndRequest(i.requests.BeginRequest())
-	i.port.SendPackets(i.prober.FilterOutput(packets))
+	if packets = i.prober.FilterOutput(packets); i.waitForPacketShare(packets) {
+		i.port.SendPackets(packets)
+	}
 }
 
 func (i *instance) areChecksSuspended() bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	i.updateLinkLimitLocked()
 	return i.state.Guest != lifecycle.GuestRunning || i.state.GetInterference() != "" || i.record.Intent != vmrecord.IntentRunning
 }
 

@@ -86,6 +86,7 @@ type InstanceStatus struct {
 func (i *instance) getStatus() InstanceStatus {
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	i.updateLinkLimitLocked()
 	status := InstanceStatus{
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime,

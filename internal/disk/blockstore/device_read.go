@@ -10,6 +10,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -129,6 +130,7 @@ func (d *Device) readReplica(ctx context.Context, host ids.HostID, request readR
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	status, blocks, err := fetchBlocks[replicastore.Status](ctx, d.store, readMethod, host, request)
+	_ = d.store.waitForLink(ctx, linksched.Ingress, host, d.disk, blocks) // The blocks are valid even if the wait ends early.
 	return blocks, err == nil && int64(len(blocks)) == request.Count && canServeReads(status, acknowledged)
 }
 

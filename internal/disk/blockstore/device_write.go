@@ -27,13 +27,21 @@ func (d *Device) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
 	}
+	share, err := d.waitForUplink(ctx, len(data))
+	if err != nil {
+		return err
+	}
 	var writes []pendingWrite
 	for first := offset / blockSize; len(data) > 0; {
 		count := min(int64(len(data)/blockSize), minWindowBlockCount-first%minWindowBlockCount)
 		writes = append(writes, pendingWrite{first: first, count: count, data: data[:count*blockSize]})
 		first, data = first+count, data[count*blockSize:]
 	}
-	return d.submitWrites(ctx, writes...)
+	if err := d.submitWrites(ctx, writes...); err != nil {
+		return err
+	}
+	_ = share.WaitUntilEnded(ctx) // The write is durable even if ctx ends.
+	return nil
 }
 
 // DiscardRange returns nil when the range is durably zero on every replica. Its cost does not depend

@@ -140,7 +140,7 @@ func (s *Store) validateWriter(ctx context.Context, replica *replicastore.Replic
 	return err
 }
 
-func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
 	runtimetune.GrowStack()
 	request, blocks, err := replicastore.DecodeMessage[writeRequest](payload)
 	if err != nil {
@@ -157,10 +157,14 @@ func (s *Store) handleWrite(ctx context.Context, _ ids.HostID, payload []byte) (
 	if errors.Is(err, ErrStaleEpoch) {
 		s.staleWriteCount.Add(int64(len(blocks) + len(request.Batch.Ranges)))
 	}
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	// The writer has a window, so a later acknowledgement slows it.
+	return nil, s.waitForLink(ctx, linksched.Ingress, from, request.Disk, blocks)
 }
 
-func (s *Store) handleRead(_ context.Context, _ ids.HostID, payload []byte) ([]byte, error) {
+func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {
 	request, _, err := replicastore.DecodeMessage[readRequest](payload)
 	if err != nil {
 		return nil, err
@@ -170,6 +174,9 @@ func (s *Store) handleRead(_ context.Context, _ ids.HostID, payload []byte) ([]b
 		return nil, err
 	}
 	blocks, status, err := replica.ReadBlocks(request.First, request.Count)
+	if err == nil {
+		err = s.waitForLink(ctx, linksched.Egress, from, request.Disk, blocks)
+	}
 	return replicastore.EncodeMessage(status, blocks), err
 }
 

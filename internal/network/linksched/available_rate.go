@@ -42,3 +42,37 @@ func (s *Scheduler) GetAvailableRate(direction Direction, class Class) int64 {
 	}
 	return int64(math.Ceil(max(rate, linkRate*maxFloorFraction)))
 }
+
+// Budget describes one direction of the link in wire bytes per second. It is zero if the link is unlimited.
+type Budget struct {
+	// Capacity is what control traffic leaves to the guests and the paced classes.
+	Capacity float64
+	// PeakCapacity is Capacity at the highest estimate of the last few seconds. It suits decisions that
+	// hurt a guest, because the estimate undershoots after each congestion.
+	PeakCapacity float64
+	// GuestRate is what the guests have recently used. MinGuestRate is the part that LimitGuests leaves them.
+	GuestRate, MinGuestRate float64
+}
+
+// GetBudget returns the current budget of the direction.
+func (s *Scheduler) GetBudget(direction Direction) Budget {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.getBudgetLocked(time.Now(), direction)
+}
+
+func (s *Scheduler) getBudgetLocked(now time.Time, direction Direction) Budget {
+	s.expireEstimateLocked(now)
+	s.estimator.updateAverage(now)
+	s.peakRates.AdvancePeriod(meterTimeConstant / 2)
+	s.peakRates.Current = max(s.peakRates.Current, int(s.estimator.averageRate))
+	meters := &s.rateMeters[direction]
+	getCapacity := func(linkRate float64) float64 {
+		return max(linkRate*targetUtilization-meters[ClassControl].getRate(now), linkRate*maxFloorFraction)
+	}
+	budget := Budget{
+		Capacity: getCapacity(s.estimator.averageRate), PeakCapacity: getCapacity(float64(s.peakRates.GetMax())), GuestRate: meters[ClassGuestIO].getRate(now),
+	}
+	budget.MinGuestRate = min(budget.GuestRate, budget.Capacity*minGuestFraction)
+	return budget
+}

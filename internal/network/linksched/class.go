@@ -9,7 +9,7 @@ type Class uint8
 const (
 	// ClassControl carries Raft, liveness, RPCs and post-copy page faults. It is never delayed.
 	ClassControl Class = iota
-	// ClassGuestIO carries guest disk I/O and guest packets. It is never delayed.
+	// ClassGuestIO carries guest disk I/O and guest packets. Its senders wait for their shares (guests.go).
 	ClassGuestIO
 	// ClassUrgentRepair copies disks that are about to lose their last replica.
 	ClassUrgentRepair
@@ -24,7 +24,7 @@ const (
 	ClassCount = iota
 )
 
-// IsPaced reports whether the scheduler may delay traffic of the class.
+// IsPaced reports whether a Flow of the class waits for grants.
 func (c Class) IsPaced() bool { return c > ClassGuestIO }
 
 func (c Class) String() string {

@@ -15,6 +15,8 @@
 // floorInterval, and short writes such as acknowledgments bypass the queue within a small budget.
 // Both also apply to the flows that PreemptForPeer suspends.
 //
+// Guests share their class fairly, and leave a part of the link while migrations or urgent repairs need it.
+//
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
 // sampled peers show a standing queue, and raises it again while there is demand and no queue. One
 // slow or dead peer has no effect, unless it is the only peer. A delay that outlasts a pause of the

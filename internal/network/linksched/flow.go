@@ -135,6 +135,5 @@ func (f *Flow) RecordTransfer(wireBytes, grantedBytes int) {
 	if !f.isPacedLocked() {
 		grantedBytes = 0
 	}
-	f.scheduler.counters[f.direction][*cmp.Or(f.accountingClass, &f.priority.class)] += int64(wireBytes)
-	f.scheduler.recordTransferLocked(f.direction, f.priority.class, f.peer, wireBytes, max(wireBytes-grantedBytes, 0))
+	f.scheduler.recordTransferLocked(f.direction, f.priority.class, *cmp.Or(f.accountingClass, &f.priority.class), f.peer, wireBytes, max(wireBytes-grantedBytes, 0))
 }

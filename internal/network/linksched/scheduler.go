@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/slidingwindow"
 )
 
 // Direction is a direction of the local host's link.
@@ -34,6 +35,11 @@ type Scheduler struct {
 	counters        [2][ClassCount]int64
 	rateMeters      [2][ClassCount]rateMeter
 	sentPerPeer     map[ids.HostID]int64
+	guests          [2]guestQueue
+	// slowedGuests holds the time until which IsGuestSlowed is true.
+	slowedGuests map[ids.VMID]time.Time
+	// peakRates holds the recent estimates of the link rate.
+	peakRates slidingwindow.Peak
 	// preemptionCounts counts the calls of PreemptForPeer that are in effect.
 	preemptionCounts map[ids.HostID]int
 }
@@ -46,11 +52,13 @@ func New(linkBytesPerSecond int64) *Scheduler {
 		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
 		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
 		sentPerPeer:      map[ids.HostID]int64{},
+		slowedGuests:     map[ids.VMID]time.Time{},
 		preemptionCounts: map[ids.HostID]int{},
 	}
 	s.latencyDetector.initialRate = s.estimator.rate
 	for direction := range s.buckets {
 		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}
+		s.guests[direction].finishBytes = map[guestFlow]float64{}
 	}
 	return s
 }
@@ -59,21 +67,20 @@ func New(linkBytesPerSecond int64) *Scheduler {
 func (s *Scheduler) RecordSent(class Class, peer ids.HostID, wireBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counters[Egress][class] += int64(wireBytes)
-	s.recordTransferLocked(Egress, class, peer, wireBytes, wireBytes)
+	s.recordTransferLocked(Egress, class, class, peer, wireBytes, wireBytes)
 }
 
 // RecordReceived is RecordSent for received traffic.
 func (s *Scheduler) RecordReceived(class Class, wireBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counters[Ingress][class] += int64(wireBytes)
-	s.recordTransferLocked(Ingress, class, 0, wireBytes, wireBytes)
+	s.recordTransferLocked(Ingress, class, class, 0, wireBytes, wireBytes)
 }
 
 // recordTransferLocked charges the link with wireBytes, of which ungrantedBytes have not been
-// deducted yet. The caller updates the counter of the class.
-func (s *Scheduler) recordTransferLocked(direction Direction, class Class, peer ids.HostID, wireBytes, ungrantedBytes int) {
+// deducted yet. The counters and the rate meters show them under accountingClass.
+func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingClass Class, peer ids.HostID, wireBytes, ungrantedBytes int) {
+	s.counters[direction][accountingClass] += int64(wireBytes)
 	if direction == Egress {
 		s.sentPerPeer[peer] += int64(wireBytes)
 	}
@@ -83,13 +90,16 @@ func (s *Scheduler) recordTransferLocked(direction Direction, class Class, peer 
 	now, ackBytes := time.Now(), estimateAckBytes(wireBytes)
 	s.buckets[direction].deductTokens(now, ungrantedBytes)
 	s.buckets[1-direction].deductTokens(now, ackBytes)
-	s.rateMeters[direction][class].addBytes(now, wireBytes)
+	s.rateMeters[direction][accountingClass].addBytes(now, wireBytes)
 	s.rateMeters[1-direction][ClassControl].addBytes(now, ackBytes)
 	s.estimator.byteCounts[direction] += wireBytes
 	s.estimator.byteCounts[1-direction] += ackBytes
 	if class.IsPaced() {
 		s.estimator.pacedByteCount += wireBytes
 		s.startProbingLocked(now)
+		if class <= ClassMigration && wireBytes > maxBypassBytes {
+			s.guests[direction].bulkExpiry = now.Add(LeaseLifetime)
+		}
 	}
 	if peer != 0 && s.paths.claimBaselineProbe(now, peer) {
 		s.requestProbe(peer)

@@ -21,6 +21,8 @@ import (
 type Workload struct {
 	Interval       time.Duration
 	DirtyPageCount int
+	// PacketBytes is the size of the packet, which counts on the host's link.
+	PacketBytes int
 }
 
 // With the default sizes, the first two workloads move by pre-copy and HotWorkload by post-copy.
@@ -230,7 +232,7 @@ func (g *guest) runMemoryWorkload() {
 	for {
 		workload, isRunning := g.getWorkload()
 		if isRunning {
-			g.config.SendPackets(nil)
+			g.config.SendPackets([][]byte{make([]byte, workload.PacketBytes)})
 			for range workload.DirtyPageCount {
 				page := random.IntN(pageCount)
 				if g.verifyPage(page) {

@@ -57,6 +57,7 @@ type process struct {
 	cluster    *Cluster
 	id         ids.HostID
 	node       *agent.Node
+	link       *linksched.Scheduler
 	failpoints failpoint.Set
 	// ctx ends at the crash. The node then shuts down without any effect on the cluster.
 	ctx          context.Context
@@ -225,7 +226,7 @@ func (h *Host) startProcessLocked() error {
 	if err != nil {
 		return err
 	}
-	p := &process{host: h, cluster: c, id: id, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
+	p := &process{host: h, cluster: c, id: id, link: link, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
 	p.storageFault.Store(&StorageFault{})
 	p.ctx, p.crash = context.WithCancel(context.Background())
 	c.oracle.recordStart(id)

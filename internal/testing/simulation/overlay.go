@@ -15,6 +15,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/control/supervisor"
 	"evac/internal/format/version"
+	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 	"evac/internal/route/routelease"
 )
@@ -88,7 +89,8 @@ type port struct {
 	staleOnce    sync.Once
 }
 
-func (p *port) SendPackets([][]byte) {
+func (p *port) SendPackets(packets [][]byte) {
+	p.process.link.RecordSent(linksched.ClassGuestIO, 0, len(packets[0]))
 	p.sendToGateways(func(verdict routelease.Verdict) { p.process.cluster.oracle.recordPacket(p.vm, p.epoch, verdict) })
 }
 

@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// The free memory of a fleet can be too fragmented for a large displaced VM. One host then moves smaller
+// VMs away, and keeps its free memory for the large one meanwhile.
+
+// ErrMakingRoom is the result of a search that should be repeated soon.
+var ErrMakingRoom = errors.New("a host is moving smaller VMs away to make room")
+
+// MakeRoomMethod succeeds if the host will have room for the demand once its migrations have ended.
+var MakeRoomMethod = transport.Method[Demand, struct{}]{Name: "placement.make-room", Class: linksched.ClassControl}
+
+// AwaitDemand keeps the memory that is or becomes free for demand, until its reservation or for
+// ReservationTTL. It fails if the host is closed or awaits another VM of at least the same priority.
+func (l *Ledger) AwaitDemand(demand Demand) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closedReason != "" || l.getMemoryLoadLocked().isAwaitingOther(demand) {
+		return false
+	}
+	l.awaited = reservation{demand: demand, expiry: time.Now().Add(ReservationTTL)}
+	return true
+}
+
+func (l *Ledger) stopAwaitingLocked(vm ids.VMID) {
+	if l.awaited.demand.VM == vm {
+		l.awaited = reservation{}
+	}
+}
+
+func (l MemoryLoad) isAwaiting(vm ids.VMID) bool { return l.Awaited != nil && l.Awaited.VM == vm }
+
+func (l MemoryLoad) isAwaitingOther(demand Demand) bool {
+	return l.Awaited != nil && l.Awaited.VM != demand.VM && (l.Awaited.Priority >= demand.Priority || !demand.Displaced)
+}
+
+// SelectRelocated chooses VMs whose sizes sum to at least missingBytes, and reports whether there are enough.
+// Each is smaller than limitBytes, so that a relocation never needs another. tryPlace finds room for the
+// VM at an index of sizes. Few VMs move: the smallest that suffices, or else the largest.
+func SelectRelocated(sizes []int64, missingBytes, limitBytes int64, tryPlace func(index int) bool) bool {
+	isSelected := make([]bool, len(sizes))
+	for missingBytes > 0 {
+		best := -1
+		for index, size := range sizes {
+			if !isSelected[index] && size < limitBytes &&
+				(best < 0 || cmp.Or(cmp.Compare(min(size, missingBytes), min(sizes[best], missingBytes)), cmp.Compare(sizes[best], size)) > 0) {
+				best = index
+			}
+		}
+		switch {
+		case best < 0:
+			return false
+		case tryPlace(best):
+			isSelected[best], missingBytes = true, missingBytes-sizes[best]
+		default:
+			limitBytes = sizes[best]
+		}
+	}
+	return true
+}
+
+// canMakeRoom reports whether the loads show room elsewhere for enough VMs of host.
+func (s *memorySearch) canMakeRoom(host Candidate) bool {
+	load := host.Load.Memory
+	var freeSizes []int64
+	for _, other := range s.asked {
+		if other.ID != host.ID && other.Load.Memory.ClosedReason == "" {
+			freeSizes = append(freeSizes, other.Load.Memory.GetAvailableBytes(true))
+		}
+	}
+	missingBytes := s.demand.MemoryBytes - load.GetAvailableBytes(true)
+	return load.ClosedReason == "" && !load.isAwaitingOther(s.demand) &&
+		SelectRelocated(load.AllocationSizes, missingBytes, s.demand.MemoryBytes, func(index int) bool {
+			freeIndex := slices.IndexFunc(freeSizes, func(freeBytes int64) bool { return freeBytes >= load.AllocationSizes[index] })
+			if freeIndex >= 0 {
+				freeSizes[freeIndex] -= load.AllocationSizes[index]
+			}
+			return freeIndex >= 0
+		})
+}
+
+// requestRoom reports whether a host is making room. It prefers the one that has begun, and then the
+// one that has to move the least memory.
+func (s *memorySearch) requestRoom(ctx context.Context) bool {
+	getFreeBytes := func(host Candidate) int64 {
+		if host.Load.Memory.isAwaiting(s.demand.VM) {
+			return s.demand.MemoryBytes
+		}
+		return host.Load.Memory.GetAvailableBytes(true)
+	}
+	slices.SortStableFunc(s.asked, func(a, b Candidate) int { return cmp.Compare(getFreeBytes(b), getFreeBytes(a)) })
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return slices.ContainsFunc(s.asked, func(host Candidate) bool {
+		if ctx.Err() != nil || !host.Load.Memory.isAwaiting(s.demand.VM) && !s.canMakeRoom(host) {
+			return false
+		}
+		_, err := MakeRoomMethod.Call(ctx, s.placer.Transport, host.ID, s.demand)
+		return err == nil
+	})
+}

@@ -1,0 +1,183 @@
+package linksched
+
+import (
+	"context"
+	"maps"
+	"math"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+)
+
+const (
+	// LeaseLifetime is how long a reservation of the link lasts unless it is repeated.
+	LeaseLifetime = time.Second
+	// MinBulkFraction is the part of the link that guests leave while migrations or urgent repairs use it.
+	MinBulkFraction = 0.25
+	// minGuestFraction is the part of the link that no deadline takes from the guests.
+	minGuestFraction = 0.1
+	// Every guest flow may use minGuestFlowRate, in bytes per second, which is a full segment every 10 ms.
+	minGuestFlowRate = 100 * segmentBytes
+	// minGuestBurstBytes is how far a flow may be ahead of its share on a slow link.
+	minGuestBurstBytes = 64 << 10
+	// maxPacketDelay is the longest wait of guest packets, and the period at which a wait is recomputed.
+	maxPacketDelay = 20 * time.Millisecond
+)
+
+// guestFlow separates the packets of a guest from its disk I/O, so that neither waits for the other.
+type guestFlow struct {
+	vm     ids.VMID
+	isDisk bool
+}
+
+// guestQueue shares a rate between guest flows by fluid fair queueing: the backlogged flows are served at
+// equal rates. A flow that needs less than that rate never waits. Requests wait in their callers, so the
+// link's own queue stays short.
+type guestQueue struct {
+	// servedBytes is the virtual time: what a flow that was always backlogged has been served until updateTime.
+	servedBytes float64
+	updateTime  time.Time
+	// finishBytes holds the virtual time at which each backlogged flow becomes idle.
+	finishBytes map[guestFlow]float64
+
+	// limit is the rate of the last LimitGuests.
+	limit                   float64
+	limitExpiry, bulkExpiry time.Time
+}
+
+func (q *guestQueue) getFlowRate(totalRate float64) float64 {
+	return max(totalRate/float64(max(len(q.finishBytes), 1)), minGuestFlowRate)
+}
+
+func (q *guestQueue) advanceTime(now time.Time, totalRate float64) {
+	for seconds := now.Sub(q.updateTime).Seconds(); seconds > 0 && len(q.finishBytes) > 0; {
+		next, nextBytes, rate := guestFlow{}, math.Inf(1), q.getFlowRate(totalRate)
+		for flow, finishBytes := range q.finishBytes {
+			if finishBytes < nextBytes {
+				next, nextBytes = flow, finishBytes
+			}
+		}
+		stepSeconds := (nextBytes - q.servedBytes) / rate
+		if stepSeconds <= seconds {
+			delete(q.finishBytes, next)
+		}
+		q.servedBytes += min(stepSeconds, seconds) * rate
+		seconds -= stepSeconds
+	}
+	q.updateTime = now
+}
+
+// getGuestRateLocked starts from the configured rate, because a wrong estimate must not slow guests in quiet times.
+func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate float64, isLowered bool) {
+	q, capacity := &s.guests[direction], s.estimator.configuredRate*targetUtilization
+	if rate = capacity; now.Before(q.bulkExpiry) {
+		rate *= 1 - MinBulkFraction
+	}
+	if now.Before(q.limitExpiry) {
+		rate = min(rate, q.limit)
+	}
+	return rate, rate < capacity
+}
+
+// computeGuestDelayLocked returns how long a request of vm that starts at the virtual time startBytes must wait.
+func (s *Scheduler) computeGuestDelayLocked(direction Direction, vm ids.VMID, startBytes float64) time.Duration {
+	if !s.isPacing {
+		return 0
+	}
+	q, now := &s.guests[direction], time.Now()
+	rate, isLowered := s.getGuestRateLocked(now, direction)
+	q.advanceTime(now, rate)
+	excessBytes := startBytes - q.servedBytes - max(rate*burstDuration.Seconds(), minGuestBurstBytes)
+	if excessBytes > 0 && isLowered {
+		maps.DeleteFunc(s.slowedGuests, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
+		s.slowedGuests[vm] = now.Add(LeaseLifetime)
+	}
+	return convertToDuration(max(excessBytes, 0), q.getFlowRate(rate))
+}
+
+func convertToDuration(wireBytes, rate float64) time.Duration {
+	return time.Duration(wireBytes / rate * float64(time.Second))
+}
+
+// enqueueGuestBytes charges flow with wireBytes, unless their delay exceeds maxDelay.
+func (s *Scheduler) enqueueGuestBytes(direction Direction, flow guestFlow, wireBytes int, maxDelay time.Duration) (startBytes float64, delay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := &s.guests[direction]
+	delay = s.computeGuestDelayLocked(direction, flow.vm, q.finishBytes[flow])
+	startBytes = max(q.finishBytes[flow], q.servedBytes)
+	if s.isPacing && delay <= maxDelay {
+		q.finishBytes[flow] = startBytes + float64(wireBytes)
+	}
+	return startBytes, delay
+}
+
+// DiskShare is the link time of one disk request. Its zero value has none.
+type DiskShare struct {
+	scheduler *Scheduler
+	direction Direction
+	vm        ids.VMID
+	endBytes  float64
+}
+
+// WaitForDiskShare returns when the disk of vm may move payloadBytes over the link, or the error of ctx.
+func (s *Scheduler) WaitForDiskShare(ctx context.Context, direction Direction, vm ids.VMID, payloadBytes int) (DiskShare, error) {
+	if payloadBytes == 0 {
+		return DiskShare{}, nil
+	}
+	wireBytes := EstimateWireBytes(payloadBytes)
+	startBytes, delay := s.enqueueGuestBytes(direction, guestFlow{vm: vm, isDisk: true}, wireBytes, math.MaxInt64)
+	var err error
+	if delay > 0 {
+		err = DiskShare{s, direction, vm, startBytes}.WaitUntilEnded(ctx)
+	}
+	if wireBytes <= minGuestBurstBytes {
+		return DiskShare{}, err
+	}
+	return DiskShare{s, direction, vm, startBytes + float64(wireBytes)}, err
+}
+
+// WaitUntilEnded lets a large request pay for its own link time. The guest's next request would otherwise.
+func (d DiskShare) WaitUntilEnded(ctx context.Context) error {
+	for s := d.scheduler; s != nil; {
+		s.mu.Lock()
+		delay := s.computeGuestDelayLocked(d.direction, d.vm, d.endBytes)
+		s.mu.Unlock()
+		if delay == 0 {
+			break
+		}
+		if err := workqueue.Sleep(ctx, min(delay, maxPacketDelay)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AdmitPackets returns how long vm must wait before it sends wireBytes of packets. It should drop packets
+// that are not admitted.
+func (s *Scheduler) AdmitPackets(vm ids.VMID, wireBytes int) (delay time.Duration, isAdmitted bool) {
+	_, delay = s.enqueueGuestBytes(Egress, guestFlow{vm: vm}, wireBytes, maxPacketDelay)
+	return delay, delay <= maxPacketDelay
+}
+
+// LimitGuests makes the guests leave reservedRate, in wire bytes per second, for LeaseLifetime. They keep
+// Budget.MinGuestRate.
+func (s *Scheduler) LimitGuests(direction Direction, reservedRate float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.limitGuestsLocked(time.Now(), direction, reservedRate)
+}
+
+func (s *Scheduler) limitGuestsLocked(now time.Time, direction Direction, reservedRate float64) {
+	budget := s.getBudgetLocked(now, direction)
+	q := &s.guests[direction]
+	q.limit, q.limitExpiry = max(budget.PeakCapacity-reservedRate, budget.PeakCapacity*minGuestFraction), now.Add(LeaseLifetime)
+}
+
+// IsGuestSlowed reports whether vm has yielded to a migration or an urgent repair within LeaseLifetime.
+func (s *Scheduler) IsGuestSlowed(vm ids.VMID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.slowedGuests[vm])
+}
