@@ -27,8 +27,8 @@ events:
   - {at: 170s, action: cut_pair, hosts: {count: 1, role: migration_source}, peers: {count: 1, role: migration_target}, when: precopy, for: 18s}
   - {at: 195s, action: revoke, hosts: {role: vm_owner, vm: ledger-3}, notice: 25s}
   - {at: 195s, action: fill_disk, hosts: {count: 1, role: migration_target}, when: precopy, for: 18s}
-  - {at: 220s, action: break_driver, hosts: {zone: a, count: 3}, for: 18s}
-  - {at: 220s, action: revoke, hosts: {zone: b, count: 1, role: vm_owner}, notice: 25s}
+  - {at: 222s, action: break_driver, hosts: {zone: a, count: 3}, for: 18s}
+  - {at: 222s, action: revoke, hosts: {zone: b, count: 1, role: vm_owner}, notice: 25s}
   - {at: 245s, action: revoke, hosts: {role: vm_owner, vm: ledger-5}, notice: 25s}
   - {at: 245s, action: crash_loop, hosts: {count: 1, role: migration_target}, when: precopy, for: 18s}
   - {at: 270s, action: revoke, hosts: {role: vm_owner, vm: ledger-6}, notice: 25s}
