@@ -45,6 +45,12 @@ would have made one group necessary for every create. Instead a shard that has r
 entry lists the lender before the claim, so that its removal frees the claim of an interrupted create. The same three
 commands give a conflicting VM its new address. A test fills all 47 addresses of a /26 with names of one shard.
 
+A restart first compared the generation that granted the address with the newest one of the *name's* shard. For a borrowed
+address these are unrelated numbers. After a recovery of the name's shard alone, the VM asked the catalog before every
+restart, and stayed down while that was unavailable. After a recovery of the lender alone, its grant was never renewed.
+The record now has a generation for each of the two grants, and a rebuilt shard also has its borrowers published again.
+Comparing the one number with the lender instead would have skipped the confirmation of the name.
+
 ## One command
 
 `vm recover` took 9 s because it probed for 5 s before the recovery's own 4 s check. The probe now lasts 1 s.

@@ -140,6 +140,7 @@ func (s shardState) setAddress(request addressCommand) (Entry, error) {
 	entry, err := s.getEntryByID(request.VM)
 	if err == nil {
 		entry.Record.Address, entry.Record.AddressGeneration, entry.IsUnconfirmed = request.Claim.Address, request.Claim.Generation, false
+		entry.Record.NameGeneration = s.GetGeneration()
 		s.putEntry(entry)
 	}
 	return entry, err

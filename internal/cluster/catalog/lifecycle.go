@@ -128,7 +128,7 @@ func (s shardState) registerEntry(request registerCommand) (Entry, error) {
 			return Entry{}, err
 		}
 		if entry.Record.Address = address; !s.isVersion1Command() {
-			entry.Record.AddressGeneration = s.GetGeneration()
+			entry.Record.AddressGeneration, entry.Record.NameGeneration = s.GetGeneration(), s.GetGeneration()
 		}
 	}
 	s.putEntry(entry)

@@ -32,7 +32,7 @@ func (c *Client) PublishVM(ctx context.Context, summary Summary) (err error) {
 	} else {
 		err = c.publishBatched(ctx, summary)
 	}
-	if errors.Is(err, errUnconfirmed) || err == nil && summary.Record.NeedsAddress() {
+	if errors.Is(err, errUnconfirmed) || err == nil && (summary.Record.NeedsAddress() || c.NeedsConfirmation(summary.Record)) {
 		if summary.Record, err = c.confirmIdentity(ctx, summary); err == nil {
 			err = c.publishSummary(ctx, summary)
 		}

@@ -19,6 +19,21 @@ func (e *Entry) confirmsIdentity(record vmrecord.Record) bool {
 	return !e.IsUnconfirmed && e.Record.GetIdentity() == record.GetIdentity()
 }
 
+// HasGranted reports whether the name or the address of the VM belongs to s.
+func (s Shard) HasGranted(record vmrecord.Record) bool {
+	return GetShard(record.Spec.Name) == s || s.allocatesAddress(record.Address)
+}
+
+// NeedsConfirmation reports whether this host knows of a recovery of the shard of the VM's name, or of its
+// address, since that shard's grant. It sends no request.
+func (c *Client) NeedsConfirmation(record vmrecord.Record) bool {
+	if record.Intent == vmrecord.IntentDeleted {
+		return false
+	}
+	return record.NameGeneration < c.Groups.GetNewestGeneration(GetShard(record.Spec.Name).GetGroup()) ||
+		record.Address.IsValid() && record.AddressGeneration < c.Groups.GetNewestGeneration(getAddressShard(record.Address).GetGroup())
+}
+
 // confirmIdentity gives the VM an entry if it has none, and makes its record agree with that entry. It
 // keeps its name and its address unless the catalog has granted them to another VM. If it needs another
 // address and none is free, it is left without one.

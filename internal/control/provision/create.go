@@ -156,7 +156,8 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 // completeCreation creates the VM group and activates the entry. After an error it holds nothing.
 func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
-	record.Creator, record.AddressGeneration = p.Placer.Transport.GetHost(), c.entry.Record.AddressGeneration
+	record.Creator = p.Placer.Transport.GetHost()
+	record.AddressGeneration, record.NameGeneration = c.entry.Record.AddressGeneration, c.entry.Record.NameGeneration
 	if !c.needsOwner() {
 		record.Intent = vmrecord.IntentStopped
 	}

@@ -51,7 +51,7 @@ func (r *Reconciler) publishSummary(ctx context.Context, vm ids.VMID) error {
 		isPublished, needsAudit, state.needsAudit = state.published == encoded, state.needsAudit, false
 	})
 	// A repeated proposal or a former leader can overwrite a summary with an older one.
-	if isPublished && (!needsAudit || !catalog.IsOutdated(ctx, r.Transport, r.Placer.Members, summary)) {
+	if isPublished && !r.Catalog.NeedsConfirmation(record) && (!needsAudit || !catalog.IsOutdated(ctx, r.Transport, r.Placer.Members, summary)) {
 		return nil
 	}
 	if !isPublished && r.postponeSummary(summary) {

@@ -44,7 +44,7 @@ func (r *Reconciler) handleRepublish(_ context.Context, _ ids.HostID, shard cata
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for vm, state := range r.vms {
-		if record, _, _ := vmrecord.Type.GetLocal(r.Groups, vm); catalog.GetShard(record.Spec.Name) == shard {
+		if record, _, _ := vmrecord.Type.GetLocal(r.Groups, vm); shard.HasGranted(record) {
 			state.published, state.publishedRevision, state.needsAudit = "", 0, true
 			r.publishQueue.Add(vm)
 		}
@@ -64,7 +64,7 @@ func (r *Reconciler) confirmIdentity(ctx context.Context, record vmrecord.Record
 		defer cancel()
 		_ = r.Groups.FetchFences(fetchCtx, members[index].ID) // An unreachable host must not keep the VM down.
 	}
-	if record.AddressGeneration >= r.Groups.GetNewestGeneration(catalog.GetShard(record.Spec.Name).GetGroup()) {
+	if !r.Catalog.NeedsConfirmation(record) {
 		return nil
 	}
 	info, _ := r.Groups.GetLocalInfo(record.ID.GetGroup(ids.KindVM))

@@ -14,6 +14,7 @@ type Identity struct {
 	Name              string               `cbor:"1,keyasint"`
 	Address           netip.Addr           `cbor:"2,keyasint"`
 	AddressGeneration multiraft.Generation `cbor:"3,keyasint,omitempty"`
+	NameGeneration    multiraft.Generation `cbor:"4,keyasint,omitempty"`
 }
 
 type identityChange struct {
@@ -23,7 +24,7 @@ type identityChange struct {
 
 // GetIdentity returns the VM's name and address.
 func (r *Record) GetIdentity() Identity {
-	return Identity{Name: r.Spec.Name, Address: r.Address, AddressGeneration: r.AddressGeneration}
+	return Identity{Name: r.Spec.Name, Address: r.Address, AddressGeneration: r.AddressGeneration, NameGeneration: r.NameGeneration}
 }
 
 // NeedsAddress reports whether the VM has lost its address in a conflict while no other was free.
@@ -43,7 +44,8 @@ func (r *Record) setIdentity(command Command) error {
 	if previous != command.IdentityChange.Expected {
 		return r.newConflict("its identity is %+v, expected %+v", previous, command.IdentityChange.Expected)
 	}
-	r.Spec.Name, r.Address, r.AddressGeneration = granted.Name, granted.Address, granted.AddressGeneration
+	r.Spec.Name, r.NameGeneration = granted.Name, granted.NameGeneration
+	r.Address, r.AddressGeneration = granted.Address, granted.AddressGeneration
 	var lostParts []string
 	if previous.Name != granted.Name {
 		lostParts = append(lostParts, "its name "+previous.Name)

@@ -110,6 +110,8 @@ type Record struct {
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`
 	// AddressGeneration is the latest generation of a catalog shard that has granted Address to the VM.
 	AddressGeneration multiraft.Generation `cbor:"41,keyasint,omitempty"`
+	// NameGeneration is the same for the name. A borrowed address is from another shard than the name.
+	NameGeneration multiraft.Generation `cbor:"49,keyasint,omitempty"`
 	// Conflict says what the VM lost to another VM, until the operator starts or deletes it.
 	Conflict string `cbor:"42,keyasint,omitempty"`
 	// OldestEventSequence is that of the oldest event in the archive or, if that is empty, in Events.
