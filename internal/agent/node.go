@@ -194,7 +194,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
-		Transport: t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
+		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
+		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})

@@ -11,7 +11,7 @@
 //   - Directory.GetFS reaches only the directories that were validated, whatever is mounted later.
 //
 // An old copy of a part has a valid identity. Consensus and disk replication detect that with the
-// help of other hosts.
+// help of other hosts and of DiskProgressFile.
 package datadir
 
 import (
@@ -50,6 +50,8 @@ const (
 	AcceptFile = "accept-volume"
 	// AddressFile is in the root and holds the node address of the agent's last start.
 	AddressFile = "last-address"
+	// DiskProgressFile is in Raft and holds the progress of the replicas in Disks.
+	DiskProgressFile = "disk-progress"
 )
 
 // ErrRefused reports a data directory that is incomplete, mixed up or foreign.

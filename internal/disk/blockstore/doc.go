@@ -24,7 +24,8 @@
 // The files of a host may have been rolled back while it was down. A restarted replica is
 // unverified until a writer, or a comparison with another complete replica, confirms its
 // progress. It is not trusted alone, unless every other replica has answered and none is ahead. Without
-// a trusted replica the disk is unavailable or lost; old data is never served.
+// a trusted replica the disk is unavailable or lost; old data is never served. Replicas that were rolled
+// back together agree with each other, so each host also records their progress in Config.WitnessPath.
 //
 // # Repair
 //

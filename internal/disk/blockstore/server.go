@@ -112,10 +112,15 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	if err != nil {
 		return replicastore.Status{}, err
 	}
-	if status, err := replica.GetStatus(); err == nil && predatesJoin(status, request.JoinVersion) {
-		return status, nil
+	witness := s.witness.getEntry(request.Disk) // It is read first, so that no concurrent write puts it ahead.
+	status, err := replica.GetStatus()
+	if err != nil || !predatesJoin(status, request.JoinVersion) {
+		status, err = replica.Seal(ctx, request.Version)
 	}
-	return replica.Seal(ctx, request.Version)
+	if !status.Verified {
+		status.Witness = witness
+	}
+	return status, err
 }
 
 func (s *Store) handleVerify(ctx context.Context, _ ids.HostID, request verifyRequest) (struct{}, error) {
@@ -153,6 +158,7 @@ func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte
 	request.Batch.Blocks = blocks
 	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
 		err = replica.WriteBatch(ctx, request.Version, request.Batch, !slices.Contains(request.RebuildingHosts, s.host))
+		s.witness.changed.Notify()
 	}
 	if errors.Is(err, ErrStaleEpoch) {
 		s.staleWriteCount.Add(int64(len(blocks) + len(request.Batch.Ranges)))

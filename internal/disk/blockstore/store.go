@@ -55,6 +55,9 @@ const (
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// WitnessPath is a file outside Directory for the progress of the replicas. If it is empty, only the
+	// comparison of replicas detects a rollback.
+	WitnessPath string
 	// CapacityBytes bounds the sum of the full sizes of all replicas and of all reservations.
 	CapacityBytes int64
 	// ReserveFraction is the part of CapacityBytes that only replicas of existing disks may use.
@@ -115,7 +118,8 @@ type Store struct {
 	admission                      admission
 	announcedDisks                 announcedDisks
 
-	damage damageMonitor
+	damage  damageMonitor
+	witness progressWitness
 
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 
@@ -148,6 +152,7 @@ func Open(config Config) (*Store, error) {
 		controllers: make(map[ids.VMID]*controller),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.startWitness()
 	s.goroutines.Go(s.runScrub)
 	s.goroutines.Go(func() { s.dispatchDamage(damageFound) })
 	s.registerHandlers()

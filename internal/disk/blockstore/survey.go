@@ -75,6 +75,19 @@ func predatesJoin(status replicastore.Status, joinVersion uint64) bool {
 	return !status.Verified && status.Fence.SetVersion < joinVersion
 }
 
+// isBehindWitness reports whether the replica on host lacks a batch that it once had, or that another host
+// knew to be acknowledged before its own replica was rolled back. A final stamp is better evidence.
+func isBehindWitness(record diskrecord.Record, statuses map[ids.HostID]replicastore.Status, host ids.HostID) bool {
+	status := statuses[host]
+	expected := status.Witness.Progress
+	for _, other := range statuses {
+		if other.Acknowledged.IsBefore(other.Witness.Acknowledged) {
+			expected = replicastore.GetLaterStamp(expected, other.Witness.Acknowledged)
+		}
+	}
+	return !status.Verified && !record.IsAcknowledgedFinal() && status.Progress.IsBefore(expected)
+}
+
 // compareReplicas decides which replicas have every acknowledged write, assuming that at most
 // one of those that answered has been rolled back without evidence.
 func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicastore.Status, missing []ids.HostID) survey {
@@ -89,15 +102,19 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 		return hasAnswered
 	})
 	predating := filterHosts(completeHosts, func(host ids.HostID) bool { return predatesJoin(statuses[host], getJoinVersion(record, host)) })
+	outdated := filterHosts(completeHosts, func(host ids.HostID) bool {
+		return slices.Contains(predating, host) || isBehindWitness(record, statuses, host)
+	})
 	// Without any other they stay current, but only for an operator to trust.
-	hasOnlyPredating := len(predating) > 0 && len(predating) == len(completeHosts)
-	result.hasAllAnswers = result.hasAllAnswers && !hasOnlyPredating
+	hasOnlyOutdated := len(outdated) > 0 && len(outdated) == len(completeHosts)
+	result.hasAllAnswers = result.hasAllAnswers && !hasOnlyOutdated
 	answerCount, hasVerified := 0, false
 	for _, host := range completeHosts {
 		status := statuses[host]
-		if !slices.Contains(predating, host) {
-			answerCount++
-		} else if !hasOnlyPredating {
+		if !slices.Contains(predating, host) && !hasOnlyOutdated {
+			answerCount++ // A replica that is behind its witness exposes other rollbacks through that witness.
+		}
+		if slices.Contains(outdated, host) && !hasOnlyOutdated {
 			result.invalid = append(result.invalid, host)
 			continue
 		}

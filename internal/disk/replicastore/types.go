@@ -120,6 +120,14 @@ type Status struct {
 	Verified bool `cbor:"3,keyasint,omitempty"`
 	// DamagedExtentCount counts the extents that are known to have a corrupt or unreadable block.
 	DamagedExtentCount int64 `cbor:"4,keyasint,omitempty"`
+	// Witness is not set by this package.
+	Witness Witness `cbor:"10,keyasint,omitzero"`
+}
+
+// Witness is what a host has recorded, outside the files of a replica, of that replica's State.
+type Witness struct {
+	Progress     diskrecord.Stamp `cbor:"1,keyasint,omitzero"`
+	Acknowledged diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 }
 
 // ValidateGeneration returns ErrChanged unless the replica has the given generation.
