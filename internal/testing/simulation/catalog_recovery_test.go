@@ -82,6 +82,7 @@ func checkRoute(c *Cluster, vm *evacv1.VM) error {
 // have the catalog.
 func crashCatalogSurvivor(c *Cluster) []*Host {
 	hosts := c.ListHosts()
+	setCordoned(c, false, hosts[1:5]...) // Otherwise a spot host succeeds one that the new host displaces.
 	hosts[0].Crash()
 	catalogHosts := append(slices.Clone(hosts[1:5]), c.AddHost())
 	c.WaitUntilConverged()
@@ -95,15 +96,35 @@ func loseCatalogHosts(c *Cluster, lost []*Host) {
 	for _, host := range lost {
 		host.Crash()
 	}
+	if hosts := listShardHosts(c, subjectVM); len(hosts) > 0 {
+		c.t.Fatalf("%s has a replica of the VM's shard, expected only the stopped survivor", hosts[0].Name)
+	}
 	c.ListHosts()[0].Start()
 	time.Sleep(gossipTimeout)
 }
 
 func TestCreateDuringCatalogRecoveryGetsNoUsedNameOrAddress(t *testing.T) {
+	for _, reportDelay := range []time.Duration{0, 20 * time.Second} {
+		t.Run(fmt.Sprint("delay=", reportDelay), func(t *testing.T) { createDuringCatalogRecovery(t, reportDelay) })
+	}
+}
+
+// createDuringCatalogRecovery keeps the hosts of an existing VM from reporting it for reportDelay.
+func createDuringCatalogRecovery(t *testing.T, reportDelay time.Duration) {
 	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
 		caller, lost := c.ListHosts()[5], crashCatalogSurvivor(c)
 		createVMs(c, 1)
+		original := requireUniqueRoutes(c)[subjectVM]
 		loseCatalogHosts(c, lost)
+		if reportDelay > 0 {
+			for range 3 {
+				caller = c.AddHost()
+			}
+			reporters, others := listHostIDs(c.ListHosts()[5:8]), listHostIDs(listOtherHosts(c, c.ListHosts()[5:8]...))
+			c.blockTraffic(reporters, others)
+			c.blockTraffic(others, reporters)
+			time.AfterFunc(reportDelay, c.Heal)
+		}
 		var creations errgroup.Group
 		for _, name := range append(listNamesInShard(subjectVM, 1), subjectVM) {
 			creations.Go(func() (err error) {
@@ -117,6 +138,11 @@ func TestCreateDuringCatalogRecoveryGetsNoUsedNameOrAddress(t *testing.T) {
 		}
 		requireRecovery(c, "")
 		c.RequireNoError(creations.Wait())
+		other, err := caller.GetVM(listNamesInShard(subjectVM, 1)[0])
+		c.RequireNoError(err)
+		if id := getSubjectID(c).String(); id != original.Id || other.Address == original.Address {
+			t.Fatalf("the name of VM %s at %s leads to VM %s, and the other VM has address %s", original.Id, original.Address, id, other.Address)
+		}
 		restoreCluster(c)
 		if vms := requireUniqueRoutes(c); len(vms) != 2 {
 			t.Errorf("the VMs are %v, expected two", vms)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
 	"evac/internal/agent/datadir"
 	"evac/internal/base/durable"
@@ -34,15 +35,25 @@ func TestLateVolumesOfAllHoldersLoseNoWrite(t *testing.T) {
 			volumes[host] = host.CopyData()
 			emptyDiskDirectory(c, host)
 			if err := host.TryStart(); !errors.Is(err, datadir.ErrRefused) {
-				t.Fatalf("the start of %s returned %v, expected ErrRefused", host.Name, err)
+				t.Errorf("the start of %s returned %v, expected ErrRefused", host.Name, err)
 			}
 		}
 		time.Sleep(15 * time.Second)
+		// An agent that has started keeps running, and its next manifest would replace that of the volume.
 		for host, data := range volumes {
-			host.ReplaceData(data)
+			names, err := data.List(diskDirectory)
+			c.RequireNoError(err)
+			for _, name := range names {
+				path := data.PathJoin(diskDirectory, name)
+				content, err := durable.ReadFile(data, path)
+				c.RequireNoError(errors.Join(err, durable.ReplaceFile(host.files.Load(), path, content)))
+			}
 			host.Start()
 		}
-		c.WaitUntilConverged()
+		c.WaitUntil(time.Minute, func() error { return getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: "writer"}) })
+		time.Sleep(30 * time.Second)
+		crashAndCopyData(c.ListHosts())
+		restoreCluster(c)
 	})
 }
 

@@ -79,6 +79,11 @@ func TestCursorSkipsNoRestartAcrossCatalogRecovery(t *testing.T) {
 		loseCatalogHosts(c, lost)
 		requireRecovery(c, "")
 		restartGuest(c, subjectVM, 1)
+		// The lost hosts have the whole history, so they return only after the first check.
+		time.Sleep(restartLimit)
+		if count := follower.countRestarts(c); count != 15 {
+			t.Errorf("the cursor returned %d distinct restarts from the recovered catalog, expected 15", count)
+		}
 		restoreCluster(c)
 		if count := follower.countRestarts(c); count != 15 {
 			t.Errorf("the cursor returned %d distinct restarts, expected 15", count)
