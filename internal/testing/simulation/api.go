@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
 	"evac/internal/control/provision"
 	"evac/internal/operator/apiserver"
 )
@@ -27,6 +28,8 @@ const (
 	expectAbsent expectation = 1 << iota
 	expectRunning
 	expectStopped
+	// expectLateDeletion marks a failed deletion, which may take effect after a create has found the VM.
+	expectLateDeletion
 )
 
 // errAlreadyCreated marks a successful create that found the VM, and so left its intent unchanged.
@@ -57,10 +60,14 @@ func (h *Host) changeVM(operation, name string, outcome expectation, call func()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch previous := cmp.Or(c.expectations[name], expectAbsent); {
+	case errors.Is(err, errAlreadyCreated) && previous&expectLateDeletion != 0:
+		outcome, err = previous, nil
 	case errors.Is(err, errAlreadyCreated):
 		outcome, err = cmp.Or(previous&^expectAbsent, expectRunning), nil
 	case errors.Is(err, provision.ErrExists):
 		outcome = previous
+	case err != nil && outcome&expectAbsent != 0 && !errors.Is(err, catalog.ErrNotFound):
+		outcome |= previous | expectLateDeletion
 	case err != nil:
 		outcome |= previous
 	}

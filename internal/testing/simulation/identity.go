@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	evacv1 "evac/api/evac/v1"
@@ -36,8 +37,11 @@ func (o *oracle) recordCreation(vm *evacv1.VM) {
 func (o *oracle) recordUpdate(vm *evacv1.VM) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	id := parseVMID(vm)
-	o.updateCounts[id] = max(o.updateCounts[id], getUpdateCount(vm.Spec.Labels)) + 1
+	id, count := parseVMID(vm), getUpdateCount(vm.Spec.Labels)+1
+	if slices.Contains(o.updateCounts[id], count) {
+		o.cluster.reportViolation("two updates of VM %s to the count %d were acknowledged", vm.Spec.Name, count)
+	}
+	o.updateCounts[id] = append(o.updateCounts[id], count)
 }
 
 // AllowDeletion permits the removal of the VM that has name now, until the cluster has converged.
@@ -91,7 +95,7 @@ func (o *oracle) checkRecords(records []vmrecord.Record) error {
 	missing, holders := maps.Clone(o.retained), map[any]ids.VMID{}
 	for _, record := range records {
 		delete(missing, record.ID)
-		if count, expected := getUpdateCount(record.Spec.Labels), o.updateCounts[record.ID]; count < expected {
+		if count, expected := getUpdateCount(record.Spec.Labels), slices.Max(append([]int{0}, o.updateCounts[record.ID]...)); count < expected {
 			return fmt.Errorf("VM %s has %d updates, expected at least the %d acknowledged ones", record.Spec.Name, count, expected)
 		}
 		for _, key := range []any{record.Spec.Name, record.Address} {

@@ -30,12 +30,12 @@ type oracle struct {
 	startCounts map[ids.HostID]int
 	// faulty holds the processes that a fault has affected since the last convergence.
 	faulty map[*process]bool
-	// dataFaults holds the hosts whose files a fault has changed since the last convergence.
+	// dataFaults holds the hosts whose files a fault has changed since WaitUntilReplicasIntact last returned.
 	dataFaults map[*Host]bool
 	// retained holds the names of the acknowledged VMs whose deletion has not been requested.
 	retained map[ids.VMID]string
-	// updateCounts counts the acknowledged calls of Host.IncrementLabel.
-	updateCounts map[ids.VMID]int
+	// updateCounts holds the results of the acknowledged calls of Host.IncrementLabel, in any order.
+	updateCounts map[ids.VMID][]int
 }
 
 // vmModel is the expected state of one VM. It exists from the start of the VM's first guest.
@@ -82,7 +82,7 @@ func newOracle(c *Cluster) *oracle {
 	o := &oracle{
 		cluster: c, noise: make([]byte, 256*memory.PageSize), vms: map[ids.VMID]*vmModel{},
 		workloads: map[string]Workload{}, startCounts: map[ids.HostID]int{}, faulty: map[*process]bool{},
-		dataFaults: map[*Host]bool{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID]int{},
+		dataFaults: map[*Host]bool{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID][]int{},
 	}
 	random := c.NewRandom(0)
 	for index := range o.noise {
@@ -144,7 +144,6 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	clear(o.faulty)
-	clear(o.dataFaults)
 	for _, record := range records {
 		o.retained[record.ID] = record.Spec.Name
 		if vm := o.vms[record.ID]; vm != nil {

@@ -305,9 +305,14 @@ func TestNameOfDeletedVMStaysTakenUntilItsGuestIsFenced(t *testing.T) {
 		createVMs(c, 1)
 		owner := getVMHosts(c, subjectVM).owner
 		owner.BlockInput()
-		time.Sleep(3 * time.Second)
-		c.RequireNoError(getAPIHost(c, owner).ReplaceVM(findListedVM(getAPIHost(c, owner), subjectVM)))
+		c.RequireNoError(getAPIHost(c, owner).DeleteVM(subjectVM))
+		deletionTime := time.Now()
 		time.Sleep(time.Second)
+		c.oracle.forEachVM(subjectVM, func(vm *vmModel) {
+			if delay := vm.lastPacketTime.Sub(deletionTime); delay > 0 {
+				c.t.Errorf("a packet passed a gateway %v after the deletion had returned", delay)
+			}
+		})
 		restoreCluster(c)
 	})
 }

@@ -55,6 +55,11 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 		p.recordStep("Raft sync")
 	case !isRaft && (kind == errorfs.OpRename || kind == errorfs.OpRemoveAll):
 		p.recordStep("replica file change")
+	case kind == errorfs.OpOpen && operation.Path == diskDirectory+"/manifest":
+		// The replay after an I/O error completes or cancels each authorized removal.
+		p.mu.Lock()
+		p.removedIndexes = nil
+		p.mu.Unlock()
 	}
 	fault := p.storageFault.Load()
 	if fault.SyncDelay > 0 && (isLogSync || isReplicaSync) {

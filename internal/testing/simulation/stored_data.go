@@ -23,14 +23,14 @@ const (
 	remainingCopyCount = 2
 )
 
-// copyRetainedDisks returns the models of the disks of the VMs that must be kept, as of now.
-func (o *oracle) copyRetainedDisks(include func(ids.VMID) bool) map[ids.VMID]diskModel {
+// copyDisks returns the current models of disks. It calls include under the mutex.
+func (o *oracle) copyDisks(include func(ids.VMID) bool) map[ids.VMID]diskModel {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	disks := map[ids.VMID]diskModel{}
-	for id := range o.retained {
-		if vm := o.vms[id]; vm != nil && include(id) {
-			disks[id] = diskModel{blocks: slices.Clone(vm.disk.blocks), discards: vm.disk.discards}
+	for id, vm := range o.vms {
+		if include(id) {
+			disks[id] = diskModel{blocks: slices.Clone(vm.disk.blocks)}
 		}
 	}
 	return disks
@@ -76,7 +76,12 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 	copies := map[ids.VMID]storedCopy{}
 	for _, disk := range stored {
 		if replica, err := engine.GetReplica(disk); err == nil {
-			copies[disk] = compareReplica(replica, disks[disk])
+			// A guest on the host may have discarded a block since the model was copied.
+			model, o := disks[disk], h.cluster.oracle
+			o.mu.Lock()
+			model.discards = o.vms[disk].disk.discards
+			o.mu.Unlock()
+			copies[disk] = compareReplica(replica, model)
 		}
 	}
 	return copies
@@ -146,7 +151,7 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 // on that replica counts as removed, so that concurrent removals cannot rely on each other.
 func (p *process) checkRemainingCopies(disk ids.VMID) error {
 	o := p.cluster.oracle
-	disks := o.copyRetainedDisks(func(id ids.VMID) bool { return id == disk })
+	disks := o.copyDisks(func(id ids.VMID) bool { return id == disk && o.retained[id] != "" })
 	removed := p.host.readStoredCopies(disks)[disk]
 	// Of several, the subject may be one that the manifest does not name.
 	if names := listIndexFiles(p.host.files.Load(), disk); len(names) == 1 {
@@ -173,10 +178,13 @@ func (p *process) checkRemainingCopies(disk ids.VMID) error {
 func (c *Cluster) WaitUntilReplicasIntact() {
 	c.t.Helper()
 	c.WaitUntil(ConvergenceTimeout, c.checkReplicasIntact)
+	c.oracle.mu.Lock()
+	defer c.oracle.mu.Unlock()
+	clear(c.oracle.dataFaults)
 }
 
 func (c *Cluster) checkReplicasIntact() error {
-	disks, hosts := c.oracle.copyRetainedDisks(func(ids.VMID) bool { return true }), c.ListRunningHosts()
+	disks, hosts := c.oracle.copyDisks(func(id ids.VMID) bool { return c.oracle.retained[id] != "" }), c.ListRunningHosts()
 	copies := listStoredCopies(hosts, disks)
 	for id, disk := range disks {
 		for block, model := range disk.blocks {
@@ -191,7 +199,7 @@ func (c *Cluster) checkReplicasIntact() error {
 // AllowWritesLostWithStoppedHosts precedes a forced recovery. It is AllowLostWrites for each disk of which the
 // running hosts have whole copies, but none with every acknowledged write.
 func (c *Cluster) AllowWritesLostWithStoppedHosts() {
-	disks := c.oracle.copyRetainedDisks(func(ids.VMID) bool { return true })
+	disks := c.oracle.copyDisks(func(ids.VMID) bool { return true })
 	for id, copies := range listStoredCopies(c.ListRunningHosts(), disks) {
 		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
 		if len(copies) > 0 && !slices.ContainsFunc(copies, func(stored storedCopy) bool { return !slices.Contains(stored.hasValue, false) }) {
