@@ -107,7 +107,8 @@ func (v *inventory) findIdentityMismatch(part *partState) string {
 		expectedHost = root.Host
 	}
 	switch {
-	case slices.Contains(v.listKnownDirectories(part.name), part.identity.Directory):
+	// An accepted copy of another host's volume has the directory ID of its original.
+	case slices.Contains(v.listKnownDirectories(part.name), part.identity.Directory) && (part.name != Disks || part.identity.Host == expectedHost):
 		return ""
 	case expectedHost == 0:
 		// A new host takes over the volumes of one that lost its Raft store. They may hold last copies.

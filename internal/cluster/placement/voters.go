@@ -44,8 +44,8 @@ type VoterRequest struct {
 	Sticky bool
 	// IsShard is false if Key is a VM, whose neighborhood is then preferred.
 	IsShard bool
-	// IsNew lets a group that is being created reach MinVoterCount with the leaving hosts that the catalog has
-	// kept for the same reason.
+	// IsNew lets a group that is being created reach MinVoterCount with leaving hosts. It prefers those that
+	// the catalog has kept, because the others may be released already.
 	IsNew bool
 	// Excluded hosts are known to be failed or leaving.
 	Excluded []ids.HostID
@@ -97,7 +97,7 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	}
 	members := p.Members.ListMembers()
 	candidates := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
-		isAvailable := !member.Leaving || request.IsNew && member.CatalogShards != 0
+		isAvailable := !member.Leaving || request.IsNew
 		return member.Role != membership.RoleAgent || !member.Alive || !isAvailable || !isEligible(member) || isCurrent(member)
 	})
 	for _, host := range request.Current {
@@ -116,6 +116,7 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 			return cmp.Or(
 				preferTrue(isOpen(a), isOpen(b)),
 				preferTrue(isOpen(a) || !a.Leaving, isOpen(b) || !b.Leaving),
+				preferTrue(isOpen(a) || !a.Leaving || a.CatalogShards != 0, isOpen(b) || !b.Leaving || b.CatalogShards != 0),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
 				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
 				preferTrue(!a.LastResort, !b.LastResort),

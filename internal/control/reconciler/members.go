@@ -161,10 +161,12 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 // could not be replaced.
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	voters := r.Placer.ChooseVoters(ctx, request)
-	if ctx.Err() != nil {
+	// Without a majority, a change could commit only because Raft has reconnected before the heartbeats.
+	running := slices.DeleteFunc(slices.Clone(info.Voters), func(host ids.HostID) bool { return r.Liveness.GetStatus(host).Failed })
+	if ctx.Err() != nil || 2*len(running) <= len(info.Voters) {
 		return info.Voters, errShortOfVoters
 	}
-	if len(voters) >= min(len(info.Voters), request.Count) {
+	if len(voters) >= min(len(info.Voters), request.Count) && len(r.listRetainedVoters(info, voters)) == 0 {
 		return voters, nil
 	}
 	if voters = append(voters, r.listRetainedVoters(info, voters)...); len(voters) == 0 {
