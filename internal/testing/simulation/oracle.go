@@ -30,8 +30,8 @@ type oracle struct {
 	startCounts map[ids.HostID]int
 	// faulty holds the processes that a fault has affected since the last convergence.
 	faulty map[*process]bool
-	// dataFaults holds the hosts whose files a fault has changed since WaitUntilReplicasIntact last returned.
-	dataFaults map[*Host]bool
+	// dataFaults holds when a fault last changed the files of a host, until the repair is certain.
+	dataFaults map[*Host]time.Time
 	// retained holds the names of the acknowledged VMs whose deletion has not been requested.
 	retained map[ids.VMID]string
 	// updateCounts holds the results of the acknowledged calls of Host.IncrementLabel, in any order.
@@ -82,7 +82,7 @@ func newOracle(c *Cluster) *oracle {
 	o := &oracle{
 		cluster: c, noise: make([]byte, 256*memory.PageSize), vms: map[ids.VMID]*vmModel{},
 		workloads: map[string]Workload{}, startCounts: map[ids.HostID]int{}, faulty: map[*process]bool{},
-		dataFaults: map[*Host]bool{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID][]int{},
+		dataFaults: map[*Host]time.Time{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID][]int{},
 	}
 	random := c.NewRandom(0)
 	for index := range o.noise {
@@ -126,7 +126,7 @@ func (o *oracle) recordFault(p *process) {
 func (o *oracle) recordDataFault(host *Host) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.dataFaults[host] = true
+	o.dataFaults[host] = time.Now()
 }
 
 // recordCrash ends p and its guests in one step.

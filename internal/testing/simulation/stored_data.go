@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -180,7 +181,8 @@ func (c *Cluster) WaitUntilReplicasIntact() {
 	c.WaitUntil(ConvergenceTimeout, c.checkReplicasIntact)
 	c.oracle.mu.Lock()
 	defer c.oracle.mu.Unlock()
-	clear(c.oracle.dataFaults)
+	// A damaged journal key costs only later writes, until the scrub finds it.
+	maps.DeleteFunc(c.oracle.dataFaults, func(_ *Host, faultTime time.Time) bool { return time.Since(faultTime) > 2*scrubInterval })
 }
 
 func (c *Cluster) checkReplicasIntact() error {
