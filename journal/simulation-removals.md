@@ -30,8 +30,8 @@ the agents whether a host may fail would hide every bug that leaves a last copy 
 | Ask the other agents' engines | It misses stopped hosts, and believes what is only in memory. |
 | Open a second engine on a crash clone of each host's files, and compare blocks with the guests' model | Chosen. It found bug 21, which no read could show before a restart. |
 
-Each write in the removed replica needs two other copies, or one if a fault has changed some host's files since the last
-convergence. After each episode every block needs three. The simulation scrubs every 20 s, so that damage cannot add up
+Each write in the removed replica needs two other copies, or one if a fault has changed some host's files and the scrub
+may not have run since. After each episode every block needs three. The simulation scrubs every 20 s, so that damage cannot add up
 over episodes. Guests now prefer the first blocks, and read the whole disk at each boot.
 
 A recovery may lose writes only if the running hosts' files hold whole copies and none is current. It may lose events,
@@ -49,8 +49,26 @@ updates and that episode's changes of intent, but no acknowledged VM.
 | 26 | One failure lost a new disk (2 of 313). | All other hosts were cordoned, so it got one copy. | Cordoned hosts take a second copy. Refusing the create was rejected, because operators cordon hosts to steer a VM. |
 | 27 | One crash during a wave cost a group its quorum (2 of 313). | It had two voters beside running hosts under notice: it was new, or had removed a leaving voter that was cut off for 4 s. | Such hosts join a new group, and a failed one stays until the end of its notice. |
 | 28 | Two groups of a VM never promoted a learner (1 of 313). | They had removed a voter that then died. The VM group kept it, and its voters were their target. | A failed voter stays only if all three groups have it. |
+| 29 | A deleted VM sent packets after its successor had (1 of 239). | Its name was freed before the lease of its evicted owner had ended. | The deletion waits for the lease. |
+| 30 | A shard had two voters and lost one. | Inferred, not traced: after a partition the leader removed a majority that it still saw as failed. | It changes nothing then, and keeps leaving voters whatever the group's size. |
+| 31 | An agent accepted another host's `disks`. | It had accepted a copy of that volume, with the same directory ID. | The host ID must match too. |
 
-None of these served old data. `oracle_test.go` plants a fault for each new check.
+`oracle_test.go` plants a fault for each new check. Faults planted in the product failed these numbers of 14 seeds: no check
+of the VM ID 4, no block checksum 5, no check of volumes 1, removal without evidence 1.
+
+## Open failures
+
+With the fixes up to bug 29, 41 of about 11,100 seeds failed, at 3.8 CPU seconds each. About 15 were false reports of the new
+checks, which are corrected. These were not fixed then:
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 14144, 17176, 18125, 23132 | Blocks are lost. | One holder is damaged, and both others are removed as slow or cut off. The rebuild accepts the corrupt blocks, and the intact copies are then deleted or overwritten. |
+| 12619, 18441, 19358, 28221 | A takeover never ends. | Replicas are promoted from a source that is one batch ahead of the head which the takeover chose. |
+| 11455, 12529 | A VM restarts with `disk is lost`, and has its disk a second later. | Not traced. |
+| 11302, 12745, 13029, 25464 | A healthy owner is evicted after a network fault, once 176 times in a row. | In 11302 the silence preceded the ownership. |
+| 19399, 29147 | A host counts more disk space than it has. | Probably files that a rolled-back manifest does not name. |
+| 11075, 15359, 23201, 25287 | No convergence. | Not traced. |
 
 ## Repeating a failure
 
