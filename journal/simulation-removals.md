@@ -52,6 +52,7 @@ updates and that episode's changes of intent, but no acknowledged VM.
 | 29 | A deleted VM sent packets after its successor had (1 of 239). | Its name was freed before the lease of its evicted owner had ended. | The deletion waits for the lease. |
 | 30 | A shard had two voters and lost one. | Inferred, not traced: after a partition the leader removed a majority that it still saw as failed. | It changes nothing then, and keeps leaving voters whatever the group's size. |
 | 31 | An agent accepted another host's `disks`. | It had accepted a copy of that volume, with the same directory ID. | The host ID must match too. |
+| 32 | A takeover never ended (4 of 11,100). | Replicas were promoted from a source that was one batch ahead of the head which it had chosen. | It attaches again if every complete replica rejects its first batch. Seed 28221 then passed 12 times. |
 
 `oracle_test.go` plants a fault for each new check. Faults planted in the product failed these numbers of 14 seeds: no check
 of the VM ID 4, no block checksum 5, no check of volumes 1, removal without evidence 1.
@@ -59,12 +60,11 @@ of the VM ID 4, no block checksum 5, no check of volumes 1, removal without evid
 ## Open failures
 
 With the fixes up to bug 29, 41 of about 11,100 seeds failed, at 3.8 CPU seconds each. About 15 were false reports of the new
-checks, which are corrected. These were not fixed then:
+checks, which are corrected. These remain:
 
 | Seeds | Symptom | Cause |
 |---|---|---|
 | 14144, 17176, 18125, 23132 | Blocks are lost. | One holder is damaged, and both others are removed as slow or cut off. The rebuild accepts the corrupt blocks, and the intact copies are then deleted or overwritten. |
-| 12619, 18441, 19358, 28221 | A takeover never ends. | Replicas are promoted from a source that is one batch ahead of the head which the takeover chose. |
 | 11455, 12529 | A VM restarts with `disk is lost`, and has its disk a second later. | Not traced. |
 | 11302, 12745, 13029, 25464 | A healthy owner is evicted after a network fault, once 176 times in a row. | In 11302 the silence preceded the ownership. |
 | 19399, 29147 | A host counts more disk space than it has. | Probably files that a rolled-back manifest does not name. |

@@ -24,6 +24,16 @@ const (
 var errHeadRejected = errors.New("too few replicas accept the head that the attachment chose")
 
 func (d *Device) attachDisk(batches *pipeline) error {
+	for {
+		if err := d.attemptAttachment(batches); !errors.Is(err, errHeadRejected) {
+			return err
+		}
+		// Nothing has been served. Some replicas may have the stamp of this attempt, so the next needs its own.
+		batches.removeRound(batches.rounds[0])
+	}
+}
+
+func (d *Device) attemptAttachment(batches *pipeline) error {
 	if err := d.commitAttachment(); err != nil {
 		return err
 	}
@@ -121,6 +131,12 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 // isHeadRejected reports whether an attachment must choose its head again. A replica that missed the
 // survey and is ahead rejects the merged batch, although it is intact.
 func (r *round) isHeadRejected(record diskrecord.Record) bool {
+	// Rebuilds from such a replica can replace all others before the empty batch arrives.
+	if batch := r.request.Batch; !batch.IsMerged && !batch.IsProbe() && !replicastore.IsSameWriter(batch.Previous, batch.Stamp) {
+		return !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+			return replica.Complete && !errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
+		})
+	}
 	if !r.request.Batch.IsMerged || !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		return replica.Complete && errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
 	}) {
