@@ -37,6 +37,7 @@ var vmFields = map[string]vmField{
 	"disk":              {yamlfile.NewSizeQuantity(pageBytes, maxSizeBytes), Range{100 << 30, 100 << 30}, false},
 	"disk_used":         {yamlfile.NewSizeQuantity(0, maxSizeBytes), Range{1 << 30, 1 << 30}, false},
 	"dirty_rate":        {yamlfile.NewRateQuantity(0), Range{10 << 20, 80 << 20}, true},
+	"write_size":        {yamlfile.NewSizeQuantity(1, pageBytes), Range{pageBytes, pageBytes}, true},
 	"working_set":       {yamlfile.NewRealQuantity(0, 1), Range{0.15, 0.15}, true},
 	"dirty_skew":        {yamlfile.NewRealQuantity(0, 10), Range{0.9, 0.9}, true},
 	"working_set_drift": {yamlfile.NewRealQuantity(0, 60), Range{0.01, 0.01}, true},

@@ -72,6 +72,8 @@ type VM struct {
 // Load is the part of a VM that set_load can change.
 type Load struct {
 	DirtyBytesPerSecond int64
+	MinWriteBytes       int
+	MaxWriteBytes       int
 	WorkingSet          float64
 	DirtySkew           float64
 	WorkingSetDrift     float64
@@ -112,6 +114,7 @@ func (vm VM) GetDriverOptions() map[string]string {
 func (l Load) GetWorkloadOptions() map[string]string {
 	return map[string]string{
 		"dirty_rate":        strconv.FormatInt(l.DirtyBytesPerSecond, 10),
+		"write_size":        fmt.Sprintf("%dB..%dB", l.MinWriteBytes, l.MaxWriteBytes),
 		"working_set":       yamlfile.FormatNumber(l.WorkingSet),
 		"dirty_skew":        yamlfile.FormatNumber(l.DirtySkew),
 		"working_set_drift": yamlfile.FormatNumber(l.WorkingSetDrift),
@@ -250,6 +253,8 @@ func (r *resolver) resolveVM(group VMGroup, index int) VM {
 		Content:       group.Content,
 		Load: Load{
 			DirtyBytesPerSecond: r.scaleNumber(drawValue("dirty_rate")),
+			MinWriteBytes:       int(group.Fields["write_size"].Min),
+			MaxWriteBytes:       int(group.Fields["write_size"].Max),
 			WorkingSet:          drawValue("working_set"),
 			DirtySkew:           drawValue("dirty_skew"),
 			WorkingSetDrift:     drawValue("working_set_drift"),

@@ -72,6 +72,7 @@ func TestResolveAppliesDefaultsAndScale(t *testing.T) {
 		Load: Load{
 			DirtyBytesPerSecond: 4096, WorkingSet: 0.15, DirtySkew: 0.9, WorkingSetDrift: 0.01, DiskWritesPerSecond: 1,
 			ConnectionCount: 2, ConnectionChurn: 0.01, RequestsPerSecond: 12, RequestSkew: 1, MinPayloadBytes: 64, MaxPayloadBytes: 512,
+			MinWriteBytes: 4096, MaxWriteBytes: 4096,
 		},
 	}
 	if plan.Hosts[0] != expectedHost || plan.VMs[0] != expectedVM {

@@ -7,6 +7,7 @@
 //	compressible       fraction of pages that compress about 3:1 (0.3)
 //	random             fraction of incompressible pages (0.6)
 //	dirty_rate         page writes in bytes per second, as an integer or with a unit (0)
+//	write_size         bytes that a page write changes: a size, or a range such as 64B..512B (4KiB)
 //	working_set        fraction of pages that writes fall in (0.15)
 //	dirty_skew         Zipf exponent inside the working set (0.9)
 //	working_set_drift  fraction of memory per minute by which the working set moves (0.01)

@@ -8,7 +8,7 @@
 //	                           page_writes, page_writes_requested, connections
 //	VM.SEQ payload             "<n> <boot_id> <epoch> <payload>"; n counts VM.SEQ on the connection
 //	VM.VERIFY                  +OK, or -ERR page N ... from the first corruption until the next boot
-//	VM.WORKLOAD key value ...  sets dirty_rate, working_set, dirty_skew or working_set_drift
+//	VM.WORKLOAD key value ...  sets dirty_rate, write_size, working_set, dirty_skew or working_set_drift
 //	DISK.WRITE block value     +OK when durable; value is at most 4096 bytes and is padded with zeros
 //	DISK.READ block            the block without trailing zeros
 //	DISK.FILL first count seed block b gets 512 little-endian words of math/rand/v2 NewPCG(seed, b)

@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"evac/internal/base/units"
+	"evac/internal/vm/guest/arena"
 )
 
 const maximumDirtySkew = 16
 
 // Load holds the options that can change while the guest runs.
 type Load struct {
-	// DirtyBytesPerSecond is the rate of page writes.
+	// DirtyBytesPerSecond is the rate of page writes, each of which counts as a whole page.
 	DirtyBytesPerSecond int64
+	// Each page write changes a number of bytes between these inclusive bounds, at a random offset.
+	MinimumWriteBytes, MaximumWriteBytes int64
 	// WorkingSet is the fraction of all pages that writes and reads fall in.
 	WorkingSet float64
 	// DirtySkew is the Zipf exponent inside the working set; 0 is uniform.
@@ -36,7 +40,7 @@ var errUnknownOption = errors.New("unknown option")
 // ParseOptions parses driver options. Content fractions that are absent share the remainder in
 // the default proportion zero 1 : compressible 3 : random 6.
 func ParseOptions(values map[string]string) (Options, error) {
-	options := Options{Load: Load{WorkingSet: 0.15, DirtySkew: 0.9, DriftPerMinute: 0.01}}
+	options := Options{Load: Load{MinimumWriteBytes: arena.PageSize, MaximumWriteBytes: arena.PageSize, WorkingSet: 0.15, DirtySkew: 0.9, DriftPerMinute: 0.01}}
 	fractions := map[string]float64{"zero": 0.1, "compressible": 0.3, "random": 0.6}
 	givenSum, absentWeight := 0.0, 1.0
 	for key, value := range values {
@@ -49,7 +53,7 @@ func ParseOptions(values map[string]string) (Options, error) {
 			options.Seed, err = parseSeed(value)
 		default:
 			if err = options.Load.SetOption(key, value); errors.Is(err, errUnknownOption) {
-				err = fmt.Errorf("%w; the process driver has seed, zero, compressible, random, dirty_rate, working_set, dirty_skew and working_set_drift", err)
+				err = fmt.Errorf("%w; the process driver has seed, zero, compressible, random, dirty_rate, write_size, working_set, dirty_skew and working_set_drift", err)
 			}
 		}
 		if err != nil {
@@ -69,11 +73,13 @@ func ParseOptions(values map[string]string) (Options, error) {
 	return options, nil
 }
 
-// SetOption sets dirty_rate, working_set, dirty_skew or working_set_drift.
+// SetOption sets dirty_rate, write_size, working_set, dirty_skew or working_set_drift.
 func (l *Load) SetOption(key, value string) (err error) {
 	switch key {
 	case "dirty_rate":
 		l.DirtyBytesPerSecond, err = parseDirtyRate(value)
+	case "write_size":
+		l.MinimumWriteBytes, l.MaximumWriteBytes, err = parseWriteSize(value)
 	case "working_set":
 		l.WorkingSet, err = parseNumber(key, value, 1)
 	case "dirty_skew":
@@ -95,6 +101,19 @@ func parseDirtyRate(value string) (int64, error) {
 		return 0, fmt.Errorf("option dirty_rate: %w", err)
 	}
 	return rate, nil
+}
+
+func parseWriteSize(value string) (minimum, maximum int64, err error) {
+	minimumText, maximumText, isRange := strings.Cut(value, "..")
+	if !isRange {
+		maximumText = minimumText
+	}
+	minimum, minimumErr := units.ParseBytes(minimumText)
+	maximum, maximumErr := units.ParseBytes(maximumText)
+	if minimumErr != nil || maximumErr != nil || minimum < 1 || minimum > maximum || maximum > arena.PageSize {
+		return 0, 0, fmt.Errorf("option write_size is %.64q, expected a size from 1B to 4KiB or a range such as 64B..512B", value)
+	}
+	return minimum, maximum, nil
 }
 
 func parseSeed(value string) (uint64, error) {

@@ -10,7 +10,7 @@ type verification struct {
 	failure atomic.Uint64
 	// verifiedVersionTotal is the sum of the current versions of the ranks below verifiedCount.
 	verifiedCount        uint64
-	verifiedVersionTotal uint64
+	verifiedVersionTotal uint32
 }
 
 const (
@@ -75,15 +75,23 @@ func (w *worker) verifyPages() bool {
 }
 
 func (w *worker) verifyPage(rank uint64) {
-	kind := uint64(failureNotZero)
-	if rank < w.plan.content.nonZeroCount && w.versions[rank] > 0 {
-		kind = failureMismatch
-		w.plan.content.generatePage(&w.expected, rank, w.versions[rank])
-		w.progress.verifiedVersionTotal += w.versions[rank]
-	} else {
-		w.expected = page{}
+	var version pageVersion
+	if rank < w.plan.content.nonZeroCount {
+		version = w.versions[rank]
 	}
-	if index := w.plan.content.order.permuteIndex(rank); w.pages[index] != w.expected {
+	w.progress.verifiedVersionTotal += version.writeCount
+	index, kind := w.plan.content.order.permuteIndex(rank), uint64(failureMismatch)
+	var isIntact bool
+	switch {
+	case version.writeCount == 0:
+		isIntact, kind = w.pages[index] == page{}, failureNotZero
+	case version.checksum != 0:
+		isIntact = w.pages[index].computeChecksum() == version.checksum
+	default:
+		w.plan.content.generatePage(&w.expected, rank, uint64(version.writeCount))
+		isIntact = w.pages[index] == w.expected
+	}
+	if !isIntact {
 		w.recordFailure(kind, w.getPageNumber(index))
 	}
 }

@@ -22,7 +22,7 @@ const (
 type progress struct {
 	filledCount    atomic.Uint64 // Lower ranks have been written at least once.
 	pageWrites     atomic.Uint64
-	versionTotal   uint64
+	versionTotal   uint32
 	writeGenerator generator
 	dueWrites      float64
 	accruedUntil   time.Duration
@@ -92,7 +92,7 @@ func (w *worker) writeDuePages(now time.Duration) time.Duration {
 	windowStart := uint64(w.plan.getWindowStart(now))
 	writeCount := 0
 	for limit := int(min(p.dueWrites, batchPageCount)); writeCount < limit && w.isRunning.Load(); writeCount++ {
-		w.writePage(w.plan.sampler.drawRank(&p.writeGenerator, windowStart))
+		w.writeDrawnRange(w.plan.sampler.drawRank(&p.writeGenerator, windowStart))
 	}
 	p.dueWrites -= float64(writeCount)
 	p.pageWrites.Add(uint64(writeCount))
@@ -110,24 +110,10 @@ func (w *worker) fillPages() bool {
 		return false
 	}
 	for end := min(rank+batchPageCount, nonZeroCount); rank < end && w.isRunning.Load(); rank++ {
-		if w.versions[rank] == 0 {
+		if w.versions[rank].writeCount == 0 {
 			w.writePage(rank)
 		}
 	}
 	w.progress.filledCount.Store(rank)
 	return rank < nonZeroCount
-}
-
-func (w *worker) writePage(rank uint64) {
-	index, version := w.plan.content.order.permuteIndex(rank), w.versions[rank]
-	target := &w.pages[index]
-	if version > 0 && target[0] != w.plan.content.getFirstWord(rank, version) {
-		w.recordFailure(failureOverwritten, w.getPageNumber(index))
-	}
-	w.plan.content.generatePage(target, rank, version+1)
-	w.versions[rank] = version + 1
-	w.progress.versionTotal++
-	if rank < w.progress.verifiedCount {
-		w.progress.verifiedVersionTotal++
-	}
 }

@@ -1,8 +1,9 @@
 // Package workload fills guest memory, keeps rewriting it, and verifies it.
 //
 // The data of a page is a function of the boot ID, the seed, the page and its version, which is
-// the number of times that it was written. Verification detects
-//   - a torn or stale page, by generating its data again;
+// the number of times that it was written. After a partial write, a checksum identifies it instead.
+// Verification detects
+//   - a torn or stale page, by generating its data or its checksum again;
 //   - a stale page whose version is stale as well, by a running total of all versions;
 //   - a stale page that was overwritten since, because each write first checks the old data;
 //   - a zero page that is not zero.
@@ -57,7 +58,7 @@ func (p *plan) getWritesPerSecond() float64 {
 type Workload struct {
 	settings *settings
 	progress *progress
-	versions []uint64 // Indexed by rank, so that the working set's entries are dense.
+	versions []pageVersion // Indexed by rank, so that the working set's entries are dense.
 	pages    []page
 
 	memoryPageCount  int
@@ -79,7 +80,7 @@ func New(layout *arena.Layout) *Workload {
 	w.progress = arena.Allocate[progress](layout)
 	layout.AlignToPage()
 	w.firstVersionPage = layout.GetOffset() / arena.PageSize
-	w.versions = arena.AllocateSlice[uint64](layout, w.memoryPageCount)
+	w.versions = arena.AllocateSlice[pageVersion](layout, w.memoryPageCount)
 	data := layout.AllocateRemainingPages()
 	w.pages = unsafe.Slice((*page)(unsafe.Pointer(&data[0])), len(data)/arena.PageSize)
 	return w

@@ -74,7 +74,7 @@ func TestWritesFollowRateWorkingSetAndDrift(t *testing.T) {
 			synctest.Wait()
 			w.Pause()
 			defer w.Resume(origin, 0)
-			return float64(len(slices.DeleteFunc(slices.Clone(w.versions), func(version uint64) bool { return version < 2 })))
+			return float64(len(slices.DeleteFunc(slices.Clone(w.versions), func(version pageVersion) bool { return version.writeCount < 2 })))
 		}
 		time.Sleep(5 * time.Second)
 		expectNear(t, "written page count", countWrittenPages(), 0.05*testPageCount, 0)
@@ -101,7 +101,7 @@ func TestWritesFollowRateWorkingSetAndDrift(t *testing.T) {
 func TestVerificationDetectsCorruption(t *testing.T) {
 	type snapshot struct {
 		page    page
-		version uint64
+		version pageVersion
 	}
 	for name, test := range map[string]struct {
 		corrupt  func(w *Workload, hot *page, old snapshot)
@@ -122,25 +122,48 @@ func TestVerificationDetectsCorruption(t *testing.T) {
 			w.pages[w.plan.content.order.permuteIndex(w.plan.content.nonZeroCount)][511] = 1
 		}, failureNotZero},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				w, _, origin := startWorkload(t, map[string]string{"dirty_rate": "1MiB/s", "working_set": "0", "working_set_drift": "0"})
-				hot := &w.pages[w.plan.content.order.permuteIndex(0)]
-				w.Pause()
-				old := snapshot{*hot, w.versions[0]}
-				w.Resume(origin, 0)
-				time.Sleep(1050 * time.Millisecond)
-				w.SetLoad(Load{}, time.Second)
-				synctest.Wait()
-				test.corrupt(w, hot, old)
-				pass := w.RequestVerification()
-				synctest.Wait()
-				if _, description := w.GetFailure(); w.GetCompletedPass() != pass || description != failureDescriptions[test.expected] {
-					t.Errorf("pass %d reported %q, expected %q", w.GetCompletedPass(), description, failureDescriptions[test.expected])
-				}
+		for _, writeSize := range []string{"4KiB", "1B..512B", "4095B..4KiB"} {
+			t.Run(name+"/"+writeSize, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w, _, origin := startWorkload(t, map[string]string{"dirty_rate": "1MiB/s", "write_size": writeSize, "working_set": "0", "working_set_drift": "0"})
+					hot := &w.pages[w.plan.content.order.permuteIndex(0)]
+					w.Pause()
+					old := snapshot{*hot, w.versions[0]}
+					w.Resume(origin, 0)
+					time.Sleep(1050 * time.Millisecond)
+					w.SetLoad(Load{}, time.Second)
+					synctest.Wait()
+					test.corrupt(w, hot, old)
+					pass := w.RequestVerification()
+					synctest.Wait()
+					if _, description := w.GetFailure(); w.GetCompletedPass() != pass || description != failureDescriptions[test.expected] {
+						t.Errorf("pass %d reported %q, expected %q", w.GetCompletedPass(), description, failureDescriptions[test.expected])
+					}
+				})
 			})
-		})
+		}
 	}
+}
+
+func TestPartialWritesFollowWriteSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _, _ := startWorkload(t, map[string]string{"write_size": "64B..512B"})
+		w.Pause()
+		writer, target := &worker{Workload: w, plan: w.plan}, w.pages[w.plan.content.order.permuteIndex(0)].getBytes()
+		const writeCount = 2000
+		var changedCount, offsetSum float64
+		for range writeCount {
+			old := *target
+			writer.writeDrawnRange(0)
+			for offset := range old {
+				if old[offset] != target[offset] {
+					changedCount, offsetSum = changedCount+1, offsetSum+float64(offset)
+				}
+			}
+		}
+		expectNear(t, "mean write size", changedCount/writeCount, 288, 0.05)
+		expectNear(t, "mean offset", offsetSum/changedCount, arena.PageSize/2, 0.05)
+	})
 }
 
 func TestZipfMatchesDistribution(t *testing.T) {
@@ -179,6 +202,7 @@ func TestPermutationIsBijective(t *testing.T) {
 func TestParseOptionsRejectsInvalidValues(t *testing.T) {
 	for _, values := range []map[string]string{
 		{"dirty": "1"}, {"zero": "NaN"}, {"working_set": "1.5"}, {"dirty_rate": "-1"}, {"seed": "x"},
+		{"write_size": "0B"}, {"write_size": "5KiB"}, {"write_size": "512B..64B"}, {"write_size": "64B.."},
 		{"zero": "0.6", "random": "0.6"}, {"zero": "0.1", "random": "0.1", "compressible": "0.1"},
 	} {
 		if _, err := ParseOptions(values); err == nil || !strings.Contains(err.Error(), "option") {
