@@ -153,7 +153,7 @@ func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placemen
 	load := placement.DiskLoad{
 		CapacityBytes: s.config.CapacityBytes, ReserveBytes: s.getReserveBytes(), HasReplica: err == nil,
 		IsLeaving: s.isLeaving(s.host), IsCordoned: local.Cordoned, SharedBytes: s.sumSharedBytes(request),
-		HasStorageFailed: errors.Is(err, replicastore.ErrStorageFailed) || s.admission.hasStorageFailed(),
+		HasStorageFailed: s.engine.GetWriteError() != nil || s.admission.hasStorageFailed(),
 	}
 	for _, worker := range s.listWorkers() {
 		if plan := s.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
@@ -208,6 +208,9 @@ func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepare
 
 // prepareReplica returns the progress that the replica had before.
 func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (diskrecord.Stamp, error) {
+	if err := s.engine.GetWriteError(); err != nil {
+		return diskrecord.Stamp{}, err
+	}
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {
 		return diskrecord.Stamp{}, s.createRebuildingReplica(ctx, request)

@@ -105,7 +105,7 @@ func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record dis
 		return nil
 	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
-	return filterHosts(subtractHosts(result.trusted, s.host), func(host ids.HostID) bool {
+	return filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
 		return s.isStable(host) && (result.statuses[host].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, s.host, host))
 	})
 }
@@ -128,7 +128,7 @@ func (s *Store) collectOrphan(ctx context.Context, orphan replicastore.Orphan) e
 	default:
 		redundancy := removal.Redundancy{Disk: orphan.Disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts()}
 		result := s.surveyReplicas(ctx, orphan.Disk, record, diskrecord.Version{})
-		redundancy.VerifiedHosts = filterHosts(result.trusted, func(host ids.HostID) bool { return result.statuses[host].DamagedExtentCount == 0 })
+		redundancy.VerifiedHosts = filterHosts(result.listWritableHosts(), func(host ids.HostID) bool { return result.statuses[host].DamagedExtentCount == 0 })
 		evidence = redundancy
 	}
 	permit, err := s.config.Removals.Authorize(removal.NewQuarantinedSubject(orphan.Disk, s.host), evidence)

@@ -202,7 +202,7 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 		c.proposeChange(ctx, diskrecord.DiscardReplicas(record.GetVersion(), result.committed, result.invalid...))
 		return true
 	}
-	confirmed := subtractHosts(result.trusted, unneeded...)
+	confirmed := subtractHosts(result.listWritableHosts(), unneeded...)
 	removed := record.SelectRemovableHosts(filterHosts(unneeded, func(host ids.HostID) bool {
 		switch {
 		case !slices.Contains(record.ListCompleteHosts(), host):

@@ -36,15 +36,17 @@ func (s *Store) removeFailedReplicas(ctx context.Context, disk ids.VMID, record 
 }
 
 // handleStorageFailure withdraws the replica once the failure has lasted for withdrawalDelay. A disk
-// without writes has no device that would notice it.
-func (w *replicaWorker) handleStorageFailure(ctx context.Context) {
+// without writes has no device that would notice it. It returns the delay until the next step.
+func (w *replicaWorker) handleStorageFailure(ctx context.Context) time.Duration {
 	w.store.admission.recordStorageFailure()
 	if w.failureTime.IsZero() {
 		w.failureTime = time.Now()
 	}
-	if time.Since(w.failureTime) >= withdrawalDelay {
+	// The replica of a leaving host is being replaced already, and its successor needs every source.
+	if time.Since(w.failureTime) >= withdrawalDelay && !w.store.isLeaving(w.store.host) {
 		w.withdrawReplica(ctx, false)
 	}
+	return 10 * workerRetryInterval
 }
 
 // withdrawReplica removes the local replica from the record. A complete one needs two other trusted

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -128,21 +127,26 @@ func (s *Store) handleVerify(ctx context.Context, _ ids.HostID, request verifyRe
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, replica.MarkVerified(ctx, request.Generation)
+	// validateWriter skips a verified replica, so the record replaces any fence that the restart has lost.
+	record, err := s.readRecord(ctx, request.Disk)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, replica.MarkVerified(ctx, request.Generation, record.GetVersion())
 }
 
 // validateWriter compares the writer of an unverified replica with the record. The replica's fence
-// may have been rolled back with its blocks, and a batch that fits its chain verifies it.
+// may have been rolled back or never stored, and a batch that fits its chain verifies it.
 func (s *Store) validateWriter(ctx context.Context, replica *replicastore.Replica, version diskrecord.Version) error {
 	status, err := replica.GetStatus()
 	if err != nil || status.Verified || status.Rebuilding {
 		return err
 	}
 	record, err := s.readRecord(ctx, replica.GetDisk())
-	if err == nil && version.CompareWriter(record.GetVersion()) < 0 {
-		err = fmt.Errorf("disk %s: request version %s is less than record version %s: %w", replica.GetDisk(), version, record.GetVersion(), ErrStaleEpoch)
+	if err != nil {
+		return err
 	}
-	return err
+	return replica.ValidateFence(record.GetVersion(), version)
 }
 
 func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {

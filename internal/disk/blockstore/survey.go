@@ -146,6 +146,11 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 	return result
 }
 
+// listWritableHosts returns the trusted replicas that can justify the removal of another.
+func (s survey) listWritableHosts() []ids.HostID {
+	return filterHosts(s.trusted, func(host ids.HostID) bool { return !s.statuses[host].IsReadOnly })
+}
+
 // findHeadSource returns the most advanced replica that can bring all current ones to its progress,
 // if that progress includes every acknowledged write. It may be a rebuilding one.
 func (s survey) findHeadSource() (source ids.HostID, ok bool) {

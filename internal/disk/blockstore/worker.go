@@ -140,11 +140,9 @@ func (w *replicaWorker) run() {
 		}
 		s.mu.Unlock()
 		if err == nil {
-			w.failureTime = time.Time{}
 			delay = w.maintainReplica(s.ctx, replica)
 		} else {
-			delay = 10 * workerRetryInterval
-			w.handleStorageFailure(s.ctx)
+			delay = w.handleStorageFailure(s.ctx)
 		}
 	}
 }
@@ -156,6 +154,9 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	status, err := replica.GetStatus()
 	if err != nil {
 		return retryDelay
+	}
+	if !status.IsReadOnly {
+		w.failureTime = time.Time{}
 	}
 	local, info, hasGroup := diskrecord.Type.GetLocal(s.config.Groups, w.disk)
 	w.adoptRecord(local)
@@ -179,6 +180,8 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 		return w.deleteReplica(ctx, replica, status, newDeletion(w.disk))
 	case !isMember:
 		return w.collectUnrecordedReplica(ctx, replica, status, record)
+	case status.IsReadOnly:
+		return w.handleStorageFailure(ctx)
 	case !member.Complete:
 		w.rebuildReplica(ctx, replica, record)
 		return 2 * retryDelay

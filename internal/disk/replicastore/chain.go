@@ -10,12 +10,15 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
-// Seal durably raises the fence to version and returns the status after all earlier changes.
+// Seal durably raises the fence to version and returns the status after all earlier changes. A
+// read-only replica keeps the fence only until the process ends. Whoever verifies a replica after a
+// start must therefore supply a version that was current since that start.
 func (r *Replica) Seal(ctx context.Context, version diskrecord.Version) (Status, error) {
+	stored, _ := r.GetStatus() // changeState returns the error.
 	err := r.changeState(ctx, func(status *Status) (bool, error) {
-		isHigher := version.Compare(status.Fence) > 0
+		isHigher := version.Compare(status.Fence) > 0 || version == status.Fence && version == r.volatileFence && version != stored.Fence
 		status.Fence = version
-		return isHigher, nil
+		return isHigher && !r.journal.isReadOnly, nil
 	})
 	if err != nil {
 		return Status{}, err
@@ -28,7 +31,7 @@ func (r *Replica) Seal(ctx context.Context, version diskrecord.Version) (Status,
 // of the replica.
 func (r *Replica) WriteBatch(ctx context.Context, version diskrecord.Version, batch Batch, isComplete bool) error {
 	validateWriter := func(status Status) error {
-		if err := r.validateFence(status.Fence, version); err != nil {
+		if err := r.ValidateFence(status.Fence, version); err != nil {
 			return err
 		}
 		if isComplete && status.Rebuilding {
@@ -41,6 +44,9 @@ func (r *Replica) WriteBatch(ctx context.Context, version diskrecord.Version, ba
 	}
 	if batch.IsProbe() {
 		return r.answerProbe(batch, validateWriter)
+	}
+	if r.journal.isReadOnly {
+		return r.journal.getError() // Even a batch that the replica has may not be durable.
 	}
 	r.engine.copyWrites.recordGuestWrite()
 	return r.appendBatch(ctx, batch, func(status *Status) (bool, error) {
@@ -160,7 +166,8 @@ func (r *Replica) answerProbe(probe Batch, validateWriter func(Status) error) er
 	return nil
 }
 
-func (r *Replica) validateFence(fence, version diskrecord.Version) error {
+// ValidateFence returns diskrecord.ErrStaleEpoch or ErrStaleSetVersion if version is less than fence.
+func (r *Replica) ValidateFence(fence, version diskrecord.Version) error {
 	switch {
 	case version.CompareWriter(fence) < 0:
 		return fmt.Errorf("disk %s: request version %s is less than fence %s: %w", r.GetDisk(), version, fence, diskrecord.ErrStaleEpoch)
@@ -221,11 +228,12 @@ func (r *Replica) validateBatch(batch Batch) error {
 	return validateBlocks(batch.Blocks, 0, r.getBlockCount())
 }
 
-// MarkVerified records that the replica of the given generation has been compared with its peers.
-func (r *Replica) MarkVerified(ctx context.Context, generation uint64) error {
+// MarkVerified records that the replica of the given generation has been compared with its peers, and
+// raises its fence in memory to version.
+func (r *Replica) MarkVerified(ctx context.Context, generation uint64, version diskrecord.Version) error {
 	return r.changeState(ctx, func(status *Status) (bool, error) {
 		err := status.ValidateGeneration(generation)
-		if err == nil {
+		if status.Fence = version; err == nil {
 			r.isVerified.Store(true)
 		}
 		return false, err

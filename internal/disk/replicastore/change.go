@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/removal"
+	"evac/internal/cluster/ownership/diskrecord"
 )
 
 var errStalled = fmt.Errorf("change is not durable after its timeout: %w", ErrStorageFailed)
@@ -37,8 +38,8 @@ func newChange(content record) *change {
 	return &change{record: content, timeout: stallTimeout, done: make(chan struct{})}
 }
 
-// prepareFunc may modify status, and reports whether the change needs its record. After
-// ErrOutOfOrder it is called again with the next status.
+// prepareFunc may modify status, and reports whether the change needs its record. Without one, only
+// a higher fence takes effect. After ErrOutOfOrder it is called again with the next status.
 type prepareFunc func(status *Status) (needsRecord bool, err error)
 
 // commitChange returns when c, if it needs a record, and all earlier changes have been applied. The
@@ -85,8 +86,17 @@ func (r *Replica) submitChange(c *change, prepare prepareFunc) (last *change, ne
 		return nil, r.nextSubmission, err
 	case err == nil && needsRecord:
 		err = r.enqueueChangeLocked(c, status)
+	case err == nil:
+		r.raiseVolatileFenceLocked(status.Fence)
 	}
 	return r.lastChange, nil, err
+}
+
+// raiseVolatileFenceLocked requires r.submitMu. The next record makes fence durable.
+func (r *Replica) raiseVolatileFenceLocked(fence diskrecord.Version) {
+	if fence.Compare(r.submitted.Fence) > 0 {
+		r.submitted.Fence, r.volatileFence = fence, fence
+	}
 }
 
 // validateOpenLocked requires r.submitMu.
@@ -185,7 +195,7 @@ func (r *Replica) applyChange(c *change) (err error) {
 		go r.closeFiles(cause)
 		return nil
 	case c.record.Created != nil:
-		if err := r.openFiles(); err != nil {
+		if err := r.openFiles(directory); err != nil {
 			return err
 		}
 		if err := directory.syncEntries(); err != nil {

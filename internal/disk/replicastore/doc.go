@@ -35,7 +35,7 @@
 //     writes them to their other positions, syncs the files and replaces the manifest.
 //  4. Only then are replaced slots and the journal segment reused.
 //
-// After an I/O error every operation fails with ErrStorageFailed until a replay of the journal
+// After an I/O error the replicas can only be read, sealed and deleted, until a replay of the journal
 // succeeds. Block data in the journal is encrypted with a key that only the replica's index file
 // holds, so the deletion of a replica leaves none of its bytes readable in any file.
 //

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
@@ -54,6 +55,11 @@ type Engine struct {
 	// commitPhase counts the starts and the ends of table commits, so it is odd during one.
 	commitPhase atomic.Uint64
 
+	// directoryLock is held by a replay and by a change that bypasses the journal. It guards
+	// unrecordedDeletions, which has the replicas that were deleted since the engine became read-only.
+	directoryLock       *semaphore.Weighted
+	unrecordedDeletions []replicaIdentity
+
 	mu            sync.Mutex
 	journal       *journal
 	replicas      map[ids.VMID]*Replica
@@ -61,16 +67,16 @@ type Engine struct {
 	reservedBytes int64
 }
 
-// Open creates or recovers the directory.
+// Open creates or recovers the directory. The engine is read-only if an existing one cannot be written.
 func Open(config Config) (*Engine, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{})}
+	e := &Engine{config: config, directory: directory{config.FS, config.Directory}, done: make(chan struct{}), directoryLock: semaphore.NewWeighted(1)}
 	e.copyWrites.running = make(chan struct{}, maxCopyWriteCount)
 	if err := durable.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create replica directory %s: %w", config.Directory, err)
 	}
-	if err := e.recoverState(); err != nil {
+	if err := e.recoverState(nil); err != nil && (!isWriteFailure(err) || e.recoverState(err) != nil) {
 		return nil, fmt.Errorf("recover replica directory %s: %w", config.Directory, err)
 	}
 	var ctx context.Context
@@ -87,25 +93,36 @@ func (e *Engine) Close() {
 
 func (e *Engine) run(ctx context.Context) {
 	defer close(e.done)
+	defer func() { closeReplicas(e.ListReplicas()) }()
 	for {
 		current := e.journal // Only this goroutine replaces it.
 		unregister := context.AfterFunc(ctx, func() { current.stop(errClosed) })
 		err := current.run()
 		unregister()
-		for _, replica := range e.ListReplicas() {
-			replica.closeFiles(err)
-		}
 		for err != nil {
 			if ctx.Err() != nil {
 				return
 			}
 			e.config.Logger.Error("replica storage failed", "directory", e.config.Directory, "error", err)
+			if !e.journal.isReadOnly {
+				closeReplicas(e.ListReplicas())
+				if err := e.recoverState(err); err != nil {
+					e.config.Logger.Error("replica storage is unreadable", "directory", e.config.Directory, "error", err)
+				}
+			}
 			select {
 			case <-ctx.Done():
 			case <-time.After(recoveryInterval):
-				err = e.recoverState()
+				err = e.recoverState(nil)
 			}
 		}
+	}
+}
+
+// closeReplicas takes replicas whose journal has stopped.
+func closeReplicas(replicas []*Replica) {
+	for _, replica := range replicas {
+		replica.closeFiles(replica.journal.getError())
 	}
 }
 
@@ -148,11 +165,11 @@ func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State) (*
 	return replica, nil
 }
 
-// GetReplica returns the replica of disk, ErrNotFound or ErrStorageFailed.
+// GetReplica returns the replica of disk, ErrNotFound or ErrStorageFailed. The replica may be read-only.
 func (e *Engine) GetReplica(disk ids.VMID) (*Replica, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if err := e.journal.getError(); err != nil {
+	if err := e.journal.getError(); err != nil && !e.journal.isReadOnly {
 		return nil, err
 	}
 	if replica := e.replicas[disk]; replica != nil {

@@ -41,6 +41,8 @@ type journal struct {
 	// commitTables makes the frames before its argument unnecessary.
 	commitTables func(start journalPosition) error
 	wake         chan struct{}
+	// isReadOnly marks the journal of a replay into memory, which is stopped before its first entry.
+	isReadOnly bool
 
 	mu    sync.Mutex
 	queue []journalEntry
@@ -99,8 +101,11 @@ func (j *journal) stop(cause error) {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if !errors.Is(cause, ErrStorageFailed) {
+		cause = fmt.Errorf("%w: %w", ErrStorageFailed, cause)
+	}
 	if j.err == nil {
-		j.err = fmt.Errorf("%w: %w", ErrStorageFailed, cause)
+		j.err = cause
 	}
 	workqueue.Notify(j.wake)
 }

@@ -163,7 +163,7 @@ func (r *Replica) ResetToCheckpoint(ctx context.Context, version diskrecord.Vers
 		if !status.Rebuilding {
 			return false, fmt.Errorf("disk %s: replica is not rebuilding: %w", r.GetDisk(), ErrInvalidArgument)
 		}
-		err := r.validateFence(status.Fence, version)
+		err := r.ValidateFence(status.Fence, version)
 		status.State, status.Generation = State{Fence: version, Progress: checkpoint, Acknowledged: checkpoint, Rebuilding: true}, ids.New[uint64]()
 		return true, err
 	})

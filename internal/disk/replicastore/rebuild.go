@@ -13,7 +13,7 @@ import (
 // that of a record which does not name the replica; the fence rejects a delayed request.
 func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) error {
 	return r.changeState(ctx, func(status *Status) (bool, error) {
-		err := r.validateFence(status.Fence, version)
+		err := r.ValidateFence(status.Fence, version)
 		if err == nil {
 			r.isVerified.Store(false) // The replica has missed the batches since its removal.
 		}

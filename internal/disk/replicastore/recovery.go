@@ -1,6 +1,7 @@
 package replicastore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,19 +17,27 @@ import (
 // fails validation becomes damaged blocks or an Orphan. An I/O error fails the recovery.
 type recovery struct {
 	*Engine
-	next     *journal
-	replicas map[fileID]*Replica
+	// directory is on an overlayFS if next is read-only.
+	directory directory
+	next      *journal
+	replicas  map[fileID]*Replica
 }
 
-// recoverState replays the journal, commits the tables and installs new replicas and a journal.
-func (e *Engine) recoverState() error {
+// recoverState replays the journal, commits the tables and installs new replicas and a journal. If
+// writeErr is not nil, it writes no file, and the changes of the new replicas fail with writeErr.
+func (e *Engine) recoverState(writeErr error) error {
+	_ = e.directoryLock.Acquire(context.Background(), 1) // It fails only if the context ends.
+	defer e.directoryLock.Release(1)
 	next := &journal{
-		position: journalPosition{Salt: ids.New[uint64]()}, segmentBytes: e.config.SegmentBytes, syncs: &e.syncs,
+		position: journalPosition{Salt: ids.New[uint64]()}, segmentBytes: e.config.SegmentBytes, syncs: &e.syncs, isReadOnly: writeErr != nil,
 		wake: make(chan struct{}, 1), completions: new(sync.WaitGroup), commitEnded: make(chan struct{}),
 		commitTables: func(start journalPosition) error { return e.commitTables(e.ListReplicas(), manifest{Start: start}) },
 	}
 	close(next.commitEnded)
-	r := &recovery{Engine: e, next: next, replicas: make(map[fileID]*Replica)}
+	r := &recovery{Engine: e, directory: e.directory, next: next, replicas: make(map[fileID]*Replica)}
+	if next.isReadOnly {
+		r.directory.fs = overlayFS{e.directory.fs, next}
+	}
 	var orphans []Orphan
 	err := r.recoverReplicas()
 	if err == nil {
@@ -43,36 +52,52 @@ func (e *Engine) recoverState() error {
 	for _, orphan := range orphans {
 		e.config.Logger.Error("keeping replica files that the manifest does not name", "disk", orphan.Disk, "files", orphan.Names, "bytes", orphan.StoredBytes)
 	}
-	for _, previous := range e.ListReplicas() {
-		// The state in memory proves that the files have not been rolled back.
-		status, _ := previous.GetStatus() // The error is the one that caused the replay.
-		if replica := r.replicas[previous.identity.FileID]; replica != nil && status.Verified {
-			replica.isVerified.Store(!replica.state.Progress.IsBefore(status.Progress) && replica.state.Fence.Compare(status.Fence) >= 0)
+	if next.stop(writeErr); writeErr == nil {
+		e.unrecordedDeletions = nil
+	}
+	r.installReplicas(orphans)
+	return nil
+}
+
+// installReplicas replaces the replicas of the engine, which may be read-only ones that are in use.
+func (r *recovery) installReplicas(orphans []Orphan) {
+	e, previousReplicas := r.Engine, r.ListReplicas()
+	defer closeReplicas(previousReplicas)
+	for _, previous := range previousReplicas {
+		if replica := r.replicas[previous.identity.FileID]; replica != nil {
+			replica.inheritState(previous)
 		}
 	}
-
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.journal, e.orphans = next, orphans
+	e.journal, e.orphans = r.next, orphans
 	e.replicas = make(map[ids.VMID]*Replica, len(r.replicas))
 	for _, replica := range r.replicas {
-		replica.submitted.State, replica.submittedNumber = replica.state, replica.recordNumber
-		e.replicas[replica.GetDisk()] = replica
-		if e.config.OnDamage != nil && replica.health.damagedCount.Load() > 0 {
-			e.config.OnDamage() // An earlier call came before the replica could be looked up.
-		}
+		e.publishReplicaLocked(replica)
 	}
-	return nil
+}
+
+// publishReplicaLocked follows the replay of replica. It requires e.mu.
+func (e *Engine) publishReplicaLocked(replica *Replica) {
+	replica.submitted.State, replica.submittedNumber = replica.state, replica.recordNumber
+	replica.raiseVolatileFenceLocked(replica.volatileFence) // No other goroutine submits changes yet.
+	e.replicas[replica.GetDisk()] = replica
+	if e.config.OnDamage != nil && replica.health.damagedCount.Load() > 0 {
+		e.config.OnDamage() // An earlier call came before the replica could be looked up.
+	}
 }
 
 func (r *recovery) recoverReplicas() error {
 	// The manifest of a killed process may not be durable yet, and the next commit overwrites what its predecessor names.
-	if err := r.directory.syncEntries(); err != nil {
+	if err := r.directory.syncEntries(); err != nil && !r.next.isReadOnly {
 		return err
 	}
 	version, encoded, err := r.readManifest()
 	if err != nil {
 		return err
+	}
+	if r.next.isReadOnly && version != formatVersion {
+		return fmt.Errorf("a directory of format version %d cannot be opened without writes", version)
 	}
 	for index := range r.next.files {
 		if r.next.files[index], err = r.directory.openStorageFile(getJournalName(uint64(index))); err != nil {
@@ -88,7 +113,7 @@ func (r *recovery) recoverReplicas() error {
 			err = r.loadReplicas(stored)
 		}
 	}
-	if err != nil {
+	if err != nil || r.next.isReadOnly {
 		return err
 	}
 	replicas := slices.Collect(maps.Values(r.replicas))
@@ -128,6 +153,9 @@ func (r *recovery) loadReplicas(stored manifest) error {
 	if err != nil {
 		return err
 	}
+	for _, deleted := range r.unrecordedDeletions {
+		log.deleted[deleted.FileID] = &deleted
+	}
 	for _, description := range stored.Replicas {
 		if log.deleted[description.Identity.FileID] != nil {
 			continue
@@ -149,7 +177,7 @@ func (r *recovery) openReplica(identity replicaIdentity, state State) (*Replica,
 	}
 	replica := r.newReplica(r.next, identity, state)
 	r.replicas[identity.FileID] = replica
-	return replica, replica.openFiles()
+	return replica, replica.openFiles(r.directory)
 }
 
 // loadTable makes all extents of a chunk damaged if it does not have the digest in the manifest.

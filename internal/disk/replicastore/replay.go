@@ -57,7 +57,7 @@ func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
 // replayJournal applies the records of each replica up to the first missing one, so a damaged frame
 // affects only the replica that it belongs to.
 func (r *recovery) replayJournal(log *journalLog) error {
-	if log.hasLostFrames {
+	if log.hasLostFrames && !r.next.isReadOnly {
 		if err := r.preserveJournal(log); err != nil {
 			return err
 		}
@@ -66,7 +66,9 @@ func (r *recovery) replayJournal(log *journalLog) error {
 		var err error
 		switch deleted := log.deleted[id]; {
 		case deleted != nil:
-			err = r.directory.resumeDeletion(id, deleted.Disk)
+			if !r.next.isReadOnly {
+				err = r.directory.resumeDeletion(id, deleted.Disk)
+			}
 		case r.replicas[id] == nil && records[0].Created != nil:
 			_, err = r.openReplica(*records[0].Created, records[0].State)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // Replica is the local copy of one disk. It is safe for concurrent use. After a deletion or an
@@ -37,6 +38,8 @@ type Replica struct {
 	submitted       Status
 	submittedNumber uint64
 	lastChange      *change
+	// volatileFence is the last fence that was raised without a record. It outlasts a replay, but not the process.
+	volatileFence diskrecord.Version
 	// nextSubmission is closed by the next change. It is nil while nobody waits for that.
 	nextSubmission chan struct{}
 
@@ -105,7 +108,10 @@ func (r *Replica) GetStatus() (Status, error) {
 }
 
 func (r *Replica) getStatusLocked() Status {
-	return Status{State: r.state, Generation: r.generation, Verified: r.isVerified.Load(), DamagedExtentCount: r.GetDamagedExtentCount()}
+	return Status{
+		State: r.state, Generation: r.generation, Verified: r.isVerified.Load(),
+		IsReadOnly: r.journal.isReadOnly, DamagedExtentCount: r.GetDamagedExtentCount(),
+	}
 }
 
 // GetStoredBytes returns the size of the blocks that have data.
@@ -119,7 +125,7 @@ func (r *Replica) GetStoredBytes() (int64, error) {
 // a permit for it.
 func (r *Replica) Delete(ctx context.Context, authorize func(Status) (removal.Permit, error)) error {
 	deletion := newChange(record{Deleted: &r.identity})
-	return r.commitChange(ctx, deletion, func(status *Status) (_ bool, err error) {
+	prepare := func(status *Status) (_ bool, err error) {
 		status.Verified = r.isVerified.Load()
 		if deletion.permit, err = authorize(*status); err != nil {
 			return false, err
@@ -129,7 +135,11 @@ func (r *Replica) Delete(ctx context.Context, authorize func(Status) (removal.Pe
 			kind = removal.KindQuarantinedReplica
 		}
 		return true, deletion.permit.ValidateFor(kind, r.GetDisk().GetGroup(ids.KindDisk))
-	})
+	}
+	if r.journal.isReadOnly {
+		return r.deleteWithoutRecord(ctx, deletion, prepare)
+	}
+	return r.commitChange(ctx, deletion, prepare)
 }
 
 func (r *Replica) getError() error {
@@ -157,8 +167,8 @@ func (r *Replica) acquireFiles() error {
 	return err
 }
 
-func (r *Replica) openFiles() (err error) {
-	r.files, err = r.engine.directory.openReplicaFiles(r.identity.FileID, r.GetDisk(), r.identity.DataFileCount, len(r.table.chunks))
+func (r *Replica) openFiles(d directory) (err error) {
+	r.files, err = d.openReplicaFiles(r.identity.FileID, r.GetDisk(), r.identity.DataFileCount, len(r.table.chunks))
 	return err
 }
 

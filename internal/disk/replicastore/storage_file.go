@@ -66,14 +66,21 @@ func (d directory) openStorageFile(name string) (*storageFile, error) {
 		// A killed process leaves unsynced writes, which must be durable before they are relied on.
 		err = file.SyncData()
 	}
-	if descriptor := file.Fd(); err == nil && descriptor != vfs.InvalidFd {
-		// Readahead could cache a slot while it is being written directly.
-		err = errors.Join(unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED), unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM))
+	if err == nil {
+		err = dropCachedPages(file)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, err), file.Close())
 	}
 	return f, nil
+}
+
+// dropCachedPages also disables readahead, which could cache a slot while it is being written directly.
+func dropCachedPages(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM))
 }
 
 func (f *storageFile) getLength() (int64, error) {

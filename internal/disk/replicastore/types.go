@@ -118,6 +118,8 @@ type Status struct {
 	Generation uint64 `cbor:"2,keyasint,omitempty"`
 	// Verified reports that the files are known not to have been rolled back.
 	Verified bool `cbor:"3,keyasint,omitempty"`
+	// IsReadOnly reports that the host cannot write. The batches after Acknowledged may not be durable.
+	IsReadOnly bool `cbor:"5,keyasint,omitempty"`
 	// DamagedExtentCount counts the extents that are known to have a corrupt or unreadable block.
 	DamagedExtentCount int64 `cbor:"4,keyasint,omitempty"`
 	// Witness is not set by this package.

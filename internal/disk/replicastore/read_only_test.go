@@ -1,0 +1,101 @@
+package replicastore
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+func TestReadOnlyFileSystemServesEveryAcknowledgedBatch(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		h := newFaultyHost(t, random)
+		initial := openEngine(t, h.memory)
+		createReplica(t, initial, State{})
+		initial.Close()
+		h.runUntilCrash()
+		engine := openEngine(t, errorfs.Wrap(h.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			switch operation.Kind {
+			case errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRemove, errorfs.OpRename:
+				return syscall.EROFS
+			default:
+				return nil
+			}
+		})))
+		expected := readFiles(t, engine.directory)
+		time.Sleep(2 * recoveryInterval)
+		replica, err := engine.GetReplica(1)
+		requireNoError(t, err)
+		requireError(t, deleteReplica(t, replica), syscall.EROFS)
+		if status := getStatus(t, replica); h.checkContent(replica) > 0 || !status.IsReadOnly || status.Progress.IsBefore(h.durable) {
+			t.Fatalf("the replica is damaged, or has status %+v after batch %s was acknowledged", status, h.durable)
+		}
+		if !maps.EqualFunc(readFiles(t, engine.directory), expected, bytes.Equal) {
+			t.Fatal("the files have changed")
+		}
+	})
+}
+
+// runOnFullFileSystem passes a read-only replica at batch 1. Its engine is writable when freeSpace returns.
+func runOnFullFileSystem(t *testing.T, test func(t *testing.T, replica *Replica, freeSpace func())) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		engine := openEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		replica := createReplica(t, engine, State{})
+		writeBatches(t, replica, makeBatch(1, 3))
+		isFull.Store(true)
+		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(2, 4), true), syscall.ENOSPC)
+		time.Sleep(2*recoveryInterval + time.Second)
+		test(t, engine.ListReplicas()[0], func() {
+			isFull.Store(false)
+			time.Sleep(recoveryInterval)
+			requireNoError(t, engine.GetWriteError())
+		})
+	})
+}
+
+func TestReadOnlyReplicaConfirmsNoBatchAndKeepsItsFence(t *testing.T) {
+	runOnFullFileSystem(t, func(t *testing.T, replica *Replica, freeSpace func()) {
+		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(1, 3), true), ErrStorageFailed)
+		probe := Batch{Previous: makeStamp(1)}
+		requireNoError(t, replica.WriteBatch(t.Context(), testVersion, probe, true))
+		_, err := replica.Seal(t.Context(), diskrecord.Version{Epoch: 2})
+		requireNoError(t, err)
+		requireError(t, replica.WriteBatch(t.Context(), testVersion, probe, true), diskrecord.ErrStaleEpoch)
+		freeSpace()
+		_, err = replica.Seal(t.Context(), diskrecord.Version{Epoch: 3})
+		requireError(t, err, ErrStorageFailed)
+		replica = replica.engine.ListReplicas()[0]
+		requireError(t, replica.WriteBatch(t.Context(), testVersion, makeBatch(2, 4), true), diskrecord.ErrStaleEpoch)
+		if status := getStatus(t, replica); !status.Verified || status.IsReadOnly {
+			t.Fatalf("status is %+v, expected a verified and writable replica", status)
+		}
+	})
+}
+
+func TestDeletionOnFullFileSystemRemovesFilesForGood(t *testing.T) {
+	runOnFullFileSystem(t, func(t *testing.T, replica *Replica, freeSpace func()) {
+		engine := replica.engine
+		requireNoError(t, deleteReplica(t, replica))
+		for _, step := range []func(){synctest.Wait, freeSpace} {
+			step()
+			if files, err := engine.directory.findOrphans(nil); err != nil || len(files) > 0 || engine.GetUsedBytes() > 0 {
+				t.Fatalf("files %v remain with error %v, and %d bytes are used", files, err, engine.GetUsedBytes())
+			}
+		}
+	})
+}
