@@ -53,8 +53,5 @@ acknowledged batch since, so it now counts. A resync does not: it may be exactly
 
 ## Known limits
 
-- A host whose file system stays full serves no reads and cannot delete a replica, because both need a replay, which
-  writes. If all three holders are in that state for a whole notice, the disk is lost. A read-only mode needs a fence
-  that is not written.
-- A migration from version 1 reads one page per written extent before the agent starts: 8.6 million for 4.5 TB.
-- Files that no manifest names are kept and counted, but nothing can serve them.
+The review left a full file system, the time of the migration and unserved files open. See
+[read-only replicas](read-only-replicas.md), [salvage](replica-salvage.md) and [the review of the trust rules](replica-trust-review.md).

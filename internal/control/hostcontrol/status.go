@@ -33,7 +33,7 @@ type Status struct {
 	RequestingExit bool `cbor:",omitempty"`
 
 	VMCount, DiskReplicaCount, RaftReplicaCount, RaftLeaderCount int
-	// QuarantinedReplicaCount counts the disk replicas that no record names.
+	// QuarantinedReplicaCount counts the disk replicas that are kept but not served.
 	QuarantinedReplicaCount int `cbor:",omitempty"`
 	HaltedReplicaCount      int `cbor:"40,keyasint,omitempty"`
 
@@ -49,6 +49,8 @@ type Status struct {
 	StalledDisks       []StalledDisk         `cbor:"82,keyasint,omitempty"`
 	DamagedExtentCount int64                 `cbor:"83,keyasint,omitempty"`
 	Admissions         []transport.Admission `cbor:"84,keyasint,omitempty"`
+	// ReplicaWriteFailure is the error that keeps the disk replicas read-only.
+	ReplicaWriteFailure string `cbor:"90,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -109,6 +111,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		VMCount: len(instances), DiskReplicaCount: len(usage.Replicas), QuarantinedReplicaCount: len(usage.Quarantined),
 		RaftReplicaCount: raft.ReplicaCount, RaftLeaderCount: raft.LeaderCount, HaltedReplicaCount: raft.HaltedCount,
 		VMsEvacuated: state.IsLeaving() && len(instances) == 0, RequestingExit: c.isRequestingExit.Load(), Conditions: c.Health.ListConditions(),
+	}
+	if usage.WriteError != nil {
+		status.ReplicaWriteFailure = usage.WriteError.Error()
 	}
 	status.Released = status.VMsEvacuated && !c.isNeeded(state, usage.Replicas)
 	notice := c.ExpectedNotice

@@ -89,6 +89,8 @@ func (s *Store) registerReplicaSetHandlers() {
 	deleteMethod.Handle(t, s.handleDelete)
 	leaderVersionMethod.Handle(t, s.handleLeaderVersion)
 	mergeMethod.Handle(t, s.handleMerge)
+	unservedMethod.Handle(t, s.handleUnserved)
+	salvageMethod.Handle(t, s.handleSalvage)
 }
 
 func (s *Store) getReserveBytes() int64 {
@@ -210,6 +212,9 @@ func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepare
 func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (diskrecord.Stamp, error) {
 	if err := s.engine.GetWriteError(); err != nil {
 		return diskrecord.Stamp{}, err
+	}
+	if !request.MayOverwrite && slices.Contains(s.engine.ListUnservedDisks(), request.Disk) {
+		return diskrecord.Stamp{}, errHoldsCopy // A rebuilding replica would prevent a salvage.
 	}
 	replica, err := s.engine.GetReplica(request.Disk)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
@@ -117,6 +118,19 @@ func (s *Store) confirmRedundancy(ctx context.Context, disk ids.VMID, record dis
 	}
 }
 
+func (s *Store) runOrphanCollection() {
+	for workqueue.Sleep(s.ctx, workqueue.AlignDelay(collectionInterval)) == nil {
+		for _, orphan := range s.engine.ListOrphans() {
+			if orphan.Disk == 0 {
+				continue // No evidence can name it.
+			}
+			if err := s.collectOrphan(s.ctx, orphan); err != nil {
+				s.config.Logger.Debug("keeping replica files that the manifest does not name", "files", orphan.Names, "error", err)
+			}
+		}
+	}
+}
+
 // collectOrphan removes files that no manifest names once their disk is deleted or at full strength.
 func (s *Store) collectOrphan(ctx context.Context, orphan replicastore.Orphan) error {
 	var evidence removal.Evidence
@@ -196,7 +210,8 @@ func (w *replicaWorker) setQuarantined(isQuarantined bool) {
 	}
 }
 
-func (s *Store) listQuarantinedDisks() (disks []ids.VMID) {
+func (s *Store) listQuarantinedDisks() []ids.VMID {
+	disks := s.engine.ListUnservedDisks()
 	for _, worker := range s.listWorkers() {
 		if worker.isQuarantined.Load() {
 			disks = append(disks, worker.disk)

@@ -150,7 +150,7 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 			ready = append(ready, <-prepared)
 		}
 		pendingCount -= len(ready)
-		record = c.commitAdditions(ctx, record, subtractHosts(ready, 0), stableLimit)
+		record = c.commitAdditions(ctx, initial.GetVersion(), record, subtractHosts(ready, 0), stableLimit)
 	}
 	if len(hosts) > 0 {
 		c.wake.Notify() // Other hosts replace those that refused.
@@ -159,9 +159,15 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 
 // commitAdditions adds hosts and returns the latest record seen. It stops at stableLimit replicas
 // on stable hosts, because during a change of leader two controllers add replicas.
-func (c *controller) commitAdditions(ctx context.Context, record diskrecord.Record, hosts []ids.HostID, stableLimit int) diskrecord.Record {
+func (c *controller) commitAdditions(ctx context.Context, prepareVersion diskrecord.Version, record diskrecord.Record,
+	hosts []ids.HostID, stableLimit int,
+) diskrecord.Record {
 	for {
 		hosts = subtractHosts(hosts, record.ListHosts()...)
+		if record.HasRemovalSince(prepareVersion) {
+			// Only a new preparation tells such a replica that it has missed batches.
+			hosts = subtractHosts(hosts, record.FormerHosts...)
+		}
 		count := min(len(hosts), stableLimit-len(filterHosts(record.ListHosts(), c.store.isStable)))
 		if count <= 0 {
 			return record

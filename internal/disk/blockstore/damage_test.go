@@ -254,7 +254,7 @@ func TestScrubOfFullHostEndsWithinHours(t *testing.T) {
 
 // zeroSlots overwrites the blocks and entry pages of a running host, and keeps its journal key and table.
 func (c *testCluster) zeroSlots(host hostNumber) {
-	for prefix, offset := range map[string]int64{"replica-": 0, "index-": 3 * blockSize} {
+	for prefix, offset := range map[string]int64{"replica-": 0, "index-": 4 * blockSize} {
 		path, content := c.readFile(host, prefix)
 		c.overwriteFile(host, path, make([]byte, len(content)), offset)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,6 +87,16 @@ func (r *round) getDelivery(replica diskrecord.Replica) *delivery {
 	return r.deliveries[key]
 }
 
+// invalidateLaterDeliveries precedes a repeated request. The replica may have been rolled back since it
+// confirmed later batches, and counts as verified once it accepts this one.
+func (r *round) invalidateLaterDeliveries(replica diskrecord.Replica) {
+	for _, later := range r.rounds[slices.Index(r.rounds, r)+1:] {
+		if state := later.getDelivery(replica); state.isAcknowledged {
+			state.isAcknowledged, state.retryTick = false, 0
+		}
+	}
+}
+
 // sendRequests starts the requests that are due, and reports whether all replicas have the batch.
 func (r *round) sendRequests(record diskrecord.Record) bool {
 	d, isDelivered := r.device, true
@@ -94,6 +105,9 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 		isDelivered = isDelivered && state.isAcknowledged
 		if state.isAcknowledged || state.isInFlight || state.version == record.GetVersion() && r.tick < state.retryTick {
 			continue
+		}
+		if state.version != (diskrecord.Version{}) && !r.request.Batch.IsProbe() {
+			r.invalidateLaterDeliveries(replica)
 		}
 		state.isInFlight, state.version = true, record.GetVersion()
 		payload := r.encodeRequest(record)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -10,25 +11,65 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
+// recoverySetVersionGap exceeds the set versions that a lost group can have committed without raising
+// a fence. Hosts keep the highest record that they have seen.
+const recoverySetVersionGap = 1024
+
 // ReconstructRecord returns a record for a disk whose group has lost every replica. It names the most
-// advanced whole copy on any agent. A copy that has missed attachedEpoch is known to be old, and is not used.
+// advanced whole copy on any agent, and a rebuilding replica that has the later batches. A copy that has
+// missed attachedEpoch, or a batch that another replica knows to be acknowledged, is old and is not used alone.
 func (s *Store) ReconstructRecord(ctx context.Context, disk ids.VMID, sizeBytes int64, attachedEpoch ids.Epoch) (diskrecord.Record, error) {
+	agents := membership.ListAgents(s.config.Members)
+	statuses := s.fetchStatuses(ctx, disk, agents)
+	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch); ok {
+		return record, nil
+	}
+	_, err := s.salvageReplicas(ctx, disk, sizeBytes, func(_ ids.HostID, status replicastore.Status) bool {
+		return status.Fence.Epoch >= attachedEpoch && !status.Progress.IsBefore(getCommittedStamp(statuses))
+	})
+	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), attachedEpoch); ok || err != nil {
+		return record, err
+	}
+	return diskrecord.Record{}, fmt.Errorf("no reachable host has a copy of disk %s of epoch %d or later with batch %s: %w",
+		disk, attachedEpoch, getCommittedStamp(statuses), ErrDiskLost)
+}
+
+func getCommittedStamp(statuses map[ids.HostID]replicastore.Status) diskrecord.Stamp {
+	return compareReplicas(diskrecord.Record{}, statuses, nil).committed
+}
+
+// isBetterCopy prefers more batches, and then less damage.
+func isBetterCopy(a, b replicastore.Status) bool {
+	return cmp.Or(a.Progress.Compare(b.Progress), cmp.Compare(b.DamagedExtentCount, a.DamagedExtentCount)) > 0
+}
+
+func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, attachedEpoch ids.Epoch) (record diskrecord.Record, ok bool) {
 	var bestHost ids.HostID
-	var best replicastore.Status
 	var fence diskrecord.Version
-	for host, status := range s.fetchStatuses(ctx, disk, membership.ListAgents(s.config.Members)) {
+	for host, status := range statuses {
 		if status.Fence.Compare(fence) > 0 {
 			fence = status.Fence
 		}
-		if isWholeCopy(status) && status.Fence.Epoch >= attachedEpoch && best.Progress.IsBefore(status.Progress) {
-			bestHost, best = host, status
+		if isWholeCopy(status) && status.Fence.Epoch >= attachedEpoch && isBetterCopy(status, statuses[bestHost]) {
+			bestHost = host
 		}
 	}
 	if bestHost == 0 {
-		return diskrecord.Record{}, fmt.Errorf("no reachable host has a copy of disk %s of epoch %d or later: %w", disk, attachedEpoch, ErrDiskLost)
+		return record, false
 	}
-	record := diskrecord.NewRecord(sizeBytes, []ids.HostID{bestHost})
-	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+1
+	record = diskrecord.NewRecord(sizeBytes, []ids.HostID{bestHost})
+	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
 	record.RemovalVersion = record.SetVersion
-	return record, nil
+	headHost := bestHost
+	for host, status := range statuses {
+		if status.Rebuilding && statuses[headHost].Progress.IsBefore(status.Progress) && hasBatchesAfter(status, statuses[bestHost].Progress) {
+			headHost = host
+		}
+	}
+	if headHost != bestHost {
+		// The whole copy then counts as rolled back, and serves only as the source of the rebuild.
+		record.Replicas = append(record.Replicas, diskrecord.Replica{Host: headHost, JoinVersion: record.SetVersion})
+		record.Acknowledged = statuses[headHost].Progress
+	}
+	return record, !statuses[headHost].Progress.IsBefore(getCommittedStamp(statuses))
 }

@@ -62,11 +62,8 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0
 	local, hasLocal := result.statuses[s.host]
 	hosts := result.trusted
-	if len(hosts) == 0 && hasLocal && result.hasAllAnswers && local.Progress == result.latest && !local.Progress.IsBefore(result.committed) {
-		// A complete replica that was rolled back lacks only batches that the local one has.
-		hosts = filterHosts(subtractHosts(record.ListCompleteHosts(), result.missing...), func(host ids.HostID) bool {
-			return !result.statuses[host].Rebuilding && hasBatchesAfter(local, result.statuses[host].Progress)
-		})
+	if len(hosts) == 0 {
+		hosts = result.listOutdatedSources(record, s.host)
 	}
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	leaving := filterHosts(hosts, s.isLeaving)
@@ -78,6 +75,18 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 			a.mergeSource, a.sources = host, []copySource{{host, status.Generation}}
 		}
 	}
+}
+
+// listOutdatedSources returns the complete replicas that may have been rolled back, but lack only batches
+// that the rebuilding replica on target has.
+func (s survey) listOutdatedSources(record diskrecord.Record, target ids.HostID) []ids.HostID {
+	status, hasAnswered := s.statuses[target]
+	if !hasAnswered || !s.hasAllAnswers || status.Progress != s.latest || status.Progress.IsBefore(s.committed) {
+		return nil
+	}
+	return filterHosts(subtractHosts(record.ListCompleteHosts(), s.missing...), func(host ids.HostID) bool {
+		return !s.statuses[host].Rebuilding && hasBatchesAfter(status, s.statuses[host].Progress)
+	})
 }
 
 // getLossPolicy keeps the rebuild incomplete for as long as an intact copy of a block may turn up.

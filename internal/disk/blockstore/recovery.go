@@ -38,7 +38,7 @@ func (s *Store) findMergeSource(ctx context.Context, disk ids.VMID, record diskr
 	}
 	tail := worker.getTail(record, local)
 	for candidate, candidateStatus := range s.fetchStatuses(ctx, disk, record.FormerHosts) {
-		if tail.canMergeWith(candidateStatus) && (!ok || status.Progress.IsBefore(candidateStatus.Progress)) {
+		if tail.canMergeWith(candidateStatus) && (!ok || isBetterCopy(candidateStatus, status)) {
 			host, status, ok = candidate, candidateStatus, true
 		}
 	}
@@ -163,9 +163,9 @@ func (s *Store) adoptReplica(ctx context.Context, disk ids.VMID, record diskreco
 }
 
 // ForceRecoverDisk is an operator action for a disk without a trusted replica. It trusts a copy that
-// cannot be compared with another: a recorded one, a quarantined one, or the merge of a removed and a
-// rebuilding one. If its files were rolled back, acknowledged writes are lost. A copy that is known
-// to be old is never used.
+// cannot be compared with another: a recorded one, a quarantined one, the merge of a removed and a
+// rebuilding one, or a salvaged one. If its files were rolled back or damaged, acknowledged writes are
+// lost. A copy that lacks a batch which is known to be acknowledged is never used.
 func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
 	for {
 		record, err := diskrecord.Type.Read(ctx, s.config.Groups, disk)
@@ -179,8 +179,10 @@ func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
 			}
 		} else if host, ok := s.findAdoptableReplica(ctx, disk, record, result.committed); ok {
 			err = s.adoptReplica(ctx, disk, record, host)
+		} else if s.forceMerge(ctx, disk, record, result) {
+			return nil
 		} else {
-			return s.forceMerge(ctx, disk, record)
+			err = s.salvageRecordedDisk(ctx, disk, record, result.committed)
 		}
 		if err != nil && !errors.Is(err, diskrecord.ErrVersionMismatch) {
 			return err
@@ -208,24 +210,47 @@ func (s *Store) findAdoptableReplica(ctx context.Context, disk ids.VMID, record 
 			hosts = append(hosts, member.ID)
 		}
 	}
-	for host, status := range s.fetchStatuses(ctx, disk, hosts) {
-		wasMember := isWholeCopy(status) && !record.HasRemovalSince(status.Fence) && !slices.Contains(record.FormerHosts, host)
-		if (wasMember || isProvablyCurrent(record, status)) && !status.Progress.IsBefore(committed) {
-			best, committed, ok = host, status.Progress, true
+	statuses := s.fetchStatuses(ctx, disk, hosts)
+	for host, status := range statuses {
+		if isAdoptable(record, host, status) && !status.Progress.IsBefore(committed) && isBetterCopy(status, statuses[best]) {
+			best, ok = host, true
 		}
 	}
 	return best, ok
 }
 
-func (s *Store) forceMerge(ctx context.Context, disk ids.VMID, record diskrecord.Record) error {
+// isAdoptable takes a host that record does not name.
+func isAdoptable(record diskrecord.Record, host ids.HostID, status replicastore.Status) bool {
+	wasMember := isWholeCopy(status) && !record.HasRemovalSince(status.Fence) && !slices.Contains(record.FormerHosts, host)
+	return wasMember || isProvablyCurrent(record, status)
+}
+
+// salvageRecordedDisk salvages only copies that ForceRecoverDisk will then trust or adopt.
+func (s *Store) salvageRecordedDisk(ctx context.Context, disk ids.VMID, record diskrecord.Record, committed diskrecord.Stamp) error {
+	hasCopy, err := s.salvageReplicas(ctx, disk, record.SizeBytes, func(host ids.HostID, status replicastore.Status) bool {
+		member, isMember := record.GetReplica(host)
+		return !status.Progress.IsBefore(committed) &&
+			(member.Complete && !predatesJoin(status, getJoinVersion(record, host)) || !isMember && isAdoptable(record, host, status))
+	})
+	if err == nil && !hasCopy {
+		err = fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListCompleteHosts(), disk, ErrDiskLost)
+	}
+	return err
+}
+
+// forceMerge reports whether a rebuilding replica can be completed from an older whole copy.
+func (s *Store) forceMerge(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) bool {
 	for _, host := range subtractHosts(record.ListHosts(), record.ListCompleteHosts()...) {
+		if len(result.listOutdatedSources(record, host)) > 0 {
+			return true
+		}
 		// The host itself waits for one read and for former hosts that do not answer.
 		callCtx, cancel := context.WithTimeout(ctx, groupTimeout+2*callTimeout)
 		canMerge, err := mergeMethod.Call(callCtx, s.config.Transport, host, disk)
 		cancel()
 		if err == nil && canMerge {
-			return nil
+			return true
 		}
 	}
-	return fmt.Errorf("none of the hosts %v has a current replica of disk %s: %w", record.ListCompleteHosts(), disk, ErrDiskLost)
+	return false
 }

@@ -53,11 +53,6 @@ func (s *Store) runScrub() {
 		for _, index := range rand.Perm(len(replicas)) {
 			s.scrubReplica(replicas[index], computeScrubRate(storedBytes))
 		}
-		for _, orphan := range s.engine.ListOrphans() {
-			if err := s.collectOrphan(s.ctx, orphan); err != nil {
-				s.config.Logger.Warn("keeping replica files that the manifest does not name", "files", orphan.Names, "error", err)
-			}
-		}
 	}
 }
 

@@ -87,8 +87,11 @@ type Usage struct {
 	CapacityBytes, UsedBytes int64
 	// Replicas lists the disks with files on this host, in ascending order.
 	Replicas []ids.VMID
-	// Quarantined lists those of Replicas that hold data and that no record is known to name.
+	// Quarantined has the disk of each copy that is kept but not served: no record or no manifest names
+	// it, or it has lost journal records.
 	Quarantined []ids.VMID
+	// WriteError is set while the replicas are read-only.
+	WriteError error
 	// StaleWritesRejected counts the block writes of superseded owners that replicas rejected.
 	StaleWritesRejected int64
 	// CorruptBlocksRepaired counts the blocks that were restored from another replica.
@@ -155,6 +158,7 @@ func Open(config Config) (*Store, error) {
 	s.startWitness()
 	s.goroutines.Go(s.runScrub)
 	s.goroutines.Go(func() { s.dispatchDamage(damageFound) })
+	s.goroutines.Go(s.runOrphanCollection)
 	s.registerHandlers()
 	s.registerReplicaSetHandlers()
 	s.subscriptions = []func(){
@@ -193,6 +197,7 @@ func (s *Store) GetUsage() Usage {
 		StaleWritesRejected:   s.staleWriteCount.Load(),
 		CorruptBlocksRepaired: s.repairedBlockCount.Load(),
 		Quarantined:           s.listQuarantinedDisks(),
+		WriteError:            s.engine.GetWriteError(),
 		DamagedExtentsFound:   s.engine.GetDetectedDamageCount() + s.damage.outdatedExtentCount.Load(),
 		CopiedBytes:           s.copiedBytes.Load(),
 	}

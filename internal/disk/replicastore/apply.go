@@ -5,6 +5,7 @@ import "iter"
 // applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
 func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
 	r.state, r.recordNumber = c.State, c.Number
+	r.needsSalvage.Store(c.State.NeedsSalvage())
 	for _, change := range c.Ranges {
 		if err := r.applyRangeLocked(change); err != nil {
 			return nil, err

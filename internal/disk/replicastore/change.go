@@ -198,7 +198,8 @@ func (r *Replica) applyChange(c *change) (err error) {
 		if err := r.openFiles(directory); err != nil {
 			return err
 		}
-		if err := directory.syncEntries(); err != nil {
+		description := manifestReplica{Identity: r.identity, State: c.record.State, RecordNumber: c.record.Number}
+		if err := errors.Join(r.files.writeDescription(description), directory.syncEntries()); err != nil {
 			return err
 		}
 	}

@@ -85,6 +85,12 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 		}
 		snapshot.description.FileLengths = append(snapshot.description.FileLengths, length)
 	}
+	if number := snapshot.description.RecordNumber; number != r.describedNumber || len(snapshot.writes) > 0 {
+		if err := r.files.writeDescription(snapshot.description); err != nil {
+			return nil, err
+		}
+		r.describedNumber = number
+	}
 	return snapshot, syncFiles(r.files.all)
 }
 
@@ -121,6 +127,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 
 // finishCommit releases what only the previous manifest needed.
 func (r *Replica) finishCommit(retiredSlots []retiredSlot) {
+	r.isInManifest.Store(true)
 	var punchedSlots []slotID
 	for _, retired := range retiredSlots {
 		if retired.returnsSpace {

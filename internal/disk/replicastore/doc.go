@@ -15,7 +15,7 @@
 //	manifest         version (4 bytes) | XXH3 of the rest (8) | Snappy-compressed CBOR of type manifest
 //	journal-0,1      frames; see frame.go
 //	replica-ID[.N]   data files: slots of one entry page and then the 128 blocks of one extent
-//	index-ID-DISK    journal key | two positions per table chunk | an alternate entry page per slot
+//	index-ID-DISK    journal key | two positions per table chunk | description | an alternate entry page per slot
 //	entry page       128 times: epoch (8) | sequence (8) | checksum of index, stamp and data (8) | state (8)
 //	table chunk      128 rows, one per extent; see table.go
 //

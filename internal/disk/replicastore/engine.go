@@ -65,6 +65,8 @@ type Engine struct {
 	replicas      map[ids.VMID]*Replica
 	orphans       []Orphan
 	reservedBytes int64
+	// adoptedOrphan waits for the table commit that names it.
+	adoptedOrphan *Replica
 }
 
 // Open creates or recovers the directory. The engine is read-only if an existing one cannot be written.
@@ -154,7 +156,7 @@ func (e *Engine) registerReplica(disk ids.VMID, sizeBytes int64, state State) (*
 	if err := e.validateCapacityLocked(sizeBytes); err != nil {
 		return nil, err
 	}
-	identity := replicaIdentity{FileID: ids.New[fileID](), Disk: disk, SizeBytes: sizeBytes, DataFileCount: selectDataFileCount(sizeBytes)}
+	identity := newReplicaIdentity(ids.New[fileID](), disk, sizeBytes)
 	replica := e.newReplica(e.journal, identity, state)
 	replica.isVerified.Store(true)
 	replica.creation = newChange(record{Created: &identity})
@@ -182,8 +184,10 @@ func (e *Engine) GetReplica(disk ids.VMID) (*Replica, error) {
 func (e *Engine) ListReplicas() []*Replica {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return slices.SortedFunc(maps.Values(e.replicas), func(a, b *Replica) int { return cmp.Compare(a.GetDisk(), b.GetDisk()) })
+	return slices.SortedFunc(maps.Values(e.replicas), compareDisks)
 }
+
+func compareDisks(a, b *Replica) int { return cmp.Compare(a.GetDisk(), b.GetDisk()) }
 
 func (e *Engine) unregisterReplica(replica *Replica) {
 	e.mu.Lock()

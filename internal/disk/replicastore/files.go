@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	manifestName      = "manifest"
+	manifestName = "manifest"
+	// An operator creates lostManifestName to start without the manifest.
+	lostManifestName  = "manifest.damaged"
 	replicaNamePrefix = "replica-"
 	indexNamePrefix   = "index-"
 )

@@ -43,6 +43,10 @@ type manifestReplica struct {
 	FileLengths []int64 `cbor:"5,keyasint,omitempty"`
 }
 
+func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {
+	return replicaIdentity{FileID: id, Disk: disk, SizeBytes: sizeBytes, DataFileCount: selectDataFileCount(sizeBytes)}
+}
+
 func (i replicaIdentity) validateIdentity() error {
 	if i.DataFileCount < 1 || i.DataFileCount > maxDataFileCount {
 		return fmt.Errorf("disk %s has %d data files, expected 1 to %d: %w", i.Disk, i.DataFileCount, maxDataFileCount, ErrInvalidArgument)

@@ -2,6 +2,8 @@ package replicastore
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -14,7 +16,7 @@ import (
 const statBlockBytes = 512
 
 // Orphan is the files of a replica that neither the manifest nor the journal names, as after a
-// rollback of the manifest. They are never served, but may hold the last copy of a block.
+// rollback of the manifest. They are served only after Engine.SalvageReplica.
 type Orphan struct {
 	// Disk is 0 if the index file is missing.
 	Disk        ids.VMID
@@ -62,11 +64,23 @@ func (e *Engine) RemoveOrphan(orphan Orphan, permit removal.Permit) error {
 	if err := permit.ValidateFor(removal.KindQuarantinedReplica, orphan.Disk.GetGroup(ids.KindDisk)); err != nil {
 		return err
 	}
+	unlock, err := e.lockDirectory(context.Background(), stallTimeout)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !slices.ContainsFunc(e.ListOrphans(), func(other Orphan) bool { return other.fileID == orphan.fileID }) {
+		return fmt.Errorf("files %v are no longer an orphan: %w", orphan.Names, ErrNotFound)
+	}
 	if err := e.directory.removeReplicaFiles(permit, orphan.fileID, orphan.Disk); err != nil {
 		return err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.orphans = slices.DeleteFunc(e.orphans, func(other Orphan) bool { return other.fileID == orphan.fileID })
+	e.forgetOrphanLocked(orphan.fileID)
 	return nil
+}
+
+func (e *Engine) forgetOrphanLocked(id fileID) {
+	e.orphans = slices.DeleteFunc(e.orphans, func(orphan Orphan) bool { return orphan.fileID == id })
 }

@@ -87,7 +87,7 @@ func TestReadOnlyReplicaConfirmsNoBatchAndKeepsItsFence(t *testing.T) {
 	})
 }
 
-func TestDeletionOnFullFileSystemRemovesFilesForGood(t *testing.T) {
+func TestDeletionOnFullFileSystemRemovesFilesPermanently(t *testing.T) {
 	runOnFullFileSystem(t, func(t *testing.T, replica *Replica, freeSpace func()) {
 		engine := replica.engine
 		requireNoError(t, deleteReplica(t, replica))

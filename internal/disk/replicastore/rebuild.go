@@ -17,7 +17,7 @@ func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) 
 		if err == nil {
 			r.isVerified.Store(false) // The replica has missed the batches since its removal.
 		}
-		status.Fence, status.Rebuilding, status.Generation = version, true, ids.New[uint64]()
+		status.Fence, status.Rebuilding, status.HasLostRecords, status.Generation = version, true, false, ids.New[uint64]()
 		return true, err
 	})
 }
@@ -97,7 +97,7 @@ func (r *Replica) FinishRebuild(ctx context.Context, generation uint64) error {
 		if missingCount := r.GetExtentCount() - r.health.countRebuilt(generation); missingCount > 0 {
 			return false, fmt.Errorf("disk %s: %d extents are not rebuilt: %w", r.GetDisk(), missingCount, ErrIncomplete)
 		}
-		status.Rebuilding, status.First, status.Base = false, diskrecord.Stamp{}, diskrecord.Stamp{}
+		status.Rebuilding, status.HasLostRecords, status.First, status.Base = false, false, diskrecord.Stamp{}, diskrecord.Stamp{}
 		return true, nil
 	})
 	if err == nil {

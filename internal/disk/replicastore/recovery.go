@@ -21,6 +21,8 @@ type recovery struct {
 	directory directory
 	next      *journal
 	replicas  map[fileID]*Replica
+	// isManifestLost reports that all replicas have become orphans.
+	isManifestLost bool
 }
 
 // recoverState replays the journal, commits the tables and installs new replicas and a journal. If
@@ -31,7 +33,9 @@ func (e *Engine) recoverState(writeErr error) error {
 	next := &journal{
 		position: journalPosition{Salt: ids.New[uint64]()}, segmentBytes: e.config.SegmentBytes, syncs: &e.syncs, isReadOnly: writeErr != nil,
 		wake: make(chan struct{}, 1), completions: new(sync.WaitGroup), commitEnded: make(chan struct{}),
-		commitTables: func(start journalPosition) error { return e.commitTables(e.ListReplicas(), manifest{Start: start}) },
+		commitTables: func(start journalPosition) error {
+			return e.commitTables(e.listManifestReplicas(), manifest{Start: start})
+		},
 	}
 	close(next.commitEnded)
 	r := &recovery{Engine: e, directory: e.directory, next: next, replicas: make(map[fileID]*Replica)}
@@ -42,6 +46,9 @@ func (e *Engine) recoverState(writeErr error) error {
 	err := r.recoverReplicas()
 	if err == nil {
 		orphans, err = e.directory.findOrphans(r.replicas)
+	}
+	if err == nil {
+		err = r.preserveOrphanRecords(orphans)
 	}
 	if err != nil {
 		for _, replica := range r.replicas {
@@ -81,6 +88,7 @@ func (r *recovery) installReplicas(orphans []Orphan) {
 func (e *Engine) publishReplicaLocked(replica *Replica) {
 	replica.submitted.State, replica.submittedNumber = replica.state, replica.recordNumber
 	replica.raiseVolatileFenceLocked(replica.volatileFence) // No other goroutine submits changes yet.
+	replica.needsSalvage.Store(replica.state.NeedsSalvage())
 	e.replicas[replica.GetDisk()] = replica
 	if e.config.OnDamage != nil && replica.health.damagedCount.Load() > 0 {
 		e.config.OnDamage() // An earlier call came before the replica could be looked up.
@@ -128,7 +136,8 @@ func (r *recovery) recoverReplicas() error {
 	return r.commitTables(replicas, manifest{Start: r.next.position})
 }
 
-// readManifest returns version 0 for a new directory. It fails if replica files exist without a valid manifest.
+// readManifest returns version 0 for a new directory. It fails if replica files exist without a valid
+// manifest, unless an operator has confirmed its loss.
 func (r *recovery) readManifest() (version uint32, encoded []byte, err error) {
 	data, err := r.directory.readFile(manifestName)
 	switch {
@@ -139,11 +148,16 @@ func (r *recovery) readManifest() (version uint32, encoded []byte, err error) {
 		if orphans, listErr := r.directory.findOrphans(nil); len(orphans) == 0 {
 			return 0, nil, listErr
 		}
+		if _, statErr := r.directory.fs.Stat(r.directory.getPath(lostManifestName)); statErr == nil {
+			r.isManifestLost = true
+			return 0, nil, nil
+		}
 	default:
 		return 0, nil, err
 	}
 	if err != nil {
-		err = fmt.Errorf("%w; the files are unchanged and may be the last copies of their disks, so keep them (see docs/disks.md)", err)
+		err = fmt.Errorf("%w; the files are unchanged and may be the last copies of their disks, so keep them; "+
+			"to start with them quarantined, see %s in docs/disks.md", err, lostManifestName)
 	}
 	return version, encoded, err
 }
@@ -182,7 +196,7 @@ func (r *recovery) openReplica(identity replicaIdentity, state State) (*Replica,
 
 // loadTable makes all extents of a chunk damaged if it does not have the digest in the manifest.
 func (r *Replica) loadTable(description manifestReplica) error {
-	r.recordNumber = description.RecordNumber
+	r.recordNumber, r.describedNumber = description.RecordNumber, description.RecordNumber
 	lostRow, content := newUniformRow(entry{Stamp: r.state.Progress, State: stateDamaged}), new(page)
 	_ = r.files.index.Prefetch(0, (1+2*r.files.chunkCount)*BlockSize) // It only merges the reads.
 	for _, reference := range description.Chunks {

@@ -57,8 +57,9 @@ func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
 // replayJournal applies the records of each replica up to the first missing one, so a damaged frame
 // affects only the replica that it belongs to.
 func (r *recovery) replayJournal(log *journalLog) error {
-	if log.hasLostFrames && !r.next.isReadOnly {
-		if err := r.preserveJournal(log); err != nil {
+	for index := 0; index < len(log.files) && log.hasLostFrames; index++ {
+		segment := log.start.Segment + uint64(index)
+		if err := r.preserveJournal(segment, log.start.Salt+segment, log.files[index]); err != nil {
 			return err
 		}
 	}
@@ -84,7 +85,7 @@ func (r *recovery) replayJournal(log *journalLog) error {
 		if log.hasLostFrames && (hasGap || log.hasInvalidFrame[id]) {
 			// The replica may lack acknowledged writes, so it must not serve before a resync.
 			r.config.Logger.Error("replica has lost journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
-			replica.state.Rebuilding = true
+			replica.state.Rebuilding, replica.state.HasLostRecords = true, replica.state.HasLostRecords || !replica.state.Rebuilding
 		}
 	}
 	r.dropSupersededReplicas(log)
@@ -102,18 +103,6 @@ func (r *recovery) dropSupersededReplicas(log *journalLog) {
 	}
 }
 
-// preserveJournal copies a damaged journal, because the records after the damage are about to be overwritten.
-func (r *recovery) preserveJournal(log *journalLog) error {
-	for index, content := range log.files {
-		name := fmt.Sprintf("%s.damaged-%016x", getJournalName(log.start.Segment+uint64(index)), log.start.Salt)
-		r.config.Logger.Error("journal is damaged; keeping a copy", "file", r.directory.getPath(name))
-		if err := r.directory.replaceFile(name, content); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (r *Replica) replayRecords(records []*record) (hasGap bool, err error) {
 	// A replayed small write must not get a slot that holds the extent of a later record.
 	for _, replayed := range records {
@@ -128,6 +117,8 @@ func (r *Replica) replayRecords(records []*record) (hasGap bool, err error) {
 		case replayed.Number <= r.recordNumber:
 			continue
 		case replayed.Number > r.recordNumber+1:
+			// A salvage must not take the preserved records for later ones of the same numbers.
+			r.recordNumber = records[len(records)-1].Number
 			return true, nil
 		}
 		if err := replayed.validateRecord(r.getBlockCount()); err != nil {

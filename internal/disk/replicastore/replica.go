@@ -26,6 +26,11 @@ type Replica struct {
 	health   extentHealth
 
 	isVerified atomic.Bool
+	// needsSalvage repeats state.NeedsSalvage for callers that must not wait for a write.
+	needsSalvage atomic.Bool
+	isInManifest atomic.Bool
+	// describedNumber is the record number in the index file's description. Only table commits change it.
+	describedNumber uint64
 	// err is set once, under usersMu. users counts the goroutines that use files.
 	err        atomic.Pointer[error]
 	usersMu    sync.Mutex

@@ -101,7 +101,8 @@ func (f *replicaFiles) locateSlot(slot slotID) (file *storageFile, offset int64)
 // locatePage returns the position of the entry page of a row that has a slot.
 func (f *replicaFiles) locatePage(value row) (file *storageFile, offset int64) {
 	if value.IsAlternate {
-		return f.index, (2*f.chunkCount + int64(value.Slot)) * BlockSize
+		offset, length := f.locateDescription()
+		return f.index, offset + length + int64(value.Slot-1)*BlockSize
 	}
 	return f.locateSlot(value.Slot)
 }

@@ -104,6 +104,8 @@ type State struct {
 	// batches that the replica has appended since. They are zero if no block is missing.
 	First diskrecord.Stamp `cbor:"5,keyasint,omitzero"`
 	Base  diskrecord.Stamp `cbor:"6,keyasint,omitzero"`
+	// HasLostRecords reports that damage to the journal has set Rebuilding, and that no resync has begun.
+	HasLostRecords bool `cbor:"7,keyasint,omitempty"`
 }
 
 // HasAncestor reports whether stamp is known to be on the chain that ends at s.Progress.

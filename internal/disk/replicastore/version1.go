@@ -1,9 +1,11 @@
 package replicastore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 	"github.com/zeebo/xxh3"
@@ -23,8 +25,9 @@ const (
 	version1FrameHeaderSize = 12
 	version1Create          = 1
 	version1Delete          = 4
-	// migrationConcurrency bounds the replicas whose entry pages are read at a time.
-	migrationConcurrency = 32
+	// migrationConcurrency bounds the entry pages that are read at a time.
+	migrationConcurrency = 64
+	migrationLogInterval = 10 * time.Second
 )
 
 type version1Manifest struct {
@@ -121,18 +124,54 @@ func (r *recovery) migrateVersion1(encodedManifest []byte) error {
 			break
 		}
 	}
-	r.config.Logger.Info("migrating disk replicas from format version 1", "replicas", len(sources))
-	var conversions errgroup.Group
-	conversions.SetLimit(migrationConcurrency)
 	for id, source := range sources {
-		identity := replicaIdentity{FileID: id, Disk: source.disk, SizeBytes: source.sizeBytes, DataFileCount: selectDataFileCount(source.sizeBytes)}
-		replica, err := r.openReplica(identity, State(source.state))
-		if err != nil {
-			return errors.Join(err, conversions.Wait())
+		state := source.state
+		replica, err := r.openReplica(newReplicaIdentity(id, source.disk, source.sizeBytes), State{
+			Fence: state.Fence, Progress: state.Progress, Acknowledged: state.Acknowledged, Rebuilding: state.Rebuilding, First: state.First, Base: state.Base,
+		})
+		if err == nil {
+			err = replica.replayVersion1Blocks(source)
 		}
-		conversions.Go(func() error { return replica.adoptVersion1File(source) })
+		if err != nil {
+			return err
+		}
 	}
-	return conversions.Wait()
+	if err := r.loadVersion1Pages(sources); err != nil {
+		return err
+	}
+	for _, replica := range r.replicas {
+		replica.recordNumber = 1
+		if err := replica.inspectTable(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recovery) loadVersion1Pages(sources map[fileID]*version1Replica) error {
+	var totalCount, startedCount uint
+	for _, source := range sources {
+		totalCount += source.allocated.Count()
+	}
+	logger := r.config.Logger.With("replicas", len(sources), "total_extents", totalCount)
+	logger.Info("migrating disk replicas from format version 1")
+	reads, ctx := errgroup.WithContext(context.Background())
+	reads.SetLimit(migrationConcurrency)
+	startTime, logTime := time.Now(), time.Now()
+	for id, source := range sources {
+		for extent := range source.allocated.EachSet() {
+			if ctx.Err() != nil {
+				return reads.Wait()
+			}
+			reads.Go(func() error { return r.replicas[id].loadVersion1Page(int64(extent)) })
+			if startedCount++; time.Since(logTime) >= migrationLogInterval {
+				logTime = time.Now()
+				remainingTime := time.Since(startTime) / time.Duration(startedCount) * time.Duration(totalCount-startedCount)
+				logger.Info("migration of disk replicas continues", "read_extents", startedCount, "remaining_time", remainingTime.Round(time.Second))
+			}
+		}
+	}
+	return reads.Wait()
 }
 
 func (r *recovery) readVersion1Mutation(sources map[fileID]*version1Replica, payload []byte) error {
@@ -158,7 +197,7 @@ func (r *recovery) readVersion1Mutation(sources map[fileID]*version1Replica, pay
 	return nil
 }
 
-func (r *Replica) adoptVersion1File(source *version1Replica) error {
+func (r *Replica) replayVersion1Blocks(source *version1Replica) error {
 	file := r.files.data[0]
 	for _, block := range source.journaled {
 		if err := validateBlocks([]Block{block}, 0, r.getBlockCount()); err != nil {
@@ -169,21 +208,25 @@ func (r *Replica) adoptVersion1File(source *version1Replica) error {
 		}
 		source.allocated.Set(uint(block.Index / ExtentBlockCount))
 	}
-	for position := range source.allocated.EachSet() {
-		extent, content := int64(position), new(page)
-		if err := r.validateExtent(extent); err != nil {
-			return err
-		}
-		if err := file.readRange(content[:], extent*slotBytes); err != nil {
-			return fmt.Errorf("read entries of extent %d of disk %s: %w", extent, r.GetDisk(), err)
-		}
-		if markInvalidEntries(content, r.state.Progress) {
-			r.pages[extent] = &cachedPage{content: content, isDirty: true}
-		}
-		r.table.setRow(extent, content.summarizePage(row{Slot: newSlotID(0, position, len(r.files.data))}))
+	return nil
+}
+
+func (r *Replica) loadVersion1Page(extent int64) error {
+	if err := r.validateExtent(extent); err != nil {
+		return err
 	}
-	r.recordNumber = 1
-	return r.inspectTable(nil)
+	content := new(page)
+	if err := r.files.data[0].readRange(content[:], extent*slotBytes); err != nil {
+		return fmt.Errorf("read entries of extent %d of disk %s: %w", extent, r.GetDisk(), err)
+	}
+	hasChanged := markInvalidEntries(content, r.state.Progress)
+	value := content.summarizePage(row{Slot: newSlotID(0, uint(extent), len(r.files.data))})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.table.setRow(extent, value); hasChanged {
+		r.pages[extent] = &cachedPage{content: content, isDirty: true}
+	}
+	return nil
 }
 
 // writeVersion1Block writes block as version 1 does, which marks a corrupt block by a wrong checksum.

@@ -97,7 +97,7 @@ func (a Agent) collectHost(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_disk_capacity_bytes", "Space for disk replicas and standby files.", load.DiskBytes)
 	sendGauge(samples, "evac_disk_used_bytes", "Replicas at their full size, and standby files.", load.DiskUsedBytes)
 	sendGauge(samples, "evac_disk_replicas", "Disk replicas on this host.", status.DiskReplicaCount)
-	sendGauge(samples, "evac_disk_replicas_quarantined", "Disk replicas on this host that no record names.", status.QuarantinedReplicaCount)
+	sendGauge(samples, "evac_disk_replicas_quarantined", "Disk replicas on this host that are kept but not served.", status.QuarantinedReplicaCount)
 	sendGauge(samples, "evac_link_rate_bytes_per_second", "Measured rate of the link.", load.LinkBytesPerSecond)
 	migrationCounts := map[string]int{"incoming": 0, "outgoing": 0}
 	for _, migration := range status.Migrations {

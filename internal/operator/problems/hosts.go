@@ -80,6 +80,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	if status.HaltedReplicaCount > 0 {
 		f.addProblem(KindReplicasHalted, SubjectHost, name, "%d Raft replicas wait at an entry that they cannot apply", status.HaltedReplicaCount)
 	}
+	if status.ReplicaWriteFailure != "" {
+		f.addProblem(KindDisksReadOnly, SubjectHost, name, "its disk replicas accept no writes: %s", status.ReplicaWriteFailure)
+	}
 	if status.DamagedExtentCount > 0 {
 		f.addProblem(KindDiskDamaged, SubjectHost, name, "%d extents of its disk replicas are damaged", status.DamagedExtentCount)
 	}

@@ -31,6 +31,7 @@ const (
 	KindCatalogRebuilding    Kind = "catalog_rebuilding"
 	KindVMConflict           Kind = "vm_conflict"
 	KindDiskDamaged          Kind = "disk_damaged"
+	KindDisksReadOnly        Kind = "disks_read_only"
 	KindDiskShortOfCopies    Kind = "disk_short_of_copies"
 	KindDiskInOneZone        Kind = "disk_in_one_zone"
 	KindGroupShortOfVoters   Kind = "group_short_of_voters"
@@ -109,6 +110,7 @@ var Definitions = []Definition{
 	{KindCatalogUnreachable, SeverityWarning, "check the link between the two hosts, and the leader's load; the shard itself needs nothing"},
 	{KindCatalogRebuilding, SeverityWarning, "repair or stop the agents that do not answer"},
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},
+	{KindDisksReadOnly, SeverityWarning, "free space on the volume of the disk replicas, or repair it; other hosts take over its copies"},
 	{KindDiskDamaged, SeverityWarning, "other replicas repair the damage; if it stays or returns, drain the host"},
 	{KindDiskShortOfCopies, SeverityWarning, "the disk is repaired as soon as a host has room"},
 	{KindDiskInOneZone, SeverityWarning, "add or uncordon hosts in another zone"},
