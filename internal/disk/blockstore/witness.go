@@ -120,7 +120,8 @@ func (s *Store) updateWitnessTable() witnessTable {
 	for _, replica := range s.engine.ListReplicas() {
 		disk := replica.GetDisk()
 		w.presentDisks[disk] = true
-		if status, err := replica.GetStatus(); err == nil && (status.Verified || table[disk].Progress.IsBefore(status.Progress)) {
+		// The last batches of a read-only replica may not be durable.
+		if status, err := replica.GetStatus(); err == nil && !status.IsReadOnly && (status.Verified || table[disk].Progress.IsBefore(status.Progress)) {
 			table[disk] = replicastore.Witness{Progress: status.Progress, Acknowledged: status.Acknowledged}
 		}
 	}
