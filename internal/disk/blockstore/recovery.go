@@ -195,6 +195,10 @@ func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
 func (s *Store) trustReplica(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) error {
 	host := result.current[0]
 	_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: disk, Generation: result.statuses[host].Generation})
+	if err == nil {
+		// Otherwise an adopted replica would predate its addition after a restart.
+		_, err = callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk, Version: record.GetVersion()})
+	}
 	if others := subtractHosts(record.ListHosts(), host); err == nil && len(result.statuses) == 1 && len(others) > 0 {
 		_, err = s.proposeCommand(ctx, disk, diskrecord.DiscardReplicas(record.GetVersion(), result.committed, others...))
 	}
