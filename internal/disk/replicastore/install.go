@@ -64,6 +64,9 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 				staged.RepairedCount++
 			}
 		case isCurrent && (isInGap || local.Corrupt) && (block.Corrupt && policy >= AcceptCorruptBlocks || policy >= AcceptUnreadableBlocks):
+			if block.Corrupt && isWithinBound {
+				bound = block.Stamp // The earlier stamp lets a removed replica supply the block later.
+			}
 			if staged.LostCount++; isInGap {
 				accepted = append(accepted, Block{Index: index, Stamp: bound, Corrupt: true})
 			}

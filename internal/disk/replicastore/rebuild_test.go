@@ -145,3 +145,18 @@ func TestResyncAfterReadErrorOfTargetKeepsNoOldBlock(t *testing.T) {
 	}
 	requireEqualReplicas(t, target, source)
 }
+
+func TestRemovedReplicaRepairsBlockThatRebuildStoredAsCorrupt(t *testing.T) {
+	source, removed, target := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
+	writeBatches(t, removed, makeBatch(1, 3, 4))
+	writeBatches(t, source, makeBatch(1, 3, 4), makeBatch(2, 4), makeBatch(3, 5))
+	writeBatches(t, target, makeBatch(3, 5))
+	corruptBlock(t, source, 3)
+	corruptBlock(t, source, 4)
+	copyAllExtents(t, target, source, makeStamp(0), AcceptCorruptBlocks)
+	requireNoError(t, target.FinishRebuild(t.Context(), getStatus(t, target).Generation))
+	copyAllExtents(t, target, removed, makeStamp(0), AcceptNoLoss)
+	if blocks := readAllBlocks(t, target); !isSameBlock(blocks[3], makeBlock(3, makeStamp(1))) || !blocks[4].Corrupt {
+		t.Fatalf("block 3 is intact: %t, and block 4: %t; expected only the one that no later batch wrote", blocks[3].IsIntact(), blocks[4].IsIntact())
+	}
+}
