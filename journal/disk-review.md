@@ -51,7 +51,7 @@ A revocation leaves two complete replicas and a rebuilding one. After one crash 
 nothing to be compared with. A replica that was created in the running process and has one batch has every
 acknowledged batch since, so it now counts. A resync does not: it may be exactly as old as the rollback.
 
-## Known limits
+## Later work
 
 The review left a full file system, the time of the migration and unserved files open. See
 [read-only replicas](read-only-replicas.md), [salvage](replica-salvage.md) and [the review of the trust rules](replica-trust-review.md).

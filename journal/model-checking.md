@@ -48,7 +48,8 @@ The invariants:
   bound on clock rates. One heartbeat is in flight at a time.
 - Replica set: each batch writes its own block, one rebuild runs at a time, and a survey, a copy and
   a read with its probe are one step each. Checksums, deletion of replicas and a second attachment
-  under one epoch are not modelled. A rollback is not combined with rebuilds.
+  under one epoch are not modelled. Rollbacks during rebuilds, several batches in flight
+  and newer state counts are in [the review of the trust rules](replica-trust-review.md).
 
 ## Findings
 

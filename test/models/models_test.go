@@ -73,6 +73,21 @@ var configurations = []configuration{
 		weakenings: []string{"NO_COPY_FLOOR", "NO_SOURCE_RETENTION", "NO_TAIL_RETENTION"},
 	},
 	{
+		name:       "pipeline",
+		search:     search{model: "replicaset.pml", defines: []string{"BATCH_COUNT=2", "MAX_SET_VERSION=1"}, memoryMiB: 600},
+		weakenings: []string{"NO_BATCH_ORDER", "NO_MERGED_BATCH"},
+	},
+	{
+		name:       "confirmation",
+		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION"}, memoryMiB: 800},
+		weakenings: []string{"NO_CONTRADICTION_CHECK", "NO_FIRST_BATCH_CHECK", "NO_NEW_REPLICA_CHECK", "NO_REPEATED_BATCH_FENCE"},
+	},
+	{
+		name:       "pipeline-rollback",
+		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 300},
+		weakenings: []string{"NO_LATER_DELIVERY_RESET", "NO_SET_VERSION_VALIDATION", "NO_VERIFICATION_FENCE", "VERIFY_DURING_ROUND"},
+	},
+	{
 		name:   "handoff",
 		search: search{model: "handoff.pml", memoryMiB: 300},
 		weakenings: []string{

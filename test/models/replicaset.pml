@@ -1,7 +1,8 @@
 /*
  * The replica set of one disk: internal/disk/blockstore and internal/cluster/ownership/diskrecord.
  *
- * Writer w has epoch w + 1. Its attachment has stamp 2w + 1 and its one write has stamp 2w + 2.
+ * Writer w has epoch w + 1. Its writes follow ATTACH_STAMP(w): BATCH_COUNT of writer 0, which may all
+ * be in flight, and one of each later writer.
  * Each batch writes a block of its own, so the contents of a replica are a set of stamps. Writer 0
  * starts attached. A crashed, frozen or partitioned party is a process that is not scheduled.
  *
@@ -11,6 +12,9 @@
  *
  * With MERGE, host 1 is removed and host 2 copies only from it. With COPY_FLOOR, every removal obeys
  * diskrecord.RemoveReplicas, and the disk must survive the loss of any one host.
+ *
+ * CONFIRMATION adds a rebuild on host 2 to a ROLLBACK of hosts 0 and 1. A rollback before the first
+ * write loses only the fence, as the restart of a read-only replica does.
  */
 #define HOST_COUNT 3
 #ifndef WRITER_COUNT
@@ -23,7 +27,11 @@
 #ifndef MAX_SET_VERSION
 #define MAX_SET_VERSION 3
 #endif
-#ifdef ROLLBACK
+/* At most 3, and 2 with three writers. */
+#ifndef BATCH_COUNT
+#define BATCH_COUNT 1
+#endif
+#if defined(ROLLBACK) && !defined(CONFIRMATION)
 #define INITIAL_HOSTS 7
 #else
 #define INITIAL_HOSTS 3
@@ -35,11 +43,14 @@
 #define IS_SUBSET(a, b) (((a) & ~(b)) == 0)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define EPOCH_OF(version) ((version) >> 4)
-#define WRITER_OF(stamp) (((stamp) - 1) / 2)
+#define ATTACH_STAMP(writer) ((writer) == 0 -> 1 : 2 * (writer) + BATCH_COUNT)
+#define LAST_STAMP(writer) (2 * (writer) + BATCH_COUNT + 1)
+#define WRITER_OF(stamp) ((stamp) <= BATCH_COUNT -> 0 : ((stamp) - BATCH_COUNT) / 2)
+#define IS_SAME_WRITER(a, b) (WRITER_OF(a) == WRITER_OF(b))
 #define STAMPS_BEFORE(stamp) (BIT(stamp) - 1)
 #define INITIAL_VERSION 16
 /* Stamp 1 stands for the initial contents. The batches of later attachments are empty. */
-#define DATA_STAMPS (BIT(1) | BIT(2) | BIT(4))
+#define DATA_STAMPS (BIT(LAST_STAMP(0) + 1) - 2 | BIT(LAST_STAMP(1)))
 
 /* diskrecord.Record. version is 16 * Epoch + SetVersion. */
 byte version = INITIAL_VERSION, members = INITIAL_HOSTS, complete = INITIAL_HOSTS, recordedStamp;
@@ -48,10 +59,10 @@ byte tailHolders;
 bool hasTailBase, isDetached;
 #define CAN_CHANGE_SET ((version & 15) < MAX_SET_VERSION)
 
-/* replicastore.Status. Previous is previousOf[progress], and Base is previousOf[first]. */
-byte fence[HOST_COUNT], progress[HOST_COUNT], first[HOST_COUNT], blocks[HOST_COUNT];
+/* replicastore.Status. Acknowledged is announced, and Base is previousOf[first]. */
+byte fence[HOST_COUNT], progress[HOST_COUNT], announced[HOST_COUNT], first[HOST_COUNT], blocks[HOST_COUNT];
 byte rebuilding, unverified;
-byte previousOf[2 * WRITER_COUNT + 1];
+byte previousOf[2 * WRITER_COUNT + BATCH_COUNT];
 /* The version of the last prepare request to each host, which may be delivered again. */
 byte prepareVersion[HOST_COUNT];
 
@@ -60,27 +71,35 @@ typedef Device {
 	mtype phase;
 	byte version, members, complete; /* the device's copy of the record */
 	byte rejoined;                   /* the hosts whose JoinVersion has changed since the copy */
-	byte batch, delivered, acknowledged
+	byte batch, delivered;           /* the oldest round */
+	byte laterCount, laterDelivered; /* the rounds after it, with HOST_COUNT bits each */
+	byte mergeBase, acknowledged     /* mergeBase is Batch.Previous of a merged batch */
 }
 Device devices[WRITER_COUNT];
 
 /* The one rebuildAttempt in progress. */
 mtype = { none, fetching, appending, copying, reading, refetching, finishing, promoting };
 mtype step = none;
-byte target, source, attemptVersion, sourceProgress;
+byte target, source, attemptVersion, sourceProgress, sourceAnnounced;
 
 /* History: the batches that were acknowledged or read, and those that a read found missing. */
 byte durable = BIT(1), discarded;
 bool hasRolledBack;
 
-hidden byte i, head, committedStamp, current, isAccepted;
+hidden byte i, head, committedStamp, latest, current, witnesses, firstStamp, isAccepted, hasGap, isTrusted;
+hidden byte sentStamp, sentPrevious, sentAnnounced, isSentMerged;
+
+inline setSourceStatus(stamp, announcedStamp) {
+	sourceProgress = stamp;
+	sourceAnnounced = announcedStamp
+}
 
 inline endAttempt() {
 	step = none;
 	target = 0;
 	source = 0;
 	attemptVersion = 0;
-	sourceProgress = 0
+	setSourceStatus(0, 0)
 }
 
 /* A new Generation fails the attempt at its next validation; FinishRebuild is the last. */
@@ -94,27 +113,42 @@ inline changeGeneration(host) {
 	fi
 }
 
-/* prepareAppend. It sets isAccepted. */
-inline appendBatch(host, stamp) {
+/* prepareAppend. It sets isAccepted. The batch is pipelined if announcedStamp is less than previous. */
+inline appendBatch(host, stamp, previous, announcedStamp, isMerged) {
 	isAccepted = true;
+	hasGap = false;
+	firstStamp = (IS_SAME_WRITER(previous, stamp) -> previous + 1 : stamp);
 	if
-	:: stamp == progress[host] || HAS(rebuilding, host) && stamp < progress[host]
+	:: stamp == progress[host] || stamp < progress[host] && (HAS(rebuilding, host) || !isMerged && IS_SAME_WRITER(stamp, progress[host]))
 	:: else ->
 		if
-		:: previousOf[stamp] == progress[host]
-		:: previousOf[stamp] != progress[host] && HAS(rebuilding, host) -> first[host] = stamp
+		:: previous == progress[host] || isMerged && IS_SAME_WRITER(stamp, progress[host]) && previous < progress[host] && progress[host] < stamp
 		:: else ->
-#ifndef NO_CHAIN_CHECK
-			isAccepted = false
+			if
+			:: announcedStamp < previous && progress[host] < previous ->
+#ifndef NO_BATCH_ORDER
+				isAccepted = false
 #endif
+			:: else ->
+				hasGap = HAS(rebuilding, host);
+#ifndef NO_CHAIN_CHECK
+				isAccepted = hasGap
+#endif
+			fi
 		fi;
 		if
-		:: isAccepted -> progress[host] = stamp; blocks[host] = blocks[host] | BIT(stamp) & DATA_STAMPS
+		:: isAccepted ->
+			progress[host] = stamp;
+			announced[host] = (hasGap -> announcedStamp : MAX(announced[host], announcedStamp));
+#ifndef NO_MERGED_BATCH
+			blocks[host] = blocks[host] | STAMPS_BEFORE(stamp) & ~STAMPS_BEFORE(firstStamp) & DATA_STAMPS;
+#endif
+			blocks[host] = blocks[host] | BIT(stamp) & DATA_STAMPS
 		:: else
 		fi;
-		/* This is last, because it can reset the variables that host and stamp expand to. */
+		/* This is last, because it can reset the variables that the parameters expand to. */
 		if
-		:: first[host] == stamp -> changeGeneration(host)
+		:: hasGap -> first[host] = firstStamp; changeGeneration(host)
 		:: else
 		fi
 	fi
@@ -134,31 +168,45 @@ inline removeReplica(host) {
 }
 
 #define device devices[w]
+#define IN_LATER_ROUNDS(hosts) ((hosts) | (hosts) << HOST_COUNT)
 
 inline adoptRecord() {
 	device.version = version;
 	device.members = members;
 	device.complete = complete;
 	device.delivered = device.delivered & members & ~device.rejoined;
+	device.laterDelivered = device.laterDelivered & IN_LATER_ROUNDS(members & ~device.rejoined);
 	device.rejoined = 0
 }
 
 inline startRound(nextPhase, stamp) {
 	device.phase = nextPhase;
 	device.batch = stamp;
+	device.mergeBase = 0;
 	device.delivered = 0
 }
 
-/* reconcileReplicas and compareReplicas, if exactly the hosts in answering reply. */
-inline surveyReplicas(answering) {
+/* compareReplicas, if exactly the hosts in answering reply. It sets current, head and isTrusted. */
+inline compareReplicas(answering, recorded, recordedComplete) {
 	committedStamp = recordedStamp;
+	latest = 0;
+	witnesses = answering & recordedComplete;
 	for (i : 0 .. HOST_COUNT - 1) {
 		if
 		:: HAS(answering, i) ->
-#ifndef NO_ATTACH_FENCE
-			fence[i] = MAX(fence[i], device.version);
+			committedStamp = MAX(committedStamp, announced[i]);
+			latest = MAX(latest, progress[i]);
+			if
+			::
+#ifndef NO_NEW_REPLICA_CHECK
+			   !HAS(unverified, i) &&
 #endif
-			committedStamp = MAX(committedStamp, previousOf[progress[i]])
+#ifndef NO_FIRST_BATCH_CHECK
+			   progress[i] != 0 &&
+#endif
+			   true -> witnesses = witnesses | BIT(i)
+			:: else
+			fi
 		:: else
 		fi
 	}
@@ -166,19 +214,36 @@ inline surveyReplicas(answering) {
 	current = 0;
 	for (i : 0 .. HOST_COUNT - 1) {
 		if
-		:: HAS(answering & device.complete & ~rebuilding, i) && progress[i] >= recordedStamp &&
+		:: HAS(answering & recordedComplete & ~rebuilding, i) && progress[i] >= recordedStamp &&
 		   (!HAS(unverified, i) || progress[i] >= committedStamp) ->
 			current = current | BIT(i);
 			head = MAX(head, progress[i])
 		:: else
 		fi
 	}
-	if
-	:: current != 0 &&
-#ifndef NO_VERIFICATION
-	   ((current & ~unverified) != 0 || COUNT(answering & device.complete) >= 2 || answering == device.members) &&
+#if defined(NO_VERIFICATION)
+	isTrusted = (current != 0)
+#else
+	isTrusted = ((current & ~unverified) != 0 || current != 0 &&
+#ifndef NO_CONTRADICTION_CHECK
+		(COUNT(current) >= 2 || head == latest) &&
 #endif
-	   WRITER_OF(head) < w -> startRound(reconciling, head)
+		(COUNT(witnesses) >= 2 || answering == recorded))
+#endif
+}
+
+/* reconcileReplicas */
+inline surveyReplicas(answering) {
+#ifndef NO_ATTACH_FENCE
+	for (i : 0 .. HOST_COUNT - 1) {
+		fence[i] = (HAS(answering, i) -> MAX(fence[i], device.version) : fence[i])
+	}
+#endif
+	compareReplicas(answering, device.members, device.complete);
+	if
+	:: isTrusted && WRITER_OF(head) < w ->
+		startRound(reconciling, head);
+		device.mergeBase = announced[(HAS(current, 0) && progress[0] == head -> 0 : (HAS(current, 1) && progress[1] == head -> 1 : 2))]
 	:: else
 	fi
 }
@@ -198,8 +263,10 @@ inline surveyReplicas(answering) {
 /* Store.validateWriter: an unverified replica compares its writer with the record. */
 #ifdef NO_WRITER_VALIDATION
 #define CAN_REACH(host) true
+#elif defined(NO_SET_VERSION_VALIDATION)
+#define CAN_REACH(host) (IS_CURRENT_WRITER || !HAS(unverified & ~rebuilding, host))
 #else
-#define CAN_REACH(host) (IS_CURRENT_WRITER || !HAS(unverified, host))
+#define CAN_REACH(host) (device.version == version || !HAS(unverified & ~rebuilding, host))
 #endif
 
 #define ACCEPTS_REQUEST(host) (CAN_REACH(host) && PASSES_FENCE(host) && !HAS(device.complete & rebuilding, host))
@@ -207,7 +274,7 @@ inline surveyReplicas(answering) {
 #ifdef NO_READ_PROBE
 #define PASSES_PROBE(host) true
 #elif defined(ROLLBACK)
-#define IS_AT_HEAD(host) (progress[host] == device.acknowledged || progress[host] == device.batch)
+#define IS_AT_HEAD(host) (progress[host] == device.acknowledged || progress[host] >= device.batch && progress[host] <= device.batch + device.laterCount)
 #define PASSES_PROBE(host) (!HAS(device.members, host) || ACCEPTS_REQUEST(host) && IS_AT_HEAD(host))
 #else
 /* Without a rollback the fence suffices, so the probe's comparison of progress is omitted. */
@@ -245,38 +312,76 @@ proctype Writer(byte w) {
 #endif
 	:: SURVEY(1) :: SURVEY(2) :: SURVEY(3) :: SURVEY(4) :: SURVEY(5) :: SURVEY(6) :: SURVEY(7)
 	:: d_step { device.phase == reconciling && IS_DELIVERED ->
-		previousOf[2 * w + 1] = device.batch;
+		previousOf[ATTACH_STAMP(w)] = device.batch;
 #ifdef NO_EMPTY_BATCH
 		device.acknowledged = device.batch;
 		startRound(idle, 0)
 #else
-		startRound(attaching, 2 * w + 1)
+		head = ATTACH_STAMP(w);
+		startRound(attaching, head)
 #endif
 		}
-	:: d_step { device.phase == idle && device.acknowledged <= 2 * w + 1 && w < WRITE_COUNT ->
-		previousOf[2 * w + 2] = device.acknowledged;
-		startRound(writing, 2 * w + 2) }
+	:: d_step { device.phase == idle && device.acknowledged < LAST_STAMP(w) && w < WRITE_COUNT ->
+		head = MAX(device.acknowledged, ATTACH_STAMP(w)) + 1;
+		startRound(writing, head);
+		previousOf[device.batch] = device.acknowledged }
+	:: d_step { device.phase == writing && device.batch + device.laterCount < LAST_STAMP(w) ->
+		previousOf[device.batch + device.laterCount + 1] = device.batch + device.laterCount;
+		device.laterCount++ }
 	:: d_step { (device.phase == attaching || device.phase == writing) && IS_DELIVERED ->
 		device.acknowledged = device.batch;
 		durable = durable | BIT(device.batch) & DATA_STAMPS;
-		startRound(idle, 0) }
+		if
+		:: device.laterCount == 0 -> startRound(idle, 0)
+		:: else ->
+			device.batch++;
+			device.laterCount--;
+			device.delivered = device.laterDelivered & (BIT(HOST_COUNT) - 1);
+			device.laterDelivered = device.laterDelivered >> HOST_COUNT
+		fi }
 	od
 }
+
+/* WriteBatch for the round at index. */
+inline deliverBatch(index) {
+	head = progress[host];
+	sentStamp = device.batch + index;
+	isSentMerged = (device.phase == reconciling);
+	sentPrevious = (isSentMerged -> device.mergeBase : previousOf[sentStamp]);
+	sentAnnounced = (device.phase == writing -> device.acknowledged : sentPrevious);
+	appendBatch(host, sentStamp, sentPrevious, sentAnnounced, isSentMerged);
+	if
+	:: isAccepted ->
+		/* The merged batch repeats the seal of an attachment. */
+#if defined(NO_REPEATED_BATCH_FENCE) || defined(NO_ATTACH_FENCE)
+		fence[host] = (progress[host] != head -> MAX(fence[host], device.version) : fence[host]);
+#else
+		fence[host] = MAX(fence[host], device.version);
+#endif
+		unverified = unverified & ~(BIT(host) & ~rebuilding);
+#ifndef NO_LATER_DELIVERY_RESET
+		device.laterDelivered = device.laterDelivered & ~(IN_LATER_ROUNDS(BIT(host)) << HOST_COUNT * index);
+#endif
+		device.delivered = device.delivered | (index == 0 -> BIT(host) : 0);
+		device.laterDelivered = device.laterDelivered | BIT(host + HOST_COUNT * index) >> HOST_COUNT
+	:: else
+	fi
+}
+
+#define DELIVER_LATER_BATCH(index) d_step { device.laterCount >= index && ACCEPTS_REQUEST(host) && \
+	HAS(device.members & ~(device.laterDelivered >> HOST_COUNT * (index - 1)), host) -> deliverBatch(index) }
 
 /* Connection holds the requests of writer w that concern host. */
 proctype Connection(byte w; byte host) {
 	do
-	/* WriteBatch */
-	:: d_step { IS_IN_ROUND && HAS(device.members & ~device.delivered, host) && ACCEPTS_REQUEST(host) ->
-		head = progress[host];
-		appendBatch(host, device.batch);
-		if
-		:: isAccepted ->
-			fence[host] = (progress[host] != head -> MAX(fence[host], device.version) : fence[host]);
-			unverified = unverified & ~BIT(host);
-			device.delivered = device.delivered | BIT(host)
-		:: else
-		fi }
+	:: d_step { IS_IN_ROUND && HAS(device.members & ~device.delivered, host) && ACCEPTS_REQUEST(host) -> deliverBatch(0) }
+#if BATCH_COUNT > 1
+	:: DELIVER_LATER_BATCH(1) :: DELIVER_LATER_BATCH(2)
+#endif
+#if BATCH_COUNT > 1 && defined(CONFIRMATION)
+	/* A response is lost in the restart. */
+	:: d_step { device.laterCount > 0 && HAS(unverified & complete, host) -> device.delivered = device.delivered & ~BIT(host) }
+#endif
 	/* ReadAt of all blocks, at an instant at which every replica would accept the probe. */
 	:: d_step { IS_READY && HAS(device.complete & ~rebuilding, host) && progress[host] >= device.acknowledged &&
 #ifndef NO_READ_WAIT
@@ -286,7 +391,7 @@ proctype Connection(byte w; byte host) {
 		assert(IS_SUBSET(durable, blocks[host]));
 		assert((discarded & blocks[host]) == 0);
 		durable = durable | blocks[host];
-		discarded = discarded | (STAMPS_BEFORE(2 * w + 1) & ~blocks[host]) }
+		discarded = discarded | (STAMPS_BEFORE(ATTACH_STAMP(w)) & ~blocks[host]) }
 #if defined(MERGE) || defined(COPY_FLOOR)
 	/* removeFailedReplicas of the second-last complete replica. */
 	:: d_step { IS_IN_ROUND && device.version == version && CAN_CHANGE_SET && host == 1 && COUNT(complete) == 2 &&
@@ -305,6 +410,9 @@ proctype Connection(byte w; byte host) {
 		unverified = unverified & ~BIT(host) }
 	/* round.updateRecord. A rollback of the only remaining replica is assumed not to happen. */
 	:: d_step { IS_IN_ROUND && device.version == version && (device.delivered & complete & ~unverified) != 0 &&
+#ifdef CONFIRMATION
+		COUNT(members) == HOST_COUNT &&
+#endif
 		HAS(members & ~device.delivered, host) ->
 		removeReplica(host);
 		recordedStamp = MAX(recordedStamp, device.acknowledged) }
@@ -328,7 +436,7 @@ inline startAttempt(from) {
 	source = from
 }
 
-#define START_ATTEMPT(from) d_step { step == none && HAS(members & ~complete, host) && HAS(complete, from) -> startAttempt(from) }
+#define START_ATTEMPT(from) d_step { step == none && HAS(members & ~complete, host) && HAS(complete & ~unverified, from) -> startAttempt(from) }
 
 /* Hosts 0 and 1 are interchangeable, so host 1 is the first of them to be removed. */
 #define IS_SYMMETRIC_REMOVAL(host) (host == 0 && HAS(members, 1) && prepareVersion[1] == 0)
@@ -374,8 +482,57 @@ inline startAttempt(from) {
 #define MAY_REMOVE(host) true
 #endif
 
+/* inspectReplicas seals nothing, so it assumes that no round which the replica confirmed before its rollback is still open. */
+#ifdef VERIFY_DURING_ROUND
+#define HAS_OPEN_ROUND(writer) false
+#else
+#define HAS_OPEN_ROUND(writer) (((devices[writer].delivered | devices[writer].laterDelivered) & IN_LATER_ROUNDS(BIT(host))) != 0)
+#endif
+
+/* inspectReplicas and handleVerify */
+inline verifyReplica(answering) {
+	compareReplicas(answering, members, complete);
+	if
+	:: isTrusted && HAS(current, host) && progress[host] == head ->
+#ifndef NO_VERIFICATION_FENCE
+		fence[host] = version;
+#endif
+		unverified = unverified & ~BIT(host)
+	:: else
+	fi
+}
+
+#define VERIFY(answering) d_step { HAS(unverified & complete, host) && IS_SUBSET(answering, members) && \
+	!HAS_OPEN_ROUND(0) && !HAS_OPEN_ROUND(WRITER_COUNT - 1) -> verifyReplica(answering) }
+
+/* addHosts. A former host keeps its files. */
+inline addReplica() {
+	prepareVersion[host] = version;
+	beginRebuild(host);
+	version++;
+	members = members | BIT(host);
+	for (i : 0 .. WRITER_COUNT - 1) {
+		devices[i].rejoined = devices[i].rejoined | ((devices[i].version != 0 && EPOCH_OF(version) == i + 1) << host)
+	}
+	if
+	:: step != none && step != promoting && target == host -> endAttempt()
+	:: else
+	fi
+}
+
 proctype Host(byte host) {
 	do
+#ifdef CONFIRMATION
+	:: VERIFY(3) :: VERIFY(5) :: VERIFY(7)
+	:: START_ATTEMPT(0) :: START_ATTEMPT(1)
+	/* The replica is new, or it is a resync of the initial contents. */
+	:: d_step { host == 2 && prepareVersion[host] == 0 -> addReplica() }
+	:: d_step { host == 2 && prepareVersion[host] == 0 ->
+		progress[host] = 1;
+		blocks[host] = BIT(1);
+		unverified = unverified | BIT(host);
+		addReplica() }
+#endif
 #ifdef DETACH
 	/* inspectReplicas trusts a single replica that has reached the final stamp. */
 	:: d_step { isDetached && HAS(complete, host) && progress[host] >= recordedStamp ->
@@ -389,21 +546,11 @@ proctype Host(byte host) {
 		unverified = unverified | BIT(host);
 		fence[host] = INITIAL_VERSION;
 		progress[host] = 1;
-		blocks[host] = BIT(1) }
+		announced[host] = 0;
+		blocks[host] = BIT(1);
+		changeGeneration(host) }
 #else
-	/* addHosts. A former host keeps its files. */
-	:: d_step { !HAS(members, host) && CAN_CHANGE_SET && MAY_ADD(host) ->
-		prepareVersion[host] = version;
-		beginRebuild(host);
-		version++;
-		members = members | BIT(host);
-		for (i : 0 .. WRITER_COUNT - 1) {
-			devices[i].rejoined = devices[i].rejoined | ((devices[i].version != 0 && EPOCH_OF(version) == i + 1) << host)
-		}
-		if
-		:: step != none && step != promoting && target == host -> endAttempt()
-		:: else
-		fi }
+	:: d_step { !HAS(members, host) && CAN_CHANGE_SET && MAY_ADD(host) -> addReplica() }
 	:: d_step { prepareVersion[host] != 0 && PASSES_PREPARE_FENCE(host) -> beginRebuild(host) }
 	/* This covers the removals of writers, controllers and workers, whatever their evidence. */
 	:: d_step { HAS(members, host) && (complete & ~BIT(host)) != 0 && CAN_CHANGE_SET && !IS_SYMMETRIC_REMOVAL(host) && MAY_REMOVE(host) ->
@@ -424,12 +571,12 @@ proctype Host(byte host) {
 inline catchUp() {
 	isAccepted = true;
 	if
-	:: progress[target] < sourceProgress -> appendBatch(target, sourceProgress)
+	:: progress[target] < sourceProgress -> appendBatch(target, sourceProgress, sourceAnnounced, sourceAnnounced, true)
 	:: else
 	fi
 }
 
-#define IS_ON_CHAIN (sourceProgress == previousOf[progress[target]] || \
+#define IS_ON_CHAIN (sourceProgress == announced[target] || \
 	WRITER_OF(sourceProgress) == WRITER_OF(progress[target]) && progress[target] >= sourceProgress)
 
 #ifdef MERGE
@@ -451,11 +598,11 @@ inline catchUp() {
 proctype Rebuild() {
 	do
 	:: d_step { step != none -> endAttempt() }
-	:: d_step { step == fetching -> sourceProgress = progress[source]; step = appending }
+	:: d_step { step == fetching -> setSourceStatus(progress[source], announced[source]); step = appending }
 	:: d_step { step == appending ->
 		catchUp();
 		if
-		:: isAccepted && CAN_COPY -> step = copying; sourceProgress = 0
+		:: isAccepted && CAN_COPY -> step = copying; setSourceStatus(0, 0)
 		:: else -> endAttempt()
 		fi }
 	/* InstallBlocks */
@@ -470,7 +617,7 @@ proctype Rebuild() {
 	:: d_step { step == reading && HAS(members & ~complete, target) && IS_SOURCE_RECORDED ->
 		attemptVersion = version;
 		step = refetching }
-	:: d_step { step == refetching -> sourceProgress = progress[source]; step = finishing }
+	:: d_step { step == refetching -> setSourceStatus(progress[source], announced[source]); step = finishing }
 	:: d_step { step == finishing ->
 		catchUp();
 		if
@@ -478,7 +625,8 @@ proctype Rebuild() {
 			fence[target] = MAX(fence[target], attemptVersion);
 			rebuilding = rebuilding & ~BIT(target);
 			first[target] = 0;
-			sourceProgress = 0;
+			unverified = unverified & ~BIT(target);
+			setSourceStatus(0, 0);
 			step = promoting
 		:: else -> endAttempt()
 		fi }
@@ -496,8 +644,8 @@ proctype Rebuild() {
 	od
 }
 
-/* Every complete replica can serve as the last copy. After a rollback only reads are checked. */
-#define IS_INTACT(host) (!HAS(complete, host) || !HAS(rebuilding, host) && IS_SUBSET(durable, blocks[host]))
+/* Every verified complete replica can serve as the last copy. After a rollback, only CONFIRMATION checks that. */
+#define IS_INTACT(host) (!HAS(complete & ~unverified, host) || !HAS(rebuilding, host) && IS_SUBSET(durable, blocks[host]))
 
 #define IS_MERGE_PAIR(removed, holder) (!HAS(members | rebuilding, removed) && progress[removed] != 0 && \
 	HAS(tailHolders, holder) && IS_SUBSET(durable, blocks[removed] | blocks[holder]))
@@ -507,7 +655,11 @@ proctype Monitor() {
 #ifdef COPY_FLOOR
 	:: d_step { assert(COUNT(complete) >= 2 || IS_MERGE_PAIR(1, 0) || IS_MERGE_PAIR(1, 2)) }
 #endif
-	:: d_step { !hasRolledBack -> assert(IS_INTACT(0) && IS_INTACT(1) && IS_INTACT(2)) }
+	:: d_step {
+#ifndef CONFIRMATION
+		!hasRolledBack ->
+#endif
+		assert(IS_INTACT(0) && IS_INTACT(1) && IS_INTACT(2)) }
 	od
 }
 
