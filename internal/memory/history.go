@@ -188,5 +188,6 @@ func (r *Region) ImportHistory(data []byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.scores, r.history.dirtyPagesPerSecond, r.history.workingSetPageCount = scores, rate, workingSetPageCount
+	r.history.lastScanTime, r.history.lastDecayTime = time.Now(), time.Now()
 	return nil
 }

@@ -55,10 +55,10 @@ type pageWaiter struct {
 // all zero. Before SetMissing it overwrites, and concurrent calls must have disjoint pages.
 // After SetMissing it ignores pages that are not missing, and calls may overlap.
 func (r *Region) InstallPages(pages []uint32, data []byte) error {
-	if len(pages) > MaxBatchPages || (data != nil && len(data) != len(pages)*PageSize) {
-		return fmt.Errorf("batch of %d pages and %d bytes is inconsistent or exceeds %d pages", len(pages), len(data), MaxBatchPages)
+	if data != nil && len(data) != len(pages)*PageSize {
+		return fmt.Errorf("batch of %d pages has %d bytes", len(pages), len(data))
 	}
-	if err := r.validatePages(pages); err != nil {
+	if err := r.validateBatch(pages); err != nil {
 		return err
 	}
 	// Bit i of the masks refers to pages[i]. A zero page needs no store into a hole.

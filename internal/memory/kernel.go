@@ -29,8 +29,8 @@ type kernelBackend struct {
 
 	// mappingMu is held for reading while mapping is accessed, and for writing to remove it.
 	mappingMu sync.RWMutex
-	// mapping is the agent's own mapping. It is only written to, because reading a hole through
-	// it would allocate the page. Unlike pwrite, stores to it scale with the number of threads.
+	// mapping is the agent's own mapping. No hole is read through it, because that
+	// would allocate the page. Unlike pwrite, stores to it scale with the number of threads.
 	mapping []byte
 	// userfaultfd is registered on mapping. UFFDIO_COPY fills a hole without zeroing it first,
 	// which is 1.5 times as fast as a page fault.
@@ -44,15 +44,22 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
-	k := &kernelBackend{file: os.NewFile(uintptr(descriptor), name), sizeBytes: sizeBytes}
-	err = k.file.Truncate(sizeBytes)
+	file := os.NewFile(uintptr(descriptor), name)
+	err = file.Truncate(sizeBytes)
 	if err == nil {
 		// A guest that could shrink the file would crash the agent with SIGBUS.
 		_, err = unix.FcntlInt(uintptr(descriptor), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	}
-	if err == nil {
-		k.mapping, err = unix.Mmap(descriptor, 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
+	return openKernelBackend(file, sizeBytes)
+}
+
+// openKernelBackend takes ownership of the memfd file.
+func openKernelBackend(file *os.File, sizeBytes int64) (k *kernelBackend, err error) {
+	k = &kernelBackend{file: file, sizeBytes: sizeBytes}
+	k.mapping, err = unix.Mmap(int(file.Fd()), 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err == nil {
 		k.userfaultfd, err = openLocalUserfaultfd(k.mapping)
 	}
@@ -64,6 +71,14 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 	}
 	k.pageTables = newPageTableSet(k.mapping)
 	return k, nil
+}
+
+func (k *kernelBackend) reopen() (backend, error) {
+	descriptor, err := unix.FcntlInt(k.file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("F_DUPFD_CLOEXEC", err)
+	}
+	return openKernelBackend(os.NewFile(uintptr(descriptor), k.file.Name()), k.sizeBytes)
 }
 
 func (k *kernelBackend) attach(mapping driver.Mapping) error {
@@ -105,6 +120,32 @@ func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
 	return nil
 }
 
+func (k *kernelBackend) viewPages(view func(getContent func(page uint32) []byte)) {
+	k.mappingMu.RLock()
+	defer k.mappingMu.RUnlock()
+	view(func(page uint32) []byte {
+		if k.mapping == nil {
+			return zeroPage[:]
+		}
+		return k.mapping[int64(page)*PageSize:][:PageSize]
+	})
+}
+
+// prepareRewrites gives up UFFDIO_COPY, because its registration makes a read fault map one page
+// instead of 16.
+func (k *kernelBackend) prepareRewrites() {
+	_ = k.userfaultfd.Close()
+	k.pageTables.removeLimit()
+}
+
+func (k *kernelBackend) dropPageTables() {
+	k.mappingMu.RLock()
+	defer k.mappingMu.RUnlock()
+	if k.mapping != nil {
+		k.pageTables.releaseAll()
+	}
+}
+
 func (k *kernelBackend) releasePageTables(due *Bitmap) {
 	k.mappingMu.RLock()
 	defer k.mappingMu.RUnlock()
@@ -122,7 +163,7 @@ func (k *kernelBackend) finishWrites() {
 	if mapping == nil {
 		return
 	}
-	k.pageTables.closeSet()
+	k.pageTables.releaseAll()
 	_ = unix.Munmap(mapping)
 	_ = k.userfaultfd.Close()
 }

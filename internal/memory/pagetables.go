@@ -19,7 +19,7 @@ const (
 	unmapChunkTables = 8
 )
 
-// activeMappingCount counts the mappings of this process between their first write and closeSet.
+// activeMappingCount counts the mappings of this process between their first write and releaseAll.
 var activeMappingCount atomic.Int32
 
 // pageTableSet bounds the page tables of a shared mapping, which would grow to 2 MiB per GiB.
@@ -28,7 +28,8 @@ var activeMappingCount atomic.Int32
 type pageTableSet struct {
 	mapping []byte
 	// skewBytes is the offset of mapping in the span of its first table.
-	skewBytes int
+	skewBytes   int
+	isUnlimited atomic.Bool
 
 	mu       sync.Mutex
 	used     *Bitmap
@@ -45,6 +46,9 @@ func newPageTableSet(mapping []byte) *pageTableSet {
 // recordWrite returns nil, or at the limit the tables that the caller must pass to releaseTables.
 // isBehind is set if an earlier release has not finished.
 func (p *pageTableSet) recordWrite(offset, length int) (due *Bitmap, isBehind bool) {
+	if p.isUnlimited.Load() {
+		return nil, false
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.isActive {
@@ -69,12 +73,27 @@ func (p *pageTableSet) releaseTables(due *Bitmap) {
 	p.releaseCount--
 }
 
-// closeSet drops the remaining entries. No other method may be running or be called afterwards.
-func (p *pageTableSet) closeSet() {
-	p.dropEntries(p.used)
+// removeLimit keeps all tables until releaseAll. Several passes over scattered pages would each map
+// all of them again.
+func (p *pageTableSet) removeLimit() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.used.setRange(0, uint32((p.skewBytes+len(p.mapping)+pageTableSpanBytes-1)/pageTableSpanBytes))
+	p.used.updateCount()
+	p.isUnlimited.Store(true)
+}
+
+// releaseAll drops the entries of all recorded writes.
+func (p *pageTableSet) releaseAll() {
+	p.mu.Lock()
+	due := p.used
 	if p.isActive {
 		activeMappingCount.Add(-1)
 	}
+	p.used, p.isActive = NewBitmap(due.pageCount), false
+	p.isUnlimited.Store(false)
+	p.mu.Unlock()
+	p.dropEntries(due)
 }
 
 // dropEntries ignores errors, because the calls cannot fail on a range that mmap returned.

@@ -48,6 +48,16 @@ type backend interface {
 	// writeRun stores whole pages without marking them as written or mapping them in the guest.
 	// isHole is a hint that the first page has no storage.
 	writeRun(first uint32, data []byte, isHole bool) error
+	// viewPages passes view a function that returns a page with storage without copying it. After
+	// finishWrites the contents may be zeros.
+	viewPages(view func(getContent func(page uint32) []byte))
+	// addStoredPages completes stored, a subset of the pages that have storage.
+	addStoredPages(stored *Bitmap) error
+	// prepareRewrites makes writeRun and viewPages faster on pages with storage, and slower on holes.
+	prepareRewrites()
+	dropPageTables()
+	// reopen returns a backend with the same pages and no guest. Only close may follow.
+	reopen() (backend, error)
 	// finishWrites releases the resources of writeRun, which is not called again.
 	finishWrites()
 	// scanWritten adds to the empty bitmap written the pages that the guest wrote since the
@@ -172,6 +182,13 @@ func (r *Region) validatePages(pages []uint32) error {
 		}
 	}
 	return nil
+}
+
+func (r *Region) validateBatch(pages []uint32) error {
+	if len(pages) > MaxBatchPages {
+		return fmt.Errorf("batch of %d pages exceeds %d pages", len(pages), MaxBatchPages)
+	}
+	return r.validatePages(pages)
 }
 
 // iterateRuns yields the index in pages and the length of each run of consecutive page indexes.

@@ -109,6 +109,38 @@ func (s *simulatedBackend) writeRun(first uint32, data []byte, _ bool) error {
 	return s.write(int64(first)*PageSize, data, false)
 }
 
+func (s *simulatedBackend) viewPages(view func(getContent func(page uint32) []byte)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	view(func(page uint32) []byte {
+		if s.isClosed || s.pages[page] == nil {
+			return zeroPage[:]
+		}
+		return s.pages[page][:]
+	})
+}
+
+func (s *simulatedBackend) addStoredPages(stored *Bitmap) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for page, content := range s.pages {
+		if content != nil {
+			stored.Add(uint32(page))
+		}
+	}
+	return nil
+}
+
+func (s *simulatedBackend) reopen() (backend, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isClosed {
+		return nil, ErrClosed
+	}
+	s.isClosed = true
+	return &simulatedBackend{pages: s.pages, written: NewBitmap(s.written.pageCount)}, nil
+}
+
 func (s *simulatedBackend) scanWritten(written *Bitmap) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -130,6 +162,8 @@ func (s *simulatedBackend) close(released func()) {
 // A simulated guest has no page tables: it waits on the missing set directly.
 
 func (*simulatedBackend) attach(driver.Mapping) error       { return nil }
+func (*simulatedBackend) prepareRewrites()                  {}
+func (*simulatedBackend) dropPageTables()                   {}
 func (*simulatedBackend) finishWrites()                     {}
 func (*simulatedBackend) armFaults(func(Fault)) error       { return nil }
 func (*simulatedBackend) mapRun(uint32, uint32, bool) error { return nil }

@@ -94,6 +94,7 @@ func (s *Sender) ResolveDelegated(pages []uint32, isInstalled bool) {
 			continue
 		}
 		s.pages.delegated.Remove(page)
+		s.pages.patchable.Add(page)
 		if !isInstalled {
 			s.pages.deferred.Remove(page)
 			s.pages.bulk.pages.Add(page)
@@ -117,8 +118,9 @@ func (s *Sender) HasDelegatedPages() bool {
 	return s.handoff == nil && s.pages.delegated.GetCount() > 0
 }
 
-// InstallDelegated stores up to memory.MaxBatchPages verified pages. It fails, and stores nothing,
-// after the handoff or if one of the pages has already arrived by either path.
+// InstallDelegated stores up to memory.MaxBatchPages pages. An unverified page must be resolved as not
+// installed, and then serves as the base of a patch. The call fails, and stores nothing, after the
+// handoff or if the region already has one of the pages.
 func (r *Receiver) InstallDelegated(pages []uint32, data []byte) error {
 	r.installMu.RLock()
 	defer r.installMu.RUnlock()
@@ -164,7 +166,7 @@ func (r *Receiver) claimDelegated(pages []uint32) error {
 func (r *Receiver) excludeDelegated(pages *frame) {
 	hasConflict := false
 	r.mu.Lock()
-	for _, list := range [...][]uint32{pages.contentPages, pages.zeroPages} {
+	for _, list := range pages.listPages() {
 		for _, page := range list {
 			r.arrived.Add(page)
 			r.delegatedPages.Remove(page)

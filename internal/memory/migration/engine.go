@@ -9,6 +9,9 @@
 // If the two sets differ, the migration is a post-copy: the source pushes the other pages, most
 // written first, and answers page faults.
 //
+// In every phase but a page fault, a page of which the target has an older version can travel as a
+// patch (sendpatch.go). That includes the pages with which the target's region was filled beforehand.
+//
 // # Connections
 //
 // A session is one control stream, bulk flows in ClassMigration, and urgent flows in
@@ -23,6 +26,9 @@
 //   - At most one copy of a page is in flight before the handoff, and the target discards frames
 //     of a session once it has seen a later one. An old copy thus never overwrites a newer one.
 //   - A page is missing unless a copy that was read after its last write has been acknowledged.
+//   - The target trusts nothing that it stored before the migration: by the handoff each such page
+//     has been replaced, has matched a hash from the source, is missing, or is cleared.
+//   - A patched page is stored only if it has the hash of the source's page.
 //   - After the handoff, the target installs only frames that were read after the pause, and
 //     only into missing pages.
 //   - A Sender and a Receiver bind to each other by random identifiers on first contact, so
@@ -71,6 +77,8 @@ type Options struct {
 	DisableZeroSkipping bool
 	// DisableCompression never compresses pages.
 	DisableCompression bool
+	// DisablePatches sends changed pages whole; journal/page-deltas.md has the gain of patches.
+	DisablePatches bool
 	// DisableEagerPages starts post-copy without the most recently written pages.
 	DisableEagerPages bool
 	// DisableFaultFairness answers page faults in arrival order, without a rate limit.
@@ -97,7 +105,7 @@ type Engine struct {
 	options   Options
 	// faultBudget limits the fault traffic of all senders together.
 	faultBudget sharedBucket
-	// inFlightPageCount counts the pages in the unacknowledged frames of all senders.
+	// inFlightPageCount is the sum of chargedPageCount over the frames in flight of all senders.
 	inFlightPageCount atomic.Int64
 
 	mu        sync.Mutex

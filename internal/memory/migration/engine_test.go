@@ -90,16 +90,19 @@ func TestMemorySurvivesRandomAbortsOnwardMovesAndPartitions(t *testing.T) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runRandomMigrations(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runRandomMigrations(t, seed, 0) })
+			synctest.Test(t, func(t *testing.T) { runRandomMigrations(t, seed, 200) })
 		})
 	}
 }
 
-func runRandomMigrations(t *testing.T, seed uint64) {
+// runRandomMigrations moves a guest with a non-zero writeBytes into damaged copies.
+func runRandomMigrations(t *testing.T, seed uint64, writeBytes int) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	simulation := startSimulation(t, seed, 3_000_000, Options{FlowCount: 1 + random.IntN(4)}, guestSpecification{
 		pageCount: 300 + random.IntN(100), zeroFraction: 0.3, compressibleFraction: 0.3,
 		workingSetFraction: random.Float64(), pagesPerSecond: []float64{20, 300, 1500}[random.IntN(3)],
+		writeBytes: writeBytes,
 	})
 	simulation.network.SetLatency(100*time.Microsecond, time.Duration(1+random.IntN(15))*time.Millisecond)
 	ctx, cancel := context.WithCancel(simulation.ctx)
@@ -118,8 +121,16 @@ func runRandomMigrations(t *testing.T, seed uint64) {
 	defer partitioner.Wait()
 	defer cancel()
 	var committed []*simulatedAttempt
+	var abortedRegion *memory.Region
 	for len(committed) < 5 {
-		attempt := simulation.startAttempt((simulation.host+ids.HostID(random.IntN(2)))%3+1, SenderOptions{Strategy: Strategy(random.IntN(2))})
+		target, options := (simulation.host+ids.HostID(random.IntN(2)))%3+1, SenderOptions{Strategy: Strategy(random.IntN(2))}
+		var attempt *simulatedAttempt
+		if writeBytes == 0 {
+			attempt = simulation.startAttempt(target, options)
+		} else {
+			attempt = simulation.startAttemptIntoCopy(random, abortedRegion, target, options)
+		}
+		abortedRegion = attempt.region
 		if random.IntN(2) == 0 {
 			requireSuccess(t, attempt.sender.Precopy(simulation.ctx))
 		} else {
@@ -134,7 +145,7 @@ func runRandomMigrations(t *testing.T, seed uint64) {
 			simulation.guest.resume(simulation.guest.region)
 		default:
 			attempt.cutOver()
-			committed = append(committed, attempt)
+			committed, abortedRegion = append(committed, attempt), nil
 		}
 	}
 	for _, attempt := range committed {

@@ -9,19 +9,22 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"evac/internal/memory"
+	"evac/internal/memory/pagedelta"
 )
 
 // A page frame is the payload of messagePages:
 //
-//	flags (1 byte) | page count (1 byte) | one uint32 per page | contents
+//	flags (1 byte) | page count (1 byte) | one uint32 entry per page | contents
 //
-// Each uint32 is a page index, with zeroPageBit set if the page is zero. The contents of the other
-// pages follow in order, as one s2 block if flagCompressed is set.
+// An entry is a page index, with zeroPageBit set if the page is zero, or patchBit if it travels as a
+// patch. The contents are the whole pages in order and then the patches in order, as one s2 block
+// if flagCompressed is set.
 const (
 	flagCompressed = 1
 	// flagFinal marks contents that were read after the last scan of the paused guest.
 	flagFinal   = 2
 	zeroPageBit = 1 << 31
+	patchBit    = 1 << 30
 
 	frameHeaderBytes = 2
 	maxFramePages    = memory.MaxBatchPages
@@ -35,10 +38,13 @@ const (
 
 var zeroPage [memory.PageSize]byte
 
-// frameEncoder builds messages in pooled buffers, so that a page is copied once before TLS.
+// frameEncoder builds messages in pooled buffers, so that a page is copied once before encryption.
 type frameEncoder struct {
-	options             Options
-	message, compressed pooledBuffer
+	options                      Options
+	codec                        pagedelta.Codec
+	message, patches, compressed pooledBuffer
+	// savedBytes is the size of the patched pages of the last message minus that of their patches.
+	savedBytes int
 	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
 	gainSeconds       float64
 	skippedFrameCount int
@@ -58,17 +64,35 @@ func (f *frameEncoder) releaseBuffers() {
 	f.compressed.release()
 }
 
-// encodeMessage returns a message that is valid until releaseBuffers. flowRate is the
-// share of the link, in bytes per second, that the calling goroutine has to fill.
-func (f *frameEncoder) encodeMessage(pages []uint32, isFinal bool, flowRate int64) []byte {
-	offset := getContentsOffset(len(pages))
+// encodeContents replaces the pages in the message buffer by their entries and contents.
+func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
+	pages, offset := frame.pages, getContentsOffset(len(frame.pages))
 	message, end := f.message.resize(offset+len(pages)*memory.PageSize), offset
+	var patches, signatures []byte
+	if frame.kind != frameWhole {
+		patches = f.patches.resize(len(pages) * memory.PageSize)[:0]
+		defer f.patches.release()
+	}
+	if frame.kind == framePatched {
+		signatures = frame.signatures.resize(len(pages) * pagedelta.SignatureBytes)
+		defer frame.signatures.release()
+	}
+	patchCount := 0
 	for index, page := range pages {
 		start := offset + index*memory.PageSize
 		content := message[start : start+memory.PageSize]
-		if !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]) {
+		isZero, isPatched := !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]), false
+		switch {
+		case isZero:
 			page |= zeroPageBit
-		} else {
+		case frame.kind == frameVerified:
+			patches, isPatched = f.codec.AppendEmptyPatch(patches, content), true
+		case frame.patchable&(1<<index) != 0:
+			patches, isPatched = f.codec.AppendPatch(patches, content, signatures[index*pagedelta.SignatureBytes:])
+		}
+		if isPatched {
+			page, patchCount = page|patchBit, patchCount+1
+		} else if !isZero {
 			if end != start {
 				copy(message[end:], content)
 			}
@@ -76,12 +100,23 @@ func (f *frameEncoder) encodeMessage(pages []uint32, isFinal bool, flowRate int6
 		}
 		binary.LittleEndian.PutUint32(message[getContentsOffset(index):], page)
 	}
-	message = message[:end]
+	f.savedBytes = patchCount*memory.PageSize - len(patches)
+	return append(message[:end], patches...)
+}
+
+// encodeMessage returns a message that is valid until releaseBuffers. flowRate is the
+// share of the link, in bytes per second, that the calling goroutine has to fill.
+func (f *frameEncoder) encodeMessage(frame *sentFrame, flowRate int64) []byte {
+	pages, message := frame.pages, f.encodeContents(frame)
+	var compressed []byte
+	if frame.kind != frameVerified {
+		compressed = f.compressMessage(message, getContentsOffset(len(pages)), flowRate)
+	}
 	var flags byte
-	if isFinal {
+	if frame.isFinal {
 		flags |= flagFinal
 	}
-	if compressed := f.compressMessage(message, offset, flowRate); compressed != nil {
+	if compressed != nil {
 		message, flags = compressed, flags|flagCompressed
 		f.message.release()
 	} else {
@@ -123,12 +158,24 @@ type frame struct {
 	isFinal      bool
 	contentPages []uint32
 	zeroPages    []uint32
+	patchedPages []uint32
 	contents     []byte
+	patches      []framePatch
 	decompressed pooledBuffer
+}
+
+type framePatch struct {
+	entryIndex int
+	data       []byte
+}
+
+func (f *frame) listPages() [3][]uint32 {
+	return [...][]uint32{f.contentPages, f.zeroPages, f.patchedPages}
 }
 
 func (f *frame) releaseContents() {
 	f.contents = nil
+	clear(f.patches)
 	f.decompressed.release()
 }
 
@@ -141,31 +188,47 @@ func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
 		return fmt.Errorf("page frame with flags %#x, %d pages and %d bytes is invalid", flags, pageCount, len(payload))
 	}
 	f.isFinal, f.contentPages, f.zeroPages = flags&flagFinal != 0, f.contentPages[:0], f.zeroPages[:0]
+	f.patchedPages, f.patches = f.patchedPages[:0], f.patches[:0]
 	for index := range pageCount {
 		entry := binary.LittleEndian.Uint32(payload[4*index:])
-		page := entry &^ zeroPageBit
+		page := entry &^ (zeroPageBit | patchBit)
 		switch {
 		case page >= regionPageCount:
 			return fmt.Errorf("page %d is outside a region of %d pages", page, regionPageCount)
 		case entry == page:
 			f.contentPages = append(f.contentPages, page)
+		case entry == page|patchBit:
+			f.patchedPages, f.patches = append(f.patchedPages, page), append(f.patches, framePatch{entryIndex: index})
 		default:
 			f.zeroPages = append(f.zeroPages, page)
 		}
 	}
-	f.contents = payload[4*pageCount:]
-	length, expectedLength := len(f.contents), len(f.contentPages)*memory.PageSize
-	var err error
+	contents := payload[4*pageCount:]
 	if flags&flagCompressed != 0 {
-		if length, err = s2.DecodedLen(f.contents); err == nil && length == expectedLength {
-			f.contents, err = s2.Decode(f.decompressed.resize(length), f.contents)
+		length, err := s2.DecodedLen(contents)
+		if err != nil || length > pageCount*memory.PageSize {
+			return fmt.Errorf("page frame of %d pages has the invalid decompressed length %d", pageCount, length)
+		}
+		if contents, err = s2.Decode(f.decompressed.resize(length), contents); err != nil {
+			return fmt.Errorf("decompress page frame: %w", err)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("decompress page frame: %w", err)
+	return f.splitContents(contents)
+}
+
+func (f *frame) splitContents(contents []byte) (err error) {
+	wholeBytes := len(f.contentPages) * memory.PageSize
+	if len(contents) < wholeBytes {
+		return fmt.Errorf("page frame has %d bytes of contents, expected at least %d", len(contents), wholeBytes)
 	}
-	if length != expectedLength {
-		return fmt.Errorf("page frame has %d bytes of contents, expected %d", length, expectedLength)
+	f.contents, contents = contents[:wholeBytes], contents[wholeBytes:]
+	for index := range f.patches {
+		if f.patches[index].data, contents, err = pagedelta.SplitPatch(contents); err != nil {
+			return err
+		}
+	}
+	if len(contents) > 0 {
+		return fmt.Errorf("page frame has %d bytes after its contents", len(contents))
 	}
 	return nil
 }

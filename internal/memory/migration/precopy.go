@@ -40,7 +40,7 @@ type precopyState struct {
 	// sendRateDeficit is the share of the link rate that the sender did not achieve while it had
 	// pages queued, for example because the target is short of CPU time.
 	sendRateDeficit       float64
-	lastAcknowledgedCount int
+	lastAcknowledgedBytes int64
 	isFinalized           bool
 }
 
@@ -139,25 +139,25 @@ func (s *Sender) measureRates() error {
 	state, now := &s.precopy, time.Now()
 	state.wastedCount += invalidatedCount
 	s.mu.Lock()
-	acknowledgedCount, isBacklogged := s.acknowledgedCount, s.session != nil && s.pages.bulk.pages.GetCount() > 0
+	acknowledgedBytes, isBacklogged := s.acknowledgedBytes, s.session != nil && s.pages.bulk.pages.GetCount() > 0
 	s.mu.Unlock()
 	if elapsed := now.Sub(state.lastScanTime).Seconds(); !state.lastScanTime.IsZero() && elapsed > 0 {
 		weight := -math.Expm1(-elapsed / rateTimeConstant.Seconds())
 		state.dirtyRate += weight * (float64(dirtyCount)/elapsed - state.dirtyRate)
 		state.invalidationRate += weight * (float64(invalidatedCount)/elapsed - state.invalidationRate)
 		if isBacklogged {
-			sendRate := float64(acknowledgedCount-state.lastAcknowledgedCount) * memory.PageSize / elapsed
+			sendRate := float64(acknowledgedBytes-state.lastAcknowledgedBytes) / elapsed
 			deficit := 1 - sendRate/float64(s.engine.getLinkRate())
 			state.sendRateDeficit -= math.Expm1(-elapsed/sendRateTimeConstant.Seconds()) * (deficit - state.sendRateDeficit)
 		}
 	}
-	state.lastScanTime, state.lastAcknowledgedCount = now, acknowledgedCount
+	state.lastScanTime, state.lastAcknowledgedBytes = now, acknowledgedBytes
 	return nil
 }
 
-// getAchievableRate returns the bytes per second that this migration can expect.
+// getAchievableRate returns the bytes of pages per second that this migration can expect.
 func (s *Sender) getAchievableRate() int64 {
-	return int64(float64(s.engine.getLinkRate()) * min(max(1-s.precopy.sendRateDeficit, minSendRateFraction), 1))
+	return int64(float64(s.engine.getLinkRate()) * max(min(1-s.precopy.sendRateDeficit, 1)*s.getPatchGain(), minSendRateFraction))
 }
 
 // advanceRounds decides the next action, and starts a round if pre-copy continues.
@@ -178,7 +178,7 @@ func (s *Sender) advanceRounds() action {
 	isRoundSent := s.pages.countQueued() == 0
 	state.remainingCount = s.pages.countRemaining()
 	state.isDrained = isRoundSent && s.pages.inFlight.GetCount() == 0
-	if s.pages.delegated.GetCount() > 0 {
+	if s.pages.delegated.GetCount()+s.pages.unverified.pages.GetCount() > 0 {
 		// Further rounds would be invalidated while the target is still loading. What is invalidated
 		// meanwhile had the link to itself, and says nothing about convergence.
 		state.wastedCount = 0

@@ -115,11 +115,15 @@ type processAttempt struct {
 }
 
 func (c *processCluster) startAttempt(target ids.HostID) *processAttempt {
+	return c.startAttemptInto(memorytest.StartGuest(c.t, c.guest.Region.GetSize()), target, SenderOptions{})
+}
+
+func (c *processCluster) startAttemptInto(targetGuest *memorytest.Guest, target ids.HostID, options SenderOptions) *processAttempt {
 	c.epoch++
 	key := Key{VM: 7, Epoch: c.epoch}
-	a := &processAttempt{processCluster: c, target: target, sourceGuest: c.guest, targetGuest: memorytest.StartGuest(c.t, c.guest.Region.GetSize())}
+	a := &processAttempt{processCluster: c, target: target, sourceGuest: c.guest, targetGuest: targetGuest}
 	a.receiver = c.engines[target].Receive(key, a.targetGuest.Region)
-	a.sender = c.engines[c.host].NewSender(key, target, c.guest.Region, SenderOptions{})
+	a.sender = c.engines[c.host].NewSender(key, target, c.guest.Region, options)
 	c.t.Cleanup(a.closeTransfer)
 	return a
 }
@@ -177,6 +181,19 @@ var (
 	hotWorkload = memorytest.Workload{ThreadCount: 4, PageCount: testPageCount / 2, Stride: 2, PagesPerSecond: 100_000}
 )
 
+func requireEqualMemory(t *testing.T, source, target *memory.Region) {
+	t.Helper()
+	var contents [2][]byte
+	for index, region := range []*memory.Region{source, target} {
+		contents[index] = make([]byte, region.GetSize())
+		_, err := region.GetFile().ReadAt(contents[index], 0)
+		requireSuccess(t, err)
+	}
+	if !bytes.Equal(contents[0], contents[1]) {
+		t.Fatal("source and target memory differ")
+	}
+}
+
 func TestPrecopyCopiesProcessMemoryExactly(t *testing.T) {
 	cluster := startProcessCluster(t, testLinkRate, Options{FlowCount: 4})
 	cluster.bootGuest(testSizeBytes, testPageCount/2, calmWorkload)
@@ -187,15 +204,7 @@ func TestPrecopyCopiesProcessMemoryExactly(t *testing.T) {
 		t.Error("a guest with 8 dirty pages needed post-copy")
 	}
 	attempt.waitUntilComplete()
-	var contents [2][]byte
-	for index, guest := range []*memorytest.Guest{attempt.sourceGuest, attempt.targetGuest} {
-		contents[index] = make([]byte, testSizeBytes)
-		_, err := guest.Region.GetFile().ReadAt(contents[index], 0)
-		requireSuccess(t, err)
-	}
-	if !bytes.Equal(contents[0], contents[1]) {
-		t.Error("source and target memory differ")
-	}
+	requireEqualMemory(t, attempt.sourceGuest.Region, attempt.targetGuest.Region)
 	attempt.resumeOnTarget()
 	cluster.verifyGuest()
 }

@@ -8,18 +8,20 @@ import (
 
 	"evac/internal/format/wire"
 	"evac/internal/memory"
+	"evac/internal/memory/pagedelta"
 )
 
 // Every message is a type byte, a uint32 payload length and the payload. Integers are
 // little-endian. Each stream starts with hello and welcome.
 const (
 	streamName      = "migration"
-	protocolVersion = 1
+	protocolVersion = 2
 
 	messageHeaderBytes = 5
 	// MaxDeviceStateBytes is the size limit of the device state of a handoff.
 	MaxDeviceStateBytes = 256 << 20
 	maxHelloBytes       = 1 << 10
+	maxSignaturesBytes  = 1 + maxFramePages*pagedelta.SignatureBytes
 	maxFlowCount        = 16
 	// maxStreamCount covers the control stream, the bulk flows and the urgent flows.
 	maxStreamCount = 1 + 2*maxFlowCount
@@ -43,12 +45,15 @@ const (
 	messageHandoff                        // CBOR handoffMessage.
 	// From the target; all but messageWelcome use the control stream.
 	messageWelcome   // CBOR welcome.
-	messageAck       // Stream index byte: the oldest unacknowledged frame of a flow was processed.
+	messageAck       // Stream index byte, and a uvarint mask of the rejected entries of its oldest unacknowledged frame.
 	messageFault     // uint32 page, uint32 thread.
 	messageHeartbeat // Empty.
 	messageComplete  // Empty: no page is missing.
 	// From the source to a relay.
 	messageRelay // CBOR relayRequest.
+	// From the source on a flow, and the reply on the control stream; see sendpatch.go.
+	messageQuery      // One uint32 per page.
+	messageSignatures // Stream index byte, and one signature per page of its oldest unanswered query.
 )
 
 type hello struct {
@@ -69,6 +74,8 @@ type welcome struct {
 	IsComplete bool        `cbor:"3,keyasint"`
 	// Missing is set on the control stream if the target has processed the handoff.
 	Missing []byte `cbor:"4,keyasint"`
+	// Stored is set on the control stream if the target has pages that no frame has confirmed.
+	Stored []byte `cbor:"5,keyasint,omitempty"`
 }
 
 type handoffMessage struct {
@@ -123,6 +130,35 @@ func readValue[T any](m *messageReader, expected messageType, limit int) (T, err
 		return *new(T), err
 	}
 	return wire.Decode[T](payload)
+}
+
+func encodeQuery(pages []uint32) []byte {
+	payload := make([]byte, 0, 4*len(pages))
+	for _, page := range pages {
+		payload = binary.LittleEndian.AppendUint32(payload, page)
+	}
+	return payload
+}
+
+func decodeQuery(payload []byte) ([]uint32, error) {
+	if len(payload)%4 != 0 || len(payload) > 4*maxFramePages {
+		return nil, fmt.Errorf("query has %d bytes, expected a multiple of 4 up to %d", len(payload), 4*maxFramePages)
+	}
+	pages := make([]uint32, len(payload)/4)
+	_, err := binary.Decode(payload, binary.LittleEndian, pages)
+	return pages, err
+}
+
+func encodeAck(streamIndex uint8, rejected uint64) []byte {
+	return binary.AppendUvarint([]byte{streamIndex}, rejected)
+}
+
+func decodeAck(payload []byte) (streamIndex int, rejected uint64, ok bool) {
+	if len(payload) < 2 {
+		return 0, 0, false
+	}
+	rejected, length := binary.Uvarint(payload[1:])
+	return int(payload[0]), rejected, length == len(payload)-1
 }
 
 func encodeFault(fault memory.Fault) []byte {

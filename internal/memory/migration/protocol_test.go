@@ -25,7 +25,7 @@ func TestFrameRoundTrip(t *testing.T) {
 			expected[page] = slices.Clone(content)
 		}
 		isFinal := rapid.Bool().Draw(t, "isFinal")
-		reader := messageReader{reader: bytes.NewReader(encoder.encodeMessage(pages, isFinal, rapid.SampledFrom([]int64{1e3, 1e12}).Draw(t, "rate")))}
+		reader := messageReader{reader: bytes.NewReader(encoder.encodeMessage(&sentFrame{pages: pages, isFinal: isFinal}, rapid.SampledFrom([]int64{1e3, 1e12}).Draw(t, "rate")))}
 		kind, payload, err := reader.readMessage(1 << 20)
 		if err == nil {
 			err = decoded.decodePayload(payload, 1000)
@@ -46,7 +46,10 @@ func FuzzDecodeMessages(f *testing.F) {
 	const pageCount = 100
 	var encoder frameEncoder
 	encoder.prepareContents(2)[0] = 1
-	f.Add(encoder.encodeMessage([]uint32{3, 4}, true, 1))
+	f.Add(slices.Clone(encoder.encodeMessage(&sentFrame{pages: []uint32{3, 4}, isFinal: true}, 1)))
+	encoder.prepareContents(1)[0] = 1
+	f.Add(encoder.encodeMessage(&sentFrame{pages: []uint32{3}, kind: frameVerified}, 1))
+	f.Add(appendMessage(nil, messageQuery, encodeQuery([]uint32{3, 4})))
 	f.Add(appendMessage(nil, messageFault, encodeFault(memory.Fault{Page: 5})))
 	f.Add(appendMessage(nil, messageHandoff, wire.Encode(handoffMessage{Missing: []byte{1, 4, 2}, Required: []byte{1, 4}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -58,6 +61,12 @@ func FuzzDecodeMessages(f *testing.F) {
 		var decoded frame
 		if decoded.decodePayload(payload, pageCount) == nil && len(decoded.contents) != len(decoded.contentPages)*memory.PageSize {
 			t.Errorf("frame has %d pages and %d bytes", len(decoded.contentPages), len(decoded.contents))
+		}
+		if pages, err := decodeQuery(payload); err == nil && !bytes.Equal(encodeQuery(pages), payload) {
+			t.Errorf("query %x was decoded as %v", payload, pages)
+		}
+		if index, _, ok := decodeAck(payload); ok && index != int(payload[0]) {
+			t.Errorf("acknowledgement %x names stream %d", payload, index)
 		}
 		if fault, err := decodeFault(payload, pageCount); err == nil && fault.Page >= pageCount {
 			t.Errorf("fault on page %d was accepted", fault.Page)

@@ -14,6 +14,9 @@ var (
 	}
 )
 
+// maxSelectionsPerFrame bounds the time for which takePages holds the sender's mutex.
+const maxSelectionsPerFrame = 8
+
 // pageQueue yields a set of pages in passes of ascending address, one pass per score range.
 // Scores are read when a pass reaches a page, so writes during the transfer affect the order.
 type pageQueue struct {
@@ -28,9 +31,11 @@ func (q *pageQueue) restart(order []memory.ScoreRange) { q.order, q.passIndex, q
 // takePages appends to selected, up to its capacity, from a bounded part of the region. It may
 // append nothing although pages remain.
 func (q *pageQueue) takePages(region *memory.Region, selected []uint32) []uint32 {
-	selected, q.cursor = region.SelectPages(q.pages, q.cursor, q.order[q.passIndex], selected)
-	if q.cursor == region.GetPageCount() {
-		q.cursor, q.passIndex = 0, min(q.passIndex+1, len(q.order)-1)
+	for attempt := 0; attempt < maxSelectionsPerFrame && len(selected) < cap(selected) && q.pages.GetCount() > 0; attempt++ {
+		selected, q.cursor = region.SelectPages(q.pages, q.cursor, q.order[q.passIndex], selected)
+		if q.cursor == region.GetPageCount() {
+			q.cursor, q.passIndex = 0, min(q.passIndex+1, len(q.order)-1)
+		}
 	}
 	return selected
 }
@@ -41,6 +46,8 @@ func (q *pageQueue) takePages(region *memory.Region, selected []uint32) []uint32
 type pageSets struct {
 	bulk   pageQueue
 	urgent pageQueue
+	// unverified holds the pages that the target had before the migration and that are probably current.
+	unverified pageQueue
 	// deferred holds the pages for the next round.
 	deferred *memory.Bitmap
 	// inFlight holds the pages of unacknowledged frames.
@@ -52,22 +59,28 @@ type pageSets struct {
 	reclaimWord uint32
 	// delegatedCount is the initial size of delegated.
 	delegatedCount int
-	// sent holds the pages that were taken from a queue at least once.
+	// sent holds the pages that were taken from the bulk or urgent queue at least once.
 	sent *memory.Bitmap
+	// patchable holds the pages of which the target probably has some version.
+	patchable *memory.Bitmap
 }
 
 func newPageSets(pageCount uint32) pageSets {
 	return pageSets{
-		bulk:      pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
-		urgent:    pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
-		deferred:  memory.NewBitmap(pageCount),
-		inFlight:  memory.NewBitmap(pageCount),
-		delegated: memory.NewBitmap(pageCount),
-		sent:      memory.NewBitmap(pageCount),
+		bulk:       pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		urgent:     pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		unverified: pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		patchable:  memory.NewBitmap(pageCount),
+		deferred:   memory.NewBitmap(pageCount),
+		inFlight:   memory.NewBitmap(pageCount),
+		delegated:  memory.NewBitmap(pageCount),
+		sent:       memory.NewBitmap(pageCount),
 	}
 }
 
-func (p *pageSets) countQueued() int { return p.bulk.pages.GetCount() + p.urgent.pages.GetCount() }
+func (p *pageSets) countQueued() int {
+	return p.bulk.pages.GetCount() + p.urgent.pages.GetCount() + p.unverified.pages.GetCount()
+}
 
 func (p *pageSets) countRemaining() int {
 	return p.countQueued() + p.deferred.GetCount() + p.inFlight.GetCount() - p.inFlight.CountCommon(p.deferred) +
@@ -77,6 +90,7 @@ func (p *pageSets) countRemaining() int {
 // addDirty defers the dirty pages that are not queued, and returns how many copies that
 // invalidates. It modifies dirty.
 func (p *pageSets) addDirty(dirty *memory.Bitmap) int {
+	p.unverified.pages.RemoveAll(dirty)
 	dirty.RemoveAll(p.bulk.pages)
 	dirty.RemoveAll(p.urgent.pages)
 	dirty.RemoveAll(p.deferred)
@@ -105,6 +119,7 @@ func (p *pageSets) getMissing() *memory.Bitmap {
 	missing := p.deferred.Clone()
 	missing.AddAll(p.bulk.pages)
 	missing.AddAll(p.urgent.pages)
+	missing.AddAll(p.unverified.pages)
 	missing.AddAll(p.inFlight)
 	missing.AddAll(p.delegated)
 	return missing
@@ -112,6 +127,7 @@ func (p *pageSets) getMissing() *memory.Bitmap {
 
 // queueFinal replaces the queues with the pages of missing; those in urgent use the urgent queue.
 func (p *pageSets) queueFinal(missing, urgent *memory.Bitmap, order []memory.ScoreRange) {
+	p.unverified.pages.Clear()
 	p.bulk.pages = missing.Clone()
 	p.bulk.pages.RemoveAll(urgent)
 	p.bulk.restart(order)

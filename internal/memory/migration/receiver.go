@@ -44,16 +44,20 @@ type Receiver struct {
 	handoff  Handoff
 	// required holds the missing pages without which the guest must not resume.
 	required *memory.Bitmap
-	// arrived holds the pages that were received or delegated, and delegatedInstalls those that
+	// arrived holds the pages that were stored, received or delegated, and delegatedInstalls those that
 	// InstallDelegated is writing.
 	arrived, delegatedInstalls *memory.Bitmap
 	// delegatedPages holds the pages whose latest copy came from InstallDelegated.
 	delegatedPages *memory.Bitmap
+	// untrusted holds the pages from before the migration that no frame has replaced or confirmed.
+	// Writers hold installMu too.
+	untrusted *memory.Bitmap
 
 	ending, handedOff, resumable, complete chan struct{}
 }
 
-// Receive accepts a migration into region, which must be attached and was never written. It
+// Receive accepts a migration into region, which must be attached. It may hold any pages, such as an
+// old copy of the guest, but only the Receiver may write it from now on. Receive
 // replaces a Receiver with the same key. The region must stay open until Close.
 func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 	r := &Receiver{
@@ -67,12 +71,14 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 		resumable: make(chan struct{}),
 		complete:  make(chan struct{}),
 	}
-	r.arrived, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
-	r.delegatedPages = memory.NewBitmap(region.GetPageCount())
+	r.delegatedPages, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	if nonZeroBytes := region.GetProfile().NonZeroBytes; nonZeroBytes != 0 {
-		r.cancel(fmt.Errorf("target region has %d non-zero bytes, expected 0", nonZeroBytes))
+	stored, err := region.AdoptStoredPages()
+	if err != nil {
+		stored = memory.NewBitmap(region.GetPageCount())
+		r.cancel(err)
 	}
+	r.arrived, r.untrusted = stored, stored.Clone()
 	e.mu.Lock()
 	replaced := e.receivers[key]
 	e.receivers[key] = r
@@ -160,6 +166,10 @@ func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 	}
 	lockDuration := time.Since(start)
 	isPostcopy := required.GetCount() < missing.GetCount()
+	if err := r.clearUntrusted(missing); err != nil {
+		r.cancel(err)
+		return err
+	}
 	r.region.SetMissing(missing)
 	if isPostcopy {
 		if err := r.region.ArmFaults(r.requestPage); err != nil {
@@ -178,8 +188,9 @@ func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 	return nil
 }
 
-// installFrame stores the pages of a frame of wireBytes, unless the handoff has superseded it.
-func (r *Receiver) installFrame(session *receiveSession, pages *frame, wireBytes int) error {
+// installFrame stores and acknowledges a frame of wireBytes. It stores nothing if the handoff has
+// superseded the frame.
+func (r *Receiver) installFrame(session *receiveSession, streamIndex uint8, pages *frame, wireBytes int) (err error) {
 	if pages.isFinal {
 		// The handoff travels on another connection.
 		select {
@@ -192,13 +203,9 @@ func (r *Receiver) installFrame(session *receiveSession, pages *frame, wireBytes
 	if err := session.ctx.Err(); err != nil {
 		return err
 	}
+	var rejected uint64
 	if pages.isFinal == isClosed(r.handedOff) {
-		r.excludeDelegated(pages)
-		err := r.region.InstallPages(pages.contentPages, pages.contents)
-		if err == nil && len(pages.zeroPages) > 0 {
-			err = r.region.InstallPages(pages.zeroPages, nil)
-		}
-		if err != nil {
+		if rejected, err = r.storeFrame(session, pages); err != nil {
 			r.cancel(err)
 			return err
 		}
@@ -207,14 +214,35 @@ func (r *Receiver) installFrame(session *receiveSession, pages *frame, wireBytes
 	defer r.mu.Unlock()
 	r.progress.SentBytes += int64(wireBytes)
 	r.progress.LastProgress = time.Now()
-	if pages.isFinal {
-		if r.required.GetCount() > 0 {
-			r.region.RemovePresent(r.required, pages.contentPages)
-			r.region.RemovePresent(r.required, pages.zeroPages)
+	for _, list := range pages.listPages() {
+		for index := 0; index < len(list) && r.untrusted.GetCount() > 0; index++ {
+			r.untrusted.Remove(list[index])
 		}
+		if pages.isFinal && r.required.GetCount() > 0 {
+			r.region.RemovePresent(r.required, list)
+		}
+	}
+	if pages.isFinal {
 		r.updateEventsLocked()
 	}
+	if streamIndex != controlIndex {
+		session.enqueueLocked(messageAck, encodeAck(streamIndex, rejected))
+	}
 	return nil
+}
+
+func (r *Receiver) storeFrame(session *receiveSession, pages *frame) (rejected uint64, err error) {
+	r.excludeDelegated(pages)
+	if len(pages.contentPages) > 0 {
+		err = r.region.InstallPages(pages.contentPages, pages.contents)
+	}
+	if err == nil && len(pages.zeroPages) > 0 {
+		err = r.region.InstallPages(pages.zeroPages, nil)
+	}
+	if err == nil && len(pages.patchedPages) > 0 {
+		return r.installPatches(session.codec, pages)
+	}
+	return 0, err
 }
 
 func (r *Receiver) updateEventsLocked() {

@@ -8,6 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
+	"evac/internal/memory/pagedelta"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -15,6 +16,7 @@ import (
 // receiveSession is the set of streams of one generation.
 type receiveSession struct {
 	generation uint64
+	codec      pagedelta.Codec
 	// ctx ends when any stream fails or a later session starts.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -115,7 +117,7 @@ func (r *Receiver) joinSession(request hello) (*receiveSession, welcome) {
 			r.progress.ReconnectCount++
 		}
 		r.senderID = request.SenderID
-		r.session = &receiveSession{generation: request.Generation, wake: make(chan struct{}, 1)}
+		r.session = &receiveSession{generation: request.Generation, codec: pagedelta.Codec{Seed: request.SenderID}, wake: make(chan struct{}, 1)}
 		r.session.ctx, r.session.cancel = context.WithCancel(r.ctx)
 		for _, fault := range r.region.ListFaults() {
 			r.session.enqueueLocked(messageFault, encodeFault(fault))
@@ -129,6 +131,8 @@ func (r *Receiver) joinSession(request hello) (*receiveSession, welcome) {
 	reply := welcome{ReceiverID: r.id}
 	if request.StreamIndex == controlIndex && isClosed(r.handedOff) {
 		reply.Missing = r.region.GetMissing().Encode()
+	} else if request.StreamIndex == controlIndex && r.untrusted.GetCount() > 0 {
+		reply.Stored = r.untrusted.Encode()
 	}
 	r.workers.Add(1)
 	return session, reply
@@ -146,14 +150,11 @@ func (r *Receiver) readStream(session *receiveSession, reader *messageReader, st
 		switch kind {
 		case messagePages:
 			if err = pages.decodePayload(payload, pageCount); err == nil {
-				err = r.installFrame(session, &pages, messageHeaderBytes+len(payload))
+				err = r.installFrame(session, streamIndex, &pages, messageHeaderBytes+len(payload))
 			}
 			pages.releaseContents()
-			if err == nil && streamIndex != controlIndex {
-				r.mu.Lock()
-				session.enqueueLocked(messageAck, []byte{streamIndex})
-				r.mu.Unlock()
-			}
+		case messageQuery:
+			err = r.answerQuery(session, streamIndex, payload)
 		case messageHistory:
 			err = r.region.ImportHistory(payload)
 		case messageEnding:

@@ -27,7 +27,8 @@ type SenderOptions struct {
 	Deadline time.Time
 	// Rank orders senders: a lower rank gets the link first, and others use what it leaves.
 	Rank int
-	// DelegatedPages, if not nil, are supplied by another component; see delegation.go.
+	// DelegatedPages, if not nil, are supplied by another component; see delegation.go. The
+	// engine itself verifies those that the target has stored before the migration.
 	DelegatedPages *memory.Bitmap
 }
 
@@ -35,10 +36,12 @@ type SenderOptions struct {
 type Progress struct {
 	// SentBytes counts page frames as sent or received, after compression.
 	SentBytes int64
+	// SavedBytes counts the bytes of pages that a Sender has replaced by patches and hashes.
+	SavedBytes int64
 	// RemainingBytes counts the pages that are not current on the target. A Receiver knows it
 	// only after the handoff.
 	RemainingBytes int64
-	// DelegatedBytes is the part of a Sender's RemainingBytes that is delegated and unresolved.
+	// DelegatedBytes is the part of a Sender's RemainingBytes that is delegated and neither resolved nor verified.
 	DelegatedBytes int64
 	// IsReclaiming is set while a Sender uses only the link time that other senders leave.
 	IsReclaiming bool
@@ -84,10 +87,16 @@ type Sender struct {
 	// cancelSession ends the latest session, also while it is being opened.
 	cancelSession context.CancelFunc
 	// session is nil while the sender is not connected.
-	session           *sendSession
-	pages             pageSets
-	progress          Progress
-	acknowledgedCount int
+	session      *sendSession
+	pages        pageSets
+	progress     Progress
+	wasConnected bool
+	// chargedPageCount is the sum over the frames in flight, and acknowledgedBytes that over earlier ones.
+	chargedPageCount           int
+	acknowledgedBytes          int64
+	bulkPatches, urgentPatches patchEstimate
+	// latestPatchRatio is that of the estimate which was updated last, or 1.
+	latestPatchRatio float64
 	// isPrecopying is set during Precopy. At other times before the handoff no page is sent.
 	isPrecopying bool
 	isEnding     bool
@@ -110,20 +119,21 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 	}
 	pageCount := region.GetPageCount()
 	s := &Sender{
-		engine:        e,
-		key:           key,
-		path:          Path{Target: target},
-		cancelSession: func() {},
-		region:        region,
-		tracker:       region.NewTracker(),
-		logger:        e.logger.With("vm", key.VM, "epoch", key.Epoch, "target", target),
-		id:            ids.New[uint64](),
-		stopped:       make(chan struct{}),
-		changed:       make(chan struct{}, 1),
-		precopy:       precopyState{dirty: memory.NewBitmap(pageCount), recent: memory.NewBitmap(pageCount)},
-		options:       options,
-		pages:         newPageSets(pageCount),
-		progress:      Progress{LastProgress: time.Now()},
+		engine:           e,
+		key:              key,
+		path:             Path{Target: target},
+		cancelSession:    func() {},
+		region:           region,
+		tracker:          region.NewTracker(),
+		logger:           e.logger.With("vm", key.VM, "epoch", key.Epoch, "target", target),
+		id:               ids.New[uint64](),
+		stopped:          make(chan struct{}),
+		changed:          make(chan struct{}, 1),
+		precopy:          precopyState{dirty: memory.NewBitmap(pageCount), recent: memory.NewBitmap(pageCount)},
+		options:          options,
+		latestPatchRatio: 1,
+		pages:            newPageSets(pageCount),
+		progress:         Progress{LastProgress: time.Now()},
 	}
 	if options.DelegatedPages != nil {
 		// Earlier writes must not count as invalidations. Precopy reports a failed scan.
@@ -189,7 +199,8 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 	if _, _, err := s.collectDirty(true); err != nil {
 		return err
 	}
-	pausePages := computePausePages(s.getAchievableRate())
+	// On a slow link, minPausePages exceeds the planned pause. Patches fill half of its bytes.
+	pausePages := max(computePausePages(s.getAchievableRate()), int(minPausePages*s.getPatchGain()/2))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	missing := s.pages.getMissing()
@@ -286,7 +297,7 @@ func (s *Sender) GetProgress() Progress {
 	case errors.Is(context.Cause(s.ctx), errComplete):
 	case s.handoff == nil:
 		progress.RemainingBytes = int64(s.pages.countRemaining()) * memory.PageSize
-		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()) * memory.PageSize
+		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()+s.pages.unverified.pages.GetCount()) * memory.PageSize
 	default:
 		progress.RemainingBytes = int64(s.pages.countQueued()+s.pages.inFlight.GetCount()) * memory.PageSize
 	}

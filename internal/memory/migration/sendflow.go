@@ -1,13 +1,14 @@
 package migration
 
 import (
+	"bufio"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"evac/internal/base/workqueue"
 	"evac/internal/memory"
+	"evac/internal/memory/pagedelta"
 )
 
 // These thread identifiers label the faults that a sender raises on a region with missing pages.
@@ -16,53 +17,88 @@ const (
 	urgentReaderThread
 )
 
-// maxSelectionsPerFrame bounds the time for which claimFrame holds the sender's mutex.
-const maxSelectionsPerFrame = 8
+// writeBufferBytes joins queries and frames of hashes, which are short, into fewer records.
+const writeBufferBytes = 8 << 10
+
+type frameKind uint8
+
+const (
+	frameWhole frameKind = iota
+	// framePatched is queried first, and has a patch for each page that it shortens.
+	framePatched
+	// frameVerified has an empty patch for each page.
+	frameVerified
+)
+
+// sentFrame is a frame from its claim until its acknowledgement.
+type sentFrame struct {
+	pages   []uint32
+	kind    frameKind
+	isFinal bool
+	// chargedPageCount is the expected size in pages before compression, which the windows limit.
+	chargedPageCount int
+	// Bit i of patchable is set if pages[i] may travel as a patch.
+	patchable  uint64
+	signatures pooledBuffer
+}
 
 // writeFlow sends frames from the queue of flow until ctx ends or a write fails.
-func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *sendFlow, sendsHistory bool) error {
+func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *sendFlow, sendsHistory bool) (err error) {
 	if sendsHistory && s.isHistoryUseful() {
-		if err := writeMessage(flow.stream, messageHistory, s.region.ExportHistory()); err != nil {
-			return err
+		err = writeMessage(flow.stream, messageHistory, s.region.ExportHistory())
+	}
+	flow.encoder = frameEncoder{options: s.engine.options, codec: pagedelta.Codec{Seed: s.id}}
+	flow.writer = bufio.NewWriterSize(flow.stream, writeBufferBytes)
+	for err == nil {
+		switch frame, isQuery, hasWork := s.selectFrame(session, flow); {
+		case isQuery:
+			err = writeMessage(flow.writer, messageQuery, encodeQuery(frame.pages))
+		case frame != nil:
+			err = s.writeFrame(ctx, session, flow, frame)
+		case hasWork:
+		case flow.writer.Buffered() > 0:
+			err = flow.writer.Flush()
+		default:
+			select {
+			case <-flow.wake:
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
 		}
 	}
-	encoder := frameEncoder{options: s.engine.options}
-	buffer := make([]uint32, 0, session.tuning.framePages)
+	return err
+}
+
+func (s *Sender) writeFrame(ctx context.Context, session *sendSession, flow *sendFlow, frame *sentFrame) error {
 	thread, flowCount := uint32(urgentReaderThread), session.tuning.urgentFlowCount
 	if flow.isBulk {
 		thread, flowCount = bulkReaderThread, session.tuning.bulkFlowCount
 	}
-	for {
-		pages, isFinal, hasWork := s.claimFrame(session, flow, buffer)
-		if len(pages) == 0 {
-			if hasWork {
-				continue
-			}
-			select {
-			case <-flow.wake:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		if err := s.readPages(ctx, &encoder, pages, thread); err != nil {
-			return err
-		}
-		message := encoder.encodeMessage(pages, isFinal, max(1, s.engine.getLinkRate()/int64(flowCount)))
-		if _, err := flow.stream.Write(message); err != nil {
-			return err
-		}
-		encoder.releaseBuffers()
-		s.mu.Lock()
-		s.progress.SentBytes += int64(len(message))
-		if !flow.isBulk {
-			session.urgentWriterCount--
-			if s.handoff != nil && session.urgentWriterCount+s.pages.urgent.pages.GetCount() == 0 {
-				workqueue.Notify(s.changed)
-			}
-		}
-		s.mu.Unlock()
+	if err := s.readPages(ctx, &flow.encoder, frame.pages, thread); err != nil {
+		return err
 	}
+	message := flow.encoder.encodeMessage(frame, max(1, s.engine.getLinkRate()/int64(flowCount)))
+	_, err := flow.writer.Write(message)
+	if err == nil && (frame.isFinal || frame.kind == frameWhole) {
+		err = flow.writer.Flush()
+	}
+	if flow.encoder.releaseBuffers(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.progress.SentBytes += int64(len(message))
+	s.progress.SavedBytes += int64(flow.encoder.savedBytes)
+	if frame.kind == framePatched {
+		s.recordPatchesLocked(flow, frame, flow.encoder.savedBytes)
+	}
+	if !flow.isBulk {
+		session.urgentWriterCount--
+		if s.handoff != nil && session.urgentWriterCount+s.pages.urgent.pages.GetCount() == 0 {
+			workqueue.Notify(s.changed)
+		}
+	}
+	return nil
 }
 
 func (s *Sender) isHistoryUseful() bool {
@@ -80,138 +116,144 @@ func (s *Sender) readPages(ctx context.Context, encoder *frameEncoder, pages []u
 	return err
 }
 
-// claimFrame moves the next pages of flow from its queue to inFlight. It does a bounded amount of
-// work, so it can return no pages with hasWork set.
-func (s *Sender) claimFrame(session *sendSession, flow *sendFlow, buffer []uint32) (pages []uint32, isFinal, hasWork bool) {
+// selectFrame returns the frame that flow must query or send next. It does a bounded amount of work,
+// so it can return nil with hasWork set.
+func (s *Sender) selectFrame(session *sendSession, flow *sendFlow) (frame *sentFrame, isQuery, hasWork bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isFinal = s.handoff != nil
-	queue := &s.pages.urgent
+	// The required pages have the link and the target's CPUs to themselves.
+	if flow.isBulk && s.handoff != nil && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten) {
+		return nil, false, false
+	}
+	if s.hasWindowSpaceLocked(session.tuning, flow) {
+		frame, hasWork = s.claimFrameLocked(session, flow)
+	}
+	switch {
+	case frame != nil && frame.kind == framePatched:
+		flow.queried = append(flow.queried, frame)
+		return frame, true, true
+	case frame != nil:
+	case flow.answeredCount > 0:
+		frame, flow.queried, flow.answeredCount = flow.queried[0], flow.queried[1:], flow.answeredCount-1
+	default:
+		return nil, false, hasWork
+	}
+	flow.unacknowledged = append(flow.unacknowledged, frame)
+	return frame, false, true
+}
+
+// hasWindowSpaceLocked also bounds the signatures in flight, which the link scheduler does not pace.
+func (s *Sender) hasWindowSpaceLocked(tuning tuning, flow *sendFlow) bool {
+	if len(flow.queried) >= tuning.windowFrames {
+		return false
+	}
+	frameCount := min(len(flow.queried)+len(flow.unacknowledged), (flow.chargedPageCount+tuning.framePages-1)/tuning.framePages)
+	return !flow.isBulk || tuning.hasWindowSpace(frameCount, s.chargedPageCount, int(s.engine.inFlightPageCount.Load()))
+}
+
+// claimFrameLocked moves the next pages of flow from their queue to inFlight.
+func (s *Sender) claimFrameLocked(session *sendSession, flow *sendFlow) (frame *sentFrame, hasWork bool) {
+	queue, framePages := &s.pages.urgent, session.tuning.framePages
 	if flow.isBulk {
 		queue = &s.pages.bulk
-		// The required pages have the link and the target's CPUs to themselves.
-		isHeld := isFinal && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten)
-		if isHeld || !session.tuning.hasWindowSpace(len(flow.unacknowledged), s.pages.inFlight.GetCount(), int(s.engine.inFlightPageCount.Load())) {
-			return nil, isFinal, false
-		}
 	}
 	switch {
 	case flow.isBulk && s.updateReclaimingLocked():
-		pages = s.reclaimPagesLocked(buffer)
-	case isFinal || s.isPrecopying:
-		pages = buffer
-		for attempt := 0; attempt < maxSelectionsPerFrame && len(pages) < cap(pages) && queue.pages.GetCount() > 0; attempt++ {
-			pages, hasWork = queue.takePages(s.region, pages), true
+		pages := s.reclaimPagesLocked(make([]uint32, 0, framePages))
+		frame = &sentFrame{pages: pages, chargedPageCount: len(pages)}
+	case s.handoff == nil && !s.isPrecopying:
+	case queue.pages.GetCount() > 0:
+		frame, hasWork = s.takeFrameLocked(session, flow, queue), true
+	case !flow.isBulk && s.pages.unverified.pages.GetCount() > 0 && len(flow.unacknowledged) < 2*session.tuning.windowFrames:
+		frame, hasWork = &sentFrame{kind: frameVerified, pages: s.pages.unverified.takePages(s.region, make([]uint32, 0, maxFramePages))}, true
+	}
+	if frame == nil || len(frame.pages) == 0 {
+		return nil, hasWork
+	}
+	s.registerFrameLocked(session, flow, frame)
+	return frame, true
+}
+
+func (s *Sender) takeFrameLocked(session *sendSession, flow *sendFlow, queue *pageQueue) *sentFrame {
+	buffer, framePages := make([]uint32, maxFramePages), session.tuning.framePages
+	frame := &sentFrame{pages: queue.takePages(s.region, buffer[:0:framePages])}
+	if frame.chargedPageCount = len(frame.pages); s.shouldQueryLocked(session, flow, frame) {
+		// More pages fit the time of one frame.
+		s.chargePatchesLocked(flow, frame)
+		limit := min(framePages*len(frame.pages)/frame.chargedPageCount, maxFramePages)
+		frame.kind, frame.pages = framePatched, queue.takePages(s.region, buffer[:len(frame.pages):limit])
+		s.chargePatchesLocked(flow, frame)
+	}
+	return frame
+}
+
+func (s *Sender) registerFrameLocked(session *sendSession, flow *sendFlow, frame *sentFrame) {
+	frame.isFinal = s.handoff != nil
+	for _, page := range frame.pages {
+		s.pages.inFlight.Add(page)
+		if frame.kind != frameVerified {
+			s.pages.sent.Add(page)
 		}
 	}
-	if len(pages) == 0 {
-		return nil, isFinal, hasWork
-	}
-	frame := sentFrame{pageCount: len(pages)}
-	for index, page := range pages {
-		frame.pages[index] = page
-		s.pages.inFlight.Add(page)
-		s.pages.sent.Add(page)
-	}
-	flow.unacknowledged = append(flow.unacknowledged, frame)
-	s.engine.inFlightPageCount.Add(int64(len(pages)))
+	s.chargeWindowsLocked(flow, frame.chargedPageCount)
 	if !flow.isBulk {
 		session.urgentWriterCount++
 		session.urgentFrameCount++
-	} else if !isFinal && queue.pages.GetCount() == 0 {
+	} else if !frame.isFinal && s.pages.bulk.pages.GetCount() == 0 {
 		workqueue.Notify(s.changed)
 	}
-	return pages, isFinal, true
 }
 
-func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow) {
-	frame := &flow.unacknowledged[0]
-	for _, page := range frame.pages[:frame.pageCount] {
+func (s *Sender) chargeWindowsLocked(flow *sendFlow, pageCount int) {
+	flow.chargedPageCount += pageCount
+	s.chargedPageCount += pageCount
+	s.engine.inFlightPageCount.Add(int64(pageCount))
+}
+
+// acknowledgeFrameLocked ends the oldest frame of flow, and queues the pages of its rejected entries.
+func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow, rejected uint64) {
+	frame := flow.unacknowledged[0]
+	flow.unacknowledged = flow.unacknowledged[1:]
+	for index, page := range frame.pages {
 		s.pages.inFlight.Remove(page)
+		if rejected&(1<<index) == 0 {
+			s.pages.patchable.Add(page)
+		} else {
+			s.requeueRejectedLocked(flow, frame, page)
+		}
 	}
-	s.acknowledgedCount += frame.pageCount
-	s.engine.inFlightPageCount.Add(-int64(frame.pageCount))
-	flow.unacknowledged = slices.Delete(flow.unacknowledged, 0, 1)
+	s.acknowledgedBytes += int64(frame.chargedPageCount) * memory.PageSize
+	s.chargeWindowsLocked(flow, -frame.chargedPageCount)
 	s.progress.LastProgress = time.Now()
-	if flow.isBulk {
-		workqueue.Notify(flow.wake)
-	} else if session.urgentFrameCount--; session.urgentFrameCount == 0 && s.handoff != nil {
+	if !flow.isBulk {
+		session.urgentFrameCount--
+	}
+	switch {
+	case rejected != 0, !flow.isBulk && session.urgentFrameCount == 0 && s.handoff != nil:
 		s.wakeSessionLocked()
+	case flow.isBulk, frame.kind == frameVerified:
+		workqueue.Notify(flow.wake)
 	}
 	if s.pages.countQueued() == 0 && s.pages.inFlight.GetCount() == 0 {
 		workqueue.Notify(s.changed)
 	}
 }
 
-// writeControl sends the ending hint, the handoff and the replies to faults.
-func (s *Sender) writeControl(ctx context.Context, session *sendSession) error {
-	control := session.flows[controlIndex]
-	encoder := frameEncoder{options: s.engine.options}
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	isEndingWritten := false
-	for {
-		linkRate := s.engine.getLinkRate()
-		s.mu.Lock()
-		handoff, isHandoffWritten, isEnding := s.handoff, session.isHandoffWritten, s.isEnding
-		var fault memory.Fault
-		var delay time.Duration
-		var hasFault bool
-		if isHandoffWritten {
-			fault, delay, hasFault = session.faults.takeFault(time.Now(), linkRate)
-		}
-		s.mu.Unlock()
-		var err error
-		switch {
-		case hasFault:
-			err = s.writeFaultReply(ctx, control, &encoder, fault.Page, linkRate)
-		case handoff != nil && !isHandoffWritten:
-			err = s.writeHandoff(session, handoff)
-		case isEnding && !isEndingWritten:
-			isEndingWritten, err = true, writeMessage(control.stream, messageEnding, nil)
-		default:
-			if delay > 0 {
-				timer.Reset(delay)
-			}
-			select {
-			case <-control.wake:
-			case <-timer.C:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		if err != nil {
-			return err
-		}
+// requeueRejectedLocked has a page patched after its verification has failed, and sent whole after
+// its patch has.
+func (s *Sender) requeueRejectedLocked(flow *sendFlow, frame *sentFrame, page uint32) {
+	if frame.kind != frameVerified {
+		s.pages.patchable.Remove(page)
 	}
-}
-
-func (s *Sender) writeHandoff(session *sendSession, handoff *pendingHandoff) error {
-	if err := writeMessage(session.flows[controlIndex].stream, messageHandoff, handoff.payload); err != nil {
-		return err
+	switch {
+	case s.handoff == nil:
+		s.pages.deferred.Remove(page)
+		s.pages.bulk.pages.Add(page)
+	case !frame.isFinal:
+		// The handoff has queued every page that was in flight.
+	case flow.isBulk:
+		s.pages.bulk.pages.Add(page)
+	default:
+		s.pages.urgent.pages.Add(page)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	session.isHandoffWritten = true
-	s.wakeSessionLocked()
-	workqueue.Notify(s.changed)
-	return nil
-}
-
-func (s *Sender) writeFaultReply(ctx context.Context, control *sendFlow, encoder *frameEncoder, page uint32, linkRate int64) error {
-	pages := []uint32{page}
-	if err := s.readPages(ctx, encoder, pages, urgentReaderThread); err != nil {
-		return err
-	}
-	message := encoder.encodeMessage(pages, true, linkRate)
-	if _, err := control.stream.Write(message); err != nil {
-		return err
-	}
-	encoder.releaseBuffers()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.progress.SentBytes += int64(len(message))
-	s.progress.FaultCount++
-	s.progress.LastProgress = time.Now()
-	return nil
 }

@@ -1,9 +1,11 @@
 package migration
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +26,10 @@ const (
 
 // sendSession is one set of connections. Its mutable fields are guarded by Sender.mu.
 type sendSession struct {
-	tuning tuning
+	tuning        tuning
+	roundTripTime time.Duration
+	// stored is nil unless the welcome had Stored.
+	stored *memory.Bitmap
 	// flows is indexed by stream index: the control stream, bulk flows, then urgent flows.
 	flows  []*sendFlow
 	faults faultQueue
@@ -41,13 +46,13 @@ type sendFlow struct {
 	reader messageReader
 	wake   chan struct{}
 	isBulk bool
-	// unacknowledged holds the pages of each frame in flight, oldest first.
-	unacknowledged []sentFrame
-}
-
-type sentFrame struct {
-	pages     [maxFramePages]uint32
-	pageCount int
+	// writer and encoder belong to writeFlow.
+	writer  *bufio.Writer
+	encoder frameEncoder
+	// The frames in flight, oldest first. The first answeredCount of queried have their signatures.
+	queried, unacknowledged []*sentFrame
+	answeredCount           int
+	chargedPageCount        int
 }
 
 func (session *sendSession) setRank(rank int) {
@@ -102,7 +107,10 @@ func (s *Sender) runSession(generation uint64) error {
 		session.closeStreams()
 		return fmt.Errorf("%w: target reports a handoff that was not sent", ErrRejected)
 	}
-	s.session = session
+	if !s.wasConnected && session.stored != nil {
+		s.adoptStoredLocked(session.stored)
+	}
+	s.session, s.wasConnected, session.stored = session, true, nil
 	session.setRank(s.getRankLocked())
 	if s.handoff != nil {
 		if session.isHandoffWritten = targetMissing != nil; targetMissing == nil {
@@ -128,9 +136,7 @@ func (s *Sender) runSession(generation uint64) error {
 	s.session = nil
 	s.pages.requeueInFlight()
 	for _, flow := range session.flows {
-		for _, frame := range flow.unacknowledged {
-			s.engine.inFlightPageCount.Add(-int64(frame.pageCount))
-		}
+		s.chargeWindowsLocked(flow, -flow.chargedPageCount)
 	}
 	if s.ctx.Err() == nil && !errors.Is(err, errComplete) {
 		s.progress.ReconnectCount++
@@ -168,12 +174,20 @@ func (s *Sender) openSession(ctx context.Context, generation uint64) (session *s
 			if err == nil && index == controlIndex && reply.Missing != nil {
 				targetMissing, err = memory.DecodeBitmap(reply.Missing, s.region.GetPageCount())
 			}
+			if err == nil && index == controlIndex && reply.Stored != nil {
+				session.stored, err = memory.DecodeBitmap(reply.Stored, s.region.GetPageCount())
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		session.closeStreams()
 		return nil, nil, err
+	}
+	session.roundTripTime = slices.Min(roundTripTimes)
+	if session.stored != nil {
+		// The bitmap has delayed that reply.
+		roundTripTimes[controlIndex] = session.roundTripTime
 	}
 	session.tuning = computeTuning(linkRate, roundTripTimes[controlIndex], options.FlowCount)
 	return session, targetMissing, nil
@@ -241,7 +255,7 @@ func (s *Sender) readControl(session *sendSession) error {
 				return err
 			}
 		}
-		kind, payload, err := control.reader.readMessage(maxHelloBytes)
+		kind, payload, err := control.reader.readMessage(maxSignaturesBytes)
 		if err != nil {
 			return err
 		}
@@ -256,10 +270,13 @@ func (s *Sender) handleControlMessage(session *sendSession, kind messageType, pa
 	defer s.mu.Unlock()
 	switch kind {
 	case messageAck:
-		if len(payload) != 1 || int(payload[0]) >= len(session.flows) || len(session.flows[payload[0]].unacknowledged) == 0 {
+		index, rejected, ok := decodeAck(payload)
+		if !ok || index >= len(session.flows) || len(session.flows[index].unacknowledged) == 0 {
 			return fmt.Errorf("acknowledgement %x matches no frame", payload)
 		}
-		s.acknowledgeFrameLocked(session, session.flows[payload[0]])
+		s.acknowledgeFrameLocked(session, session.flows[index], rejected)
+	case messageSignatures:
+		return s.acceptSignaturesLocked(session, payload)
 	case messageFault:
 		fault, err := decodeFault(payload, s.region.GetPageCount())
 		if err != nil {

@@ -24,6 +24,8 @@ type guestSpecification struct {
 	zeroFraction, compressibleFraction float64
 	workingSetFraction                 float64
 	pagesPerSecond                     float64
+	// writeBytes, if not zero, is how much of a page the running guest changes per write.
+	writeBytes int
 }
 
 const (
@@ -50,6 +52,13 @@ type simulatedGuest struct {
 
 func (g *simulatedGuest) writePage(random *rand.Rand, page int, kind float64) error {
 	content := g.reference[page*memory.PageSize:][:memory.PageSize]
+	if length := g.specification.writeBytes; length > 0 && g.stop != nil {
+		offset := random.IntN(memory.PageSize - length + 1)
+		for index := range length {
+			content[offset+index] = byte(random.Uint32())
+		}
+		return g.region.WriteAsGuest(int64(page*memory.PageSize+offset), content[offset:][:length])
+	}
 	clear(content)
 	randomLength := memory.PageSize
 	if kind < g.specification.zeroFraction {
@@ -181,8 +190,12 @@ type simulatedAttempt struct {
 }
 
 func (s *simulation) startAttempt(target ids.HostID, options SenderOptions) *simulatedAttempt {
+	return s.startAttemptInto(s.createRegion(s.guest.specification.pageCount), target, options)
+}
+
+func (s *simulation) startAttemptInto(region *memory.Region, target ids.HostID, options SenderOptions) *simulatedAttempt {
 	s.epoch++
-	a := &simulatedAttempt{simulation: s, key: Key{VM: 7, Epoch: s.epoch}, target: target, region: s.createRegion(s.guest.specification.pageCount)}
+	a := &simulatedAttempt{simulation: s, key: Key{VM: 7, Epoch: s.epoch}, target: target, region: region}
 	options.Throttle = func(fraction float64) { s.guest.throttlePercent.Store(int64(fraction * 100)) }
 	a.receiver = s.engines[target].Receive(a.key, a.region)
 	a.sender = s.engines[s.host].NewSender(a.key, target, s.guest.region, options)
