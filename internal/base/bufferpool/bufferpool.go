@@ -5,6 +5,7 @@ package bufferpool
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -15,11 +16,12 @@ const (
 
 var pools [classCount]sync.Pool
 
-// Buffer belongs to one user from Acquire until Release. Without Release it is garbage collected.
+// Buffer is reused after one Release for Acquire and one for each Retain. With fewer it is garbage collected.
 type Buffer struct {
 	// Bytes may be resliced or replaced.
-	Bytes   []byte
-	storage []byte
+	Bytes          []byte
+	storage        []byte
+	referenceCount atomic.Int32
 }
 
 func getClass(length int) int { return bits.Len(uint(max(length-1, 0) / minCapacityBytes)) }
@@ -35,12 +37,25 @@ func Acquire(length int) *Buffer {
 		b = &Buffer{storage: make([]byte, minCapacityBytes<<class)}
 	}
 	b.Bytes = b.storage[:length]
+	b.referenceCount.Store(1)
 	return b
 }
 
-// Release follows the last use of b and of its bytes. It accepts nil.
+// Retain adds a reference for another user, and returns b. The caller must hold one.
+func (b *Buffer) Retain() *Buffer {
+	b.referenceCount.Add(1)
+	return b
+}
+
+// Release follows the caller's last use of b and of its bytes. It accepts nil.
 func (b *Buffer) Release() {
-	if b != nil && b.storage != nil {
+	if b == nil || b.storage == nil {
+		return
+	}
+	switch count := b.referenceCount.Add(-1); {
+	case count < 0:
+		panic("bufferpool: Release of a buffer without references")
+	case count == 0:
 		b.Bytes = nil
 		pools[getClass(len(b.storage))].Put(b)
 	}

@@ -14,3 +14,11 @@ func TestCapacityIsLessThanTwiceTheLength(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedBufferIsNotReused(t *testing.T) {
+	retained := Acquire(1).Retain()
+	retained.Release()
+	if other := Acquire(1); other == retained || len(retained.Bytes) != 1 {
+		t.Error("a buffer with a reference was returned to the pool")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
@@ -129,8 +130,8 @@ func (p *pipeline) startRound(batch replicastore.Batch) *round {
 	r.request = r.describeRequest(record)
 	r.request.Batch.Blocks = nil
 	header := replicastore.AppendHeader(nil, r.request)
-	r.payload = replicastore.AppendBlocks(header, batch.Blocks)
-	r.encodedBlocks = r.payload[len(header):]
+	r.payload = bufferpool.Acquire(len(header) + replicastore.ComputeBodyLength(batch.Blocks))
+	r.encodedBlocks = replicastore.AppendBlocks(append(r.payload.Bytes[:0], header...), batch.Blocks)[len(header):]
 	if p.rounds, p.unannouncedBlockCount = append(p.rounds, r), 0; len(p.rounds) == 1 {
 		p.ticker.Reset(roundTickInterval)
 		p.restartWait()
@@ -221,6 +222,7 @@ func (p *pipeline) acknowledgeRound(r *round) {
 		close(waiter)
 	}
 	p.removeRound(r)
+	r.payload.Release()
 	p.unannouncedBlockCount += r.blockCount
 	if duration := time.Since(r.startTime); duration > targetBatchDuration {
 		p.windowBlockCount = max(p.windowBlockCount/2, minWindowBlockCount)

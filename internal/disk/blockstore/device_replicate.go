@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
@@ -64,8 +65,9 @@ type round struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// request is the header of payload, which ends with the encodedBlocks of the batch.
-	request                writeRequest
-	payload, encodedBlocks []byte
+	request       writeRequest
+	payload       *bufferpool.Buffer
+	encodedBlocks []byte
 	// blockCount counts the blocks and the discards of the batch.
 	blockCount int
 	// waiters are closed when the round is acknowledged.
@@ -110,9 +112,10 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 			r.invalidateLaterDeliveries(replica)
 		}
 		state.isInFlight, state.version = true, record.GetVersion()
-		payload := r.encodeRequest(record)
+		payload := r.encodeRequest(record).Retain()
 		d.calls.Go(func() {
-			_, err := writeMethod.Call(r.ctx, d.store.config.Transport, replica.Host, payload)
+			_, err := writeMethod.CallWithBuffer(r.ctx, d.store.config.Transport, replica.Host, payload)
+			payload.Release()
 			select {
 			case r.results <- deliveryResult{r, replicaKey{replica.Host, replica.JoinVersion}, err}:
 			case <-r.ctx.Done():
@@ -137,13 +140,14 @@ func (r *round) describeRequest(record diskrecord.Record) writeRequest {
 }
 
 // encodeRequest returns one payload for all replicas, until its header is outdated.
-func (r *round) encodeRequest(record diskrecord.Record) []byte {
+func (r *round) encodeRequest(record diskrecord.Record) *bufferpool.Buffer {
 	request := r.describeRequest(record)
 	if request.Version != r.request.Version || request.Batch.Acknowledged != r.request.Batch.Acknowledged ||
 		request.Batch.IsPipelined != r.request.Batch.IsPipelined {
 		header := replicastore.AppendHeader(nil, request)
-		r.request, r.payload = request, append(header, r.encodedBlocks...)
-		r.encodedBlocks = r.payload[len(header):]
+		defer r.payload.Release()
+		r.request, r.payload = request, bufferpool.Acquire(len(header)+len(r.encodedBlocks))
+		r.encodedBlocks = append(append(r.payload.Bytes[:0], header...), r.encodedBlocks...)[len(header):]
 	}
 	return r.payload
 }

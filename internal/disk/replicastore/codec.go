@@ -38,13 +38,18 @@ func AppendHeader(buffer []byte, header any) []byte {
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(encoded))), encoded...)
 }
 
-// AppendBlocks appends the body of a message.
-func AppendBlocks(buffer []byte, blocks []Block) []byte {
+// ComputeBodyLength returns the number of bytes that AppendBlocks appends.
+func ComputeBodyLength(blocks []Block) int {
 	length := len(blocks) * blockHeaderSize
 	for _, block := range blocks {
 		length += len(block.Data)
 	}
-	buffer = slices.Grow(buffer, length)
+	return length
+}
+
+// AppendBlocks appends the body of a message.
+func AppendBlocks(buffer []byte, blocks []Block) []byte {
+	buffer = slices.Grow(buffer, ComputeBodyLength(blocks))
 	for _, block := range blocks {
 		flag := byte(0)
 		switch {

@@ -61,7 +61,7 @@ func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
 	return c
 }
 
-func (c *clientConnection) callMethod(ctx context.Context, name string, request []byte) ([]byte, error) {
+func (c *clientConnection) callMethod(ctx context.Context, request frame) ([]byte, error) {
 	result := make(chan frame, 1)
 	c.mu.Lock()
 	c.lastCallID++
@@ -69,7 +69,8 @@ func (c *clientConnection) callMethod(ctx context.Context, name string, request 
 	c.calls[callID] = result
 	c.mu.Unlock()
 
-	if c.queue.pushFrame(ctx, c.ctx.Done(), frame{kind: frameRequest, value: callID, name: name, payload: request}) {
+	request.kind, request.value = frameRequest, callID
+	if c.queue.pushFrame(ctx, c.ctx.Done(), request) {
 		select {
 		case response := <-result:
 			return decodeResponse(response)
@@ -157,6 +158,9 @@ func (c *clientConnection) writeRequests(conn frameConn) error {
 		if frames = c.queue.takeFrames(frames); len(frames) > 0 {
 			if err := conn.writeFrames(frames...); err != nil {
 				return err
+			}
+			for _, written := range frames {
+				written.buffer.Release()
 			}
 			clear(frames)
 		}

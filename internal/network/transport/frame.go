@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/network/linksched"
 )
 
@@ -14,6 +15,8 @@ const (
 
 	maxNameBytes    = 255
 	frameHeaderSize = 14
+	// minPooledRequestBytes is the payload length from which a received request has a pooled buffer.
+	minPooledRequestBytes = 4 << 10
 )
 
 type frameKind uint8
@@ -38,6 +41,8 @@ type frame struct {
 	value   uint64
 	name    string
 	payload []byte
+	// buffer, if set, holds the payload of a request. The last user of the frame releases it.
+	buffer *bufferpool.Buffer
 }
 
 func (f frame) getSize() int { return frameHeaderSize + len(f.name) + len(f.payload) }
@@ -79,13 +84,19 @@ func (r *frameReader) readHeader() (f frame, payloadLength int, err error) {
 	return f, int(length), nil
 }
 
-// readFrame returns the next frame with a newly allocated payload.
+// readFrame returns the next frame, whose payload belongs to the caller.
 func (r *frameReader) readFrame() (frame, error) {
 	f, length, err := r.readHeader()
-	if err == nil && length > 0 {
+	switch {
+	case err != nil || length == 0:
+		return f, err
+	case f.kind == frameRequest && length >= minPooledRequestBytes:
+		f.buffer = bufferpool.Acquire(length)
+		f.payload = f.buffer.Bytes
+	default:
 		f.payload = make([]byte, length)
-		_, err = io.ReadFull(r.source, f.payload)
 	}
+	_, err = io.ReadFull(r.source, f.payload)
 	return f, err
 }
 

@@ -27,7 +27,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, to id
 	if err != nil {
 		return zero, fmt.Errorf("request of %s: %w", m.Name, err)
 	}
-	response, err := t.callPeer(ctx, to, m.Name, m.Class, payload)
+	response, err := t.callPeer(ctx, to, m.Class, frame{name: m.Name, payload: payload})
 	if err != nil {
 		return zero, err
 	}
@@ -49,30 +49,30 @@ func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context
 	})
 }
 
-func (t *Transport) callPeer(ctx context.Context, to ids.HostID, name string, class linksched.Class, request []byte) ([]byte, error) {
-	if err := validateNameAndClass(name, class); err != nil {
+func (t *Transport) callPeer(ctx context.Context, to ids.HostID, class linksched.Class, request frame) ([]byte, error) {
+	if err := validateNameAndClass(request.name, class); err != nil {
 		return nil, err
 	}
-	if len(request) > MaxPayloadBytes {
-		return nil, fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, name, len(request), MaxPayloadBytes)
+	if len(request.payload) > MaxPayloadBytes {
+		return nil, fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), MaxPayloadBytes)
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	if to == t.config.Host {
-		return t.callLocalHandler(ctx, name, request)
+		return t.callLocalHandler(ctx, request)
 	}
 	connection := t.acquireConnection(connectionKey{to, class})
 	if connection == nil {
 		return nil, ErrClosed
 	}
 	defer connection.userCount.Add(-1)
-	return connection.callMethod(ctx, name, request)
+	return connection.callMethod(ctx, request)
 }
 
 // callLocalHandler has the semantics of a remote call: it does not wait for the handler after ctx
 // ends, and it converts errors.
-func (t *Transport) callLocalHandler(ctx context.Context, name string, request []byte) ([]byte, error) {
+func (t *Transport) callLocalHandler(ctx context.Context, request frame) ([]byte, error) {
 	if t.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
@@ -80,7 +80,7 @@ func (t *Transport) callLocalHandler(ctx context.Context, name string, request [
 	defer cancel()
 	result := make(chan frame, 1)
 	go func() {
-		result <- t.runHandler(handlerCtx, t.config.Host, frame{name: name, payload: request})
+		result <- t.runHandler(handlerCtx, t.config.Host, request)
 	}()
 	select {
 	case response := <-result:
@@ -94,6 +94,7 @@ func (t *Transport) callLocalHandler(ctx context.Context, name string, request [
 
 // runHandler returns the frame that answers request.
 func (t *Transport) runHandler(ctx context.Context, from ids.HostID, request frame) frame {
+	defer request.buffer.Release()
 	handler, ok := t.callHandlers.getHandler(request.name)
 	if !ok {
 		return newErrorFrame(request.value, fmt.Errorf("%w %q on host %s", ErrUnknownMethod, request.name, t.config.Host))
