@@ -76,7 +76,7 @@ func (f *copyFlow) runStream(ctx context.Context, onAdmission func()) error {
 	if err := f.frames.writeFrame(header, nil); err != nil {
 		return err
 	}
-	if _, _, err := f.frames.readResponse(); err != nil {
+	if _, _, err := f.frames.readResponse(f.frames.reserveIncoming); err != nil {
 		return err
 	}
 	if f.roundTrip = time.Since(start); onAdmission != nil {
@@ -159,7 +159,9 @@ func getRequestWeight(claim taskClaim) int64 {
 
 // receiveExtent stages the response to the oldest request.
 func (f *copyFlow) receiveExtent() error {
-	sourceProgress, blocks, err := f.frames.readResponse()
+	claim, inventory := f.claims[0], f.inventories[0]
+	defer inventory.ReleaseResponse()
+	sourceProgress, blocks, err := f.frames.readResponse(inventory.ReserveResponse)
 	if err != nil {
 		return err
 	}
@@ -169,7 +171,6 @@ func (f *copyFlow) receiveExtent() error {
 	}
 	f.worker.store.copiedBytes.Add(dataBytes)
 	f.worker.copiedBytes.Add(dataBytes)
-	claim, inventory := f.claims[0], f.inventories[0]
 	f.claims, f.inventories, f.requestedBytes = f.claims[1:], f.inventories[1:], f.requestedBytes-getRequestWeight(claim)
 	if !f.queue.acceptResponse(claim) {
 		return nil

@@ -53,15 +53,15 @@ type frameStream struct {
 	outgoing, incoming []byte
 }
 
-func (f *frameStream) encodeFrame(header any, blocks []replicastore.Block) {
-	f.outgoing = replicastore.AppendHeader(binary.LittleEndian.AppendUint32(f.outgoing[:0], 0), header)
-	f.outgoing = replicastore.AppendBlocks(f.outgoing, blocks)
-	binary.LittleEndian.PutUint32(f.outgoing, uint32(len(f.outgoing)-frameLengthSize))
+// startFrame returns the part of a frame that precedes its blocks.
+func (f *frameStream) startFrame(header any) []byte {
+	return replicastore.AppendHeader(binary.LittleEndian.AppendUint32(f.outgoing[:0], 0), header)
 }
 
-// flushFrame sends the result of encodeFrame.
-func (f *frameStream) flushFrame() error {
-	for unsent := f.outgoing; ; {
+// sendFrame sets the length of frame and sends it.
+func (f *frameStream) sendFrame(frame []byte) error {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameLengthSize))
+	for unsent := frame; ; {
 		if err := f.connection.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
 			return err
 		}
@@ -73,8 +73,8 @@ func (f *frameStream) flushFrame() error {
 }
 
 func (f *frameStream) writeFrame(header any, blocks []replicastore.Block) error {
-	f.encodeFrame(header, blocks)
-	return f.flushFrame()
+	f.outgoing = replicastore.AppendBlocks(f.startFrame(header), blocks)
+	return f.sendFrame(f.outgoing)
 }
 
 // Read applies streamIdleTimeout to each call.
@@ -89,25 +89,36 @@ func (f *frameStream) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
-// readFrame returns blocks whose data is in *buffer, which it reuses.
-func readFrame[Header any](reader io.Reader, buffer *[]byte) (header Header, blocks []replicastore.Block, err error) {
+// reserveIncoming invalidates its previous result.
+func (f *frameStream) reserveIncoming(length int) ([]byte, error) {
+	if length > maxFrameSize {
+		return nil, fmt.Errorf("frame length %d exceeds %d", length, maxFrameSize)
+	}
+	f.incoming = slices.Grow(f.incoming[:0], length)[:length]
+	return f.incoming, nil
+}
+
+// reserveFunc returns the space for a message of length bytes, or rejects that length.
+type reserveFunc func(length int) ([]byte, error)
+
+// readFrame returns blocks whose data is in the result of reserve.
+func readFrame[Header any](reader io.Reader, reserve reserveFunc) (header Header, blocks []replicastore.Block, err error) {
 	var prefix [frameLengthSize]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return header, nil, err
 	}
-	length := int(binary.LittleEndian.Uint32(prefix[:]))
-	if length > maxFrameSize {
-		return header, nil, fmt.Errorf("frame length %d exceeds %d", length, maxFrameSize)
-	}
-	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	if _, err := io.ReadFull(reader, *buffer); err != nil {
+	message, err := reserve(int(binary.LittleEndian.Uint32(prefix[:])))
+	if err != nil {
 		return header, nil, err
 	}
-	return replicastore.DecodeMessage[Header](*buffer)
+	if _, err := io.ReadFull(reader, message); err != nil {
+		return header, nil, err
+	}
+	return replicastore.DecodeMessage[Header](message)
 }
 
-func (f *frameStream) readResponse() (sourceProgress diskrecord.Stamp, blocks []replicastore.Block, err error) {
-	response, blocks, err := readFrame[copyResponse](f, &f.incoming)
+func (f *frameStream) readResponse(reserve reserveFunc) (sourceProgress diskrecord.Stamp, blocks []replicastore.Block, err error) {
+	response, blocks, err := readFrame[copyResponse](f, reserve)
 	if err == nil {
 		err = describeSourceFailure(response.Error.ToError())
 	}
@@ -127,7 +138,7 @@ func (s *Store) handleCopyStream(from ids.HostID, stream *transport.Stream) {
 }
 
 func (s *Store) serveCopy(frames *frameStream) error {
-	header, _, err := readFrame[copyHeader](frames, &frames.incoming)
+	header, _, err := readFrame[copyHeader](frames, frames.reserveIncoming)
 	if err != nil {
 		return err
 	}
@@ -143,18 +154,21 @@ func (s *Store) serveCopy(frames *frameStream) error {
 		defer release()
 		defer context.AfterFunc(ctx, func() { frames.connection.Close() })()
 	}
-	for frames.encodeFrame(copyResponse{}, nil); ; {
-		if err := frames.flushFrame(); err != nil {
-			return err
-		}
-		inventory, inventoryBlocks, err := readFrame[replicastore.Inventory](frames, &frames.incoming)
+	if err := frames.writeFrame(copyResponse{}, nil); err != nil {
+		return err
+	}
+	for {
+		inventory, inventoryBlocks, err := readFrame[replicastore.Inventory](frames, frames.reserveIncoming)
 		if err != nil {
 			return err
 		}
 		inventory.Blocks = inventoryBlocks
-		err = replica.ReadDifference(&inventory, func(blocks []replicastore.Block, status replicastore.Status) error {
-			frames.encodeFrame(copyResponse{Progress: status.Progress}, blocks)
-			return status.ValidateGeneration(header.Generation) // The blocks must belong to the surveyed chain.
+		err = replica.ReadDifference(&inventory, func(difference replicastore.Difference) error {
+			// The blocks must belong to the surveyed chain.
+			if err := difference.Status.ValidateGeneration(header.Generation); err != nil {
+				return err
+			}
+			return frames.sendFrame(difference.EncodeInPlace(frames.startFrame(copyResponse{Progress: difference.Status.Progress})))
 		})
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -153,14 +154,13 @@ func TestCopyLimiterPreemptsHigherRank(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	var frames frameStream
-	frames.encodeFrame(replicastore.Inventory{Extent: 1}, []replicastore.Block{{Index: 128, Corrupt: true}})
-	f.Add(frames.outgoing)
+	message := replicastore.EncodeMessage(replicastore.Inventory{Extent: 1}, []replicastore.Block{{Index: 128, Corrupt: true}})
+	f.Add(append(binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var buffer []byte
-		if _, blocks, _ := readFrame[replicastore.Inventory](bytes.NewReader(data), &buffer); len(blocks) > len(data) || len(buffer) > maxFrameSize {
-			t.Fatalf("%d bytes decoded to %d blocks in a buffer of %d bytes", len(data), len(blocks), len(buffer))
+		var frames frameStream
+		if _, blocks, _ := readFrame[replicastore.Inventory](bytes.NewReader(data), frames.reserveIncoming); len(blocks) > len(data) || len(frames.incoming) > maxFrameSize {
+			t.Fatalf("%d bytes decoded to %d blocks in a buffer of %d bytes", len(data), len(blocks), len(frames.incoming))
 		}
 	})
 }

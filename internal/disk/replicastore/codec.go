@@ -14,15 +14,14 @@ import (
 //
 //	header length (4) | CBOR header | body
 //
-// and the body of a message is a sequence of blocks:
+// and the body of a message is a descriptor per block, and then the data of those with flagData. A
+// descriptor is
 //
-//	flags (1) | index (4) | epoch (8) | sequence (8) | data (BlockSize, only with flagData)
+//	flag (1) | index (4) | epoch (8) | sequence (8)
 const (
 	headerLengthSize = 4
 	stampSize        = 16
-	blockHeaderSize  = 5 + stampSize
-	// MaxEncodedBlockSize is the length of an encoded block with data.
-	MaxEncodedBlockSize = blockHeaderSize + BlockSize
+	descriptorSize   = 5 + stampSize
 )
 
 // A block has at most one flag.
@@ -40,7 +39,7 @@ func AppendHeader(buffer []byte, header any) []byte {
 
 // ComputeBodyLength returns the number of bytes that AppendBlocks appends.
 func ComputeBodyLength(blocks []Block) int {
-	length := len(blocks) * blockHeaderSize
+	length := len(blocks) * descriptorSize
 	for _, block := range blocks {
 		length += len(block.Data)
 	}
@@ -49,7 +48,14 @@ func ComputeBodyLength(blocks []Block) int {
 
 // AppendBlocks appends the body of a message.
 func AppendBlocks(buffer []byte, blocks []Block) []byte {
-	buffer = slices.Grow(buffer, ComputeBodyLength(blocks))
+	buffer = appendDescriptors(slices.Grow(buffer, ComputeBodyLength(blocks)), blocks)
+	for _, block := range blocks {
+		buffer = append(buffer, block.Data...)
+	}
+	return buffer
+}
+
+func appendDescriptors(buffer []byte, blocks []Block) []byte {
 	for _, block := range blocks {
 		flag := byte(0)
 		switch {
@@ -61,7 +67,7 @@ func AppendBlocks(buffer []byte, blocks []Block) []byte {
 			flag = flagUnavailable
 		}
 		buffer = binary.LittleEndian.AppendUint32(append(buffer, flag), uint32(block.Index))
-		buffer = append(appendStamp(buffer, block.Stamp), block.Data...)
+		buffer = appendStamp(buffer, block.Stamp)
 	}
 	return buffer
 }
@@ -77,13 +83,13 @@ func DecodeMessage[Header any](message []byte) (header Header, blocks []Block, e
 	if err != nil {
 		return header, nil, err
 	}
-	blocks = make([]Block, 0, (len(body)+BlockSize)/MaxEncodedBlockSize)
-	for len(body) > 0 {
-		flag, length := body[0], blockHeaderSize
+	blocks = make([]Block, 0, (len(body)+BlockSize)/(descriptorSize+BlockSize))
+	for dataBytes := 0; len(body) > dataBytes; body = body[descriptorSize:] {
+		flag := body[0]
 		if flag == flagData {
-			length = MaxEncodedBlockSize
+			dataBytes += BlockSize
 		}
-		if flag > flagUnavailable || len(body) < length || len(blocks) == MaxBlockCount {
+		if flag > flagUnavailable || len(body) < descriptorSize+dataBytes || len(blocks) == MaxBlockCount {
 			return header, nil, fmt.Errorf("block %d of a message has flag %d and %d bytes: %w", len(blocks), flag, len(body), ErrInvalidArgument)
 		}
 		block := Block{
@@ -91,9 +97,14 @@ func DecodeMessage[Header any](message []byte) (header Header, blocks []Block, e
 			Corrupt: flag == flagCorrupt, Unavailable: flag == flagUnavailable,
 		}
 		if flag == flagData {
-			block.Data = body[blockHeaderSize:length:length]
+			block.Data = []byte{} // Its position depends on the number of descriptors.
 		}
-		blocks, body = append(blocks, block), body[length:]
+		blocks = append(blocks, block)
+	}
+	for position := range blocks {
+		if block := &blocks[position]; block.Data != nil {
+			block.Data, body = body[:BlockSize:BlockSize], body[BlockSize:]
+		}
 	}
 	return header, blocks, nil
 }

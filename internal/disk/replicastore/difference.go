@@ -28,6 +28,8 @@ type Inventory struct {
 	stamps map[int64]diskrecord.Stamp
 	// hasGap reports that intact blocks up to Limit may be outdated or from a discarded batch.
 	hasGap bool
+	// response is set by ReserveResponse.
+	response *slotBuffer
 }
 
 // LacksBlocks reports whether a block is known not to have its value.
@@ -89,9 +91,8 @@ func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventor
 }
 
 // ReadDifference calls visit with the blocks that the owner of inventory lacks or has under another
-// stamp, and with the status at the time of the read. Blocks that it could not use have no data. The
-// data is valid only during the call.
-func (r *Replica) ReadDifference(inventory *Inventory, visit func([]Block, Status) error) error {
+// stamp. Blocks that it could not use have no data. The data is valid only during the call.
+func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) error) error {
 	if err := r.validateExtent(inventory.Extent); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func([]Block, Statu
 	if err != nil {
 		return err
 	}
-	return visit(blocks, view.status)
+	return visit(Difference{Blocks: blocks, Status: view.status, buffer: buffer})
 }
 
 // ListMismatches returns the extents whose digests differ from a complete peer's although neither

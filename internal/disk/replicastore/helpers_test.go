@@ -185,7 +185,16 @@ func stageFrom(t testing.TB, target, source *Replica, extent int64, limit diskre
 	inventory, err := target.InspectExtent(extent, limit)
 	requireNoError(t, err)
 	var staged StagedExtent
-	requireNoError(t, source.ReadDifference(inventory, func(blocks []Block, status Status) (err error) {
+	requireNoError(t, source.ReadDifference(inventory, func(difference Difference) error {
+		expected, sent := EncodeMessage(difference.Status, difference.Blocks), difference.EncodeInPlace(AppendHeader(nil, difference.Status))
+		if !bytes.Equal(sent, expected) {
+			t.Fatalf("EncodeInPlace and EncodeMessage differ for extent %d", extent)
+		}
+		received, err := inventory.ReserveResponse(len(sent))
+		requireNoError(t, err)
+		defer inventory.ReleaseResponse()
+		status, blocks, err := DecodeMessage[Status](append(received[:0], sent...))
+		requireNoError(t, err)
 		staged, err = target.StageExtent(inventory, blocks, status.Progress, policy)
 		return err
 	}))

@@ -103,7 +103,7 @@ func (r *Replica) stageSlot(staged *StagedExtent, inventory *Inventory, accepted
 	if len(kept) > 0 {
 		blocks = slices.SortedFunc(slices.Values(append(kept, accepted...)), func(a, b Block) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	image := newSlotImage(blocks)
+	image := newSlotImage(inventory.takeSlotBuffer(), blocks)
 	defer r.engine.copyWrites.acquireTurn()()
 	change, err := r.writeImage(image)
 	if err != nil {

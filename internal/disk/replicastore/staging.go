@@ -26,7 +26,7 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 	var images []slotImage
 	for blocks := range splitByExtent(batch.Blocks, func(block Block) int64 { return block.Index }) {
 		if usesSlots && len(blocks) == ExtentBlockCount {
-			images = append(images, newSlotImage(blocks))
+			images = append(images, newSlotImage(acquireSlotBuffer(), blocks))
 			continue
 		}
 		for _, block := range blocks {
@@ -57,9 +57,10 @@ type slotImage struct {
 	length int64
 }
 
-// newSlotImage copies blocks, which are all the blocks of one extent.
-func newSlotImage(blocks []Block) slotImage {
-	image := slotImage{extent: blocks[0].Index / ExtentBlockCount, buffer: acquireSlotBuffer(), length: BlockSize}
+// newSlotImage copies blocks, which are all the blocks of one extent in ascending order, to buffer. The
+// data of a block may already be in buffer, at or after its position.
+func newSlotImage(buffer *slotBuffer, blocks []Block) slotImage {
+	image := slotImage{extent: blocks[0].Index / ExtentBlockCount, buffer: buffer, length: BlockSize}
 	content := image.buffer.getPage()
 	clear(content[:])
 	for _, block := range blocks {
