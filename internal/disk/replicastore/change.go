@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"evac/internal/base/removal"
+	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
@@ -160,6 +161,7 @@ func (r *Replica) waitUntilCreated(ctx context.Context) error {
 
 // applyChanges runs until r.durableChanges, whose first element is c, is empty.
 func (r *Replica) applyChanges(c *change) {
+	runtimetune.GrowStack()
 	for c != nil {
 		if c.err = cmp.Or(c.err, r.getError()); c.err == nil {
 			c.err = r.describeStorageFailure(r.applyChange(c))

@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/base/workqueue"
 )
 
 const (
-	// maxRetainedBufferSize bounds the write buffer that an idle journal keeps.
-	maxRetainedBufferSize = 1 << 20
 	// paddingDivisor is the ratio of a segment to the zeros that follow a write which extends it.
 	paddingDivisor = 128
 	// bulkShareDivisor is the ratio of a segment to the part that rebuilds may fill while the
@@ -55,7 +53,6 @@ type journal struct {
 	// Only run uses the remaining fields.
 	position journalPosition
 	offset   int64
-	buffer   []byte
 	// lengths holds the end offset of what this journal has written to each file.
 	lengths [2]int64
 	// completions counts the records of the current segment that have not taken effect.
@@ -183,26 +180,27 @@ func (j *journal) writeEntries(entries []journalEntry) error {
 	for _, entry := range entries {
 		frameBytes += frameHeaderSize + len(entry.header) + len(entry.body)
 	}
-	buffer, segment, syncedCount := slices.Grow(j.buffer[:0], frameBytes), j.position.Segment, j.position.FrameCount
+	segment, syncedCount, end := j.position.Segment, j.position.FrameCount, j.offset+int64(frameBytes)
+	paddedEnd := end
+	if length := &j.lengths[segment%2]; end > *length {
+		// A sync that extends the file also commits file system metadata, which is several times
+		// slower. The padding spares the following syncs that cost.
+		paddedEnd += j.segmentBytes / paddingDivisor
+		*length = paddedEnd
+	}
+	// A write that ends inside an uncached page would wait for a read of that page.
+	paddedEnd += -paddedEnd & (BlockSize - 1)
+	padded := bufferpool.Acquire(int(paddedEnd - j.offset))
+	defer padded.Release()
+	clear(padded.Bytes[frameBytes:])
+	buffer := padded.Bytes[:0]
 	for _, entry := range entries {
 		header := frame{fileID: entry.fileID, number: j.position.FrameCount, syncedCount: syncedCount, payload: entry.header}
 		buffer = appendFrame(buffer, j.position.Salt+segment, header, entry.body)
 		j.position.FrameCount++
 	}
-	end := j.offset + int64(len(buffer))
-	if length := &j.lengths[segment%2]; end > *length {
-		// A sync that extends the file also commits file system metadata, which is several times
-		// slower. The padding spares the following syncs that cost.
-		buffer = append(buffer, make([]byte, j.segmentBytes/paddingDivisor)...)
-		*length = j.offset + int64(len(buffer))
-	}
-	// A write that ends inside an uncached page would wait for a read of that page.
-	buffer = append(buffer, make([]byte, -(j.offset+int64(len(buffer)))&(BlockSize-1))...)
-	if cap(buffer) <= maxRetainedBufferSize {
-		j.buffer = buffer
-	}
 	file := j.files[segment%2]
-	if err := file.writeRange(buffer, j.offset); err != nil {
+	if err := file.writeRange(padded.Bytes, j.offset); err != nil {
 		return err
 	}
 	j.offset = end

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
@@ -31,11 +31,9 @@ type record struct {
 
 	// data is the body of the record: the ciphertext of those Blocks that have data.
 	data []byte
-	// pooledData is the element of recordBuffers that data came from, if any.
-	pooledData *[]byte
+	// pooledData, if set, holds data.
+	pooledData *bufferpool.Buffer
 }
-
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // rangeChange gives one entry without data to Count blocks.
 type rangeChange struct {
@@ -61,16 +59,13 @@ type blockChange struct {
 
 // reserveBlocks precedes the first addBlock.
 func (c *record) reserveBlocks(blockCount int) {
-	c.pooledData = recordBuffers.Get().(*[]byte)
-	c.Blocks, c.data = make([]blockChange, 0, blockCount), slices.Grow((*c.pooledData)[:0], blockCount*BlockSize)
+	c.pooledData = bufferpool.Acquire(blockCount * BlockSize)
+	c.Blocks, c.data = make([]blockChange, 0, blockCount), c.pooledData.Bytes[:0]
 }
 
 // releaseBlocks follows the last use of the blocks.
 func (c *record) releaseBlocks() {
-	if c.pooledData != nil {
-		*c.pooledData = c.data
-		recordBuffers.Put(c.pooledData)
-	}
+	c.pooledData.Release()
 	c.Blocks, c.data, c.pooledData = nil, nil, nil
 }
 

@@ -20,14 +20,14 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 		c.Ranges = append(c.Ranges, rangeChange{First: changed.First, Count: changed.Count, Entry: newEntry(Block{Stamp: changed.Stamp, Corrupt: changed.Corrupt})})
 	}
 	usesSlots := len(batch.Blocks) >= ExtentBlockCount && r.hasSpareSlots()
-	if !usesSlots {
-		c.reserveBlocks(len(batch.Blocks))
-	}
 	var images []slotImage
 	for blocks := range splitByExtent(batch.Blocks, func(block Block) int64 { return block.Index }) {
 		if usesSlots && len(blocks) == ExtentBlockCount {
 			images = append(images, newSlotImage(acquireSlotBuffer(), blocks))
 			continue
+		}
+		if c.Blocks == nil {
+			c.reserveBlocks(len(batch.Blocks) - len(images)*ExtentBlockCount)
 		}
 		for _, block := range blocks {
 			c.addBlock(block, diskrecord.Stamp{})

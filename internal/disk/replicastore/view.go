@@ -164,11 +164,17 @@ func (r *Replica) readExtent(extent int64, buffer *slotBuffer, selector blockSel
 // cachePages loads the entry pages that c modifies. A read that fails then fails only this change,
 // and no read delays the changes behind it.
 func (r *Replica) cachePages(c *record) error {
-	var views []extentView
+	type pageRead struct {
+		extent int64
+		row    row
+		page   *page
+	}
+	// The capacity keeps the reads of a usual batch on the stack.
+	reads := make([]pageRead, 0, 32)
 	addExtentOf := func(index int64) {
 		extent := index / ExtentBlockCount
-		if value := r.table.getRow(extent); value.Slot != noSlot && r.pages[extent] == nil && (len(views) == 0 || views[len(views)-1].extent != extent) {
-			views = append(views, extentView{extent: extent, row: value})
+		if value := r.table.getRow(extent); value.Slot != noSlot && r.pages[extent] == nil && (len(reads) == 0 || reads[len(reads)-1].extent != extent) {
+			reads = append(reads, pageRead{extent: extent, row: value})
 		}
 	}
 	r.mu.RLock()
@@ -183,29 +189,29 @@ func (r *Replica) cachePages(c *record) error {
 		}
 	}
 	r.mu.RUnlock()
-	if len(views) == 0 {
+	if len(reads) == 0 {
 		return nil
 	}
 	if err := r.acquireFiles(); err != nil {
 		return err
 	}
 	defer r.users.Done()
-	for _, view := range views[1:] {
-		file, offset := r.files.locatePage(view.row)
+	for _, read := range reads[1:] {
+		file, offset := r.files.locatePage(read.row)
 		_ = file.Prefetch(offset, BlockSize) // It only lets the device read the pages concurrently.
 	}
-	for index := range views {
+	for index := range reads {
 		var err error
-		if views[index].page, err = r.files.readPage(views[index].row); err != nil {
-			r.reportDamage(views[index].extent)
+		if reads[index].page, err = r.files.readPage(reads[index].row); err != nil {
+			r.reportDamage(reads[index].extent)
 			return r.describeStorageFailure(err)
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, view := range views {
-		if view.page != nil && r.pages[view.extent] == nil && r.table.getRow(view.extent) == view.row {
-			r.pages[view.extent] = &cachedPage{content: view.page}
+	for _, read := range reads {
+		if read.page != nil && r.pages[read.extent] == nil && r.table.getRow(read.extent) == read.row {
+			r.pages[read.extent] = &cachedPage{content: read.page}
 		}
 	}
 	return nil
