@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"evac/internal/base/ids"
 )
@@ -19,6 +20,10 @@ type serverConnection struct {
 	transport *Transport
 	peer      ids.HostID
 	queue     *frameQueue
+	conn      frameConn
+	// isWriting guards the writes to conn, and written.
+	isWriting atomic.Bool
+	written   []frame
 
 	mu           sync.Mutex
 	calls        map[uint64]context.CancelFunc
@@ -27,14 +32,10 @@ type serverConnection struct {
 
 // serveCalls runs until conn fails and returns the error.
 func (t *Transport) serveCalls(conn frameConn, from ids.HostID) error {
-	s := &serverConnection{transport: t, peer: from, queue: newFrameQueue(), calls: map[uint64]context.CancelFunc{}}
+	s := &serverConnection{transport: t, peer: from, conn: conn, queue: newFrameQueue(), calls: map[uint64]context.CancelFunc{}}
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	t.goroutines.Go(func() {
-		defer cancel()
-		s.writeResponses(ctx, conn)
-	})
 	for {
 		f, err := conn.readFrame()
 		if err != nil {
@@ -45,7 +46,7 @@ func (t *Transport) serveCalls(conn frameConn, from ids.HostID) error {
 			t.dispatchMessage(from, f)
 		case frameRequest:
 			if err := s.startCall(ctx, f); err != nil {
-				s.queue.pushFrame(ctx, nil, newErrorFrame(f.value, err))
+				s.sendResponse(ctx, newErrorFrame(f.value, err))
 			}
 		case frameCancel:
 			s.cancelCall(f.value)
@@ -71,7 +72,7 @@ func (s *serverConnection) startCall(ctx context.Context, request frame) error {
 	go func() {
 		defer cancel()
 		if response := s.transport.runHandler(ctx, s.peer, request); ctx.Err() == nil {
-			s.queue.pushFrame(ctx, nil, response)
+			s.sendResponse(ctx, response)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -89,17 +90,18 @@ func (s *serverConnection) cancelCall(callID uint64) {
 	}
 }
 
-func (s *serverConnection) writeResponses(ctx context.Context, conn frameConn) {
-	var frames []frame
-	for {
+// sendResponse queues response. Unless another goroutine is writing, it then writes the whole queue.
+func (s *serverConnection) sendResponse(ctx context.Context, response frame) {
+	s.queue.pushFrame(ctx, nil, response)
+	for len(s.queue.nonEmpty) > 0 && !s.isWriting.Swap(true) {
 		select {
 		case <-s.queue.nonEmpty:
-		case <-ctx.Done():
-			return
+		default:
 		}
-		if frames = s.queue.takeFrames(frames); len(frames) > 0 && conn.writeFrames(frames...) != nil {
-			return
+		if s.written = s.queue.takeFrames(s.written); len(s.written) > 0 && s.conn.writeFrames(s.written...) != nil {
+			s.conn.Close()
 		}
-		clear(frames)
+		clear(s.written)
+		s.isWriting.Store(false)
 	}
 }
