@@ -94,9 +94,6 @@ func (r *Replica) appendBatch(ctx context.Context, batch Batch, prepare prepareF
 			return err
 		}
 	}
-	if len(c.record.Blocks) > 1 {
-		c.visible = make(chan struct{})
-	}
 	rows := c.record.Rows
 	err = r.commitChange(ctx, c, func(current *Status) (bool, error) {
 		needsRecord, err := prepare(current)

@@ -28,10 +28,6 @@ type change struct {
 	isEnqueued bool
 	applied    *sync.WaitGroup
 
-	// visible, if set, is closed before done, once the record is durable and every later read waits for it.
-	// A failure after that equals a crash after the acknowledgement: the replay applies the record.
-	visible chan struct{}
-
 	// done is closed when the remaining fields are final.
 	done chan struct{}
 	err  error
@@ -145,8 +141,6 @@ func (c *change) waitUntilApplied(ctx context.Context, expired <-chan time.Time)
 	select {
 	case <-c.done:
 		return c.err
-	case <-c.visible:
-		return nil
 	case <-expired:
 		return errStalled
 	case <-ctx.Done():
@@ -213,9 +207,6 @@ func (r *Replica) applyChange(c *change) (err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.visible != nil {
-		close(c.visible)
-	}
 	r.generation = c.generation
 	if c.skippedRows, err = r.applyRecordLocked(&c.record); err != nil {
 		r.setError(r.describeStorageFailure(err)) // Readers must not see the partial change.
