@@ -93,7 +93,7 @@ func (p *pipeline) startNextRound() bool {
 	d.encodeMu.Lock()
 	defer d.encodeMu.Unlock()
 	writes, requested, isFull := d.takeRequests(batchLimits{
-		blockCount: min(p.windowBlockCount-inFlightCount, maxBatchBlockCount), minBlockCount: minBlockCount,
+		blockCount: min(p.windowBlockCount-inFlightCount, p.getBatchShare(inFlightCount)), minBlockCount: minBlockCount,
 		fitsExtent: p.windowBlockCount >= replicastore.ExtentBlockCount, isBusy: inFlightCount > 0,
 	})
 	p.isWindowFull = p.isWindowFull || isFull
@@ -110,6 +110,16 @@ func (p *pipeline) startNextRound() bool {
 		r.waiters = append(r.waiters, requested)
 	}
 	return true
+}
+
+// getBatchShare spreads the blocks that are queued or in flight over all rounds, in whole extents. A
+// replica stores a batch only once it has all of it, so only separate batches overlap with their transfer.
+func (p *pipeline) getBatchShare(inFlightCount int) int {
+	d := p.device
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	extentCount := (inFlightCount + d.countQueuedBlocksLocked(maxWindowBlockCount)) / maxRoundCount / replicastore.ExtentBlockCount
+	return min(max(extentCount, 1)*replicastore.ExtentBlockCount, maxBatchBlockCount)
 }
 
 func (p *pipeline) countBlocksInFlight() (blockCount int) {
