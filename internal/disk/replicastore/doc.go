@@ -39,6 +39,6 @@
 // succeeds. Block data in the journal is encrypted with a key that only the replica's index file
 // holds, so the deletion of a replica leaves none of its bytes readable in any file.
 //
-// A replica uses 2 to 9 file descriptors, and 32 bytes of memory per extent of the used parts of
-// its disk. journal/replica-format.md has the reasons for the design.
+// A replica uses 2 to 9 file descriptors and up to 8 more during bulk transfers, and 32 bytes of memory
+// per extent of the used parts of its disk. journal/replica-format.md has the reasons for the design.
 package replicastore

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -43,7 +41,8 @@ func getOffsetInSlot(index int64) int64 { return (1 + index%ExtentBlockCount) * 
 // storageFile is a file whose failed sync is never followed by a successful one. It is safe for concurrent use.
 type storageFile struct {
 	vfs.File
-	name string
+	name   string
+	direct directFile
 	// writeCount counts the finished writes.
 	writeCount atomic.Uint64
 	// syncLock is held during a sync, and guards the remaining fields.
@@ -91,17 +90,10 @@ func (f *storageFile) getLength() (int64, error) {
 	return info.Size(), nil
 }
 
-// openDirect returns a second descriptor for direct I/O, or nil if the file system has none. A
-// descriptor per transfer costs little beside the transfer, and halves the descriptors of a replica.
-func (f *storageFile) openDirect() *os.File {
-	if f.Fd() == vfs.InvalidFd {
-		return nil
-	}
-	descriptor, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(f.Fd())), unix.O_RDWR|unix.O_DIRECT|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	return os.NewFile(uintptr(descriptor), f.name)
+// Close closes both descriptors.
+func (f *storageFile) Close() error {
+	f.direct.closeIfUnused()
+	return f.File.Close()
 }
 
 // readRange fills buffer. The bytes after the end of the file are zero.
@@ -112,8 +104,8 @@ func (f *storageFile) readRange(buffer []byte, offset int64) error {
 // readAligned is readRange for a part of a slotBuffer.
 func (f *storageFile) readAligned(buffer []byte, offset int64) error {
 	if len(buffer) >= minDirectBlockCount*BlockSize {
-		if direct := f.openDirect(); direct != nil {
-			defer direct.Close()
+		if direct := f.direct.acquireFile(f.Fd(), f.name); direct != nil {
+			defer f.direct.releaseFile()
 			return readPadded(direct, buffer, offset)
 		}
 	}
@@ -136,8 +128,8 @@ func (f *storageFile) writeRange(data []byte, offset int64) error {
 
 // writeAligned writes a part of a slotBuffer to the device.
 func (f *storageFile) writeAligned(data []byte, offset int64) error {
-	if direct := f.openDirect(); direct != nil {
-		defer direct.Close()
+	if direct := f.direct.acquireFile(f.Fd(), f.name); direct != nil {
+		defer f.direct.releaseFile()
 		return f.writeTo(direct, data, offset)
 	}
 	return f.writeRange(data, offset)
