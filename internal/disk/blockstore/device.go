@@ -40,7 +40,6 @@ type Device struct {
 	submitted, changed workqueue.Signal
 	watches            watchSet
 	watchedVersion     diskrecord.Version
-	calls              sync.WaitGroup
 
 	attachTime time.Time
 	// waitStartTime is when the pipeline last completed a round or ceased to be idle. It is nil while idle.
@@ -168,7 +167,6 @@ func (d *Device) run() {
 	}
 	unregister()
 	batches.ticker.Stop()
-	d.calls.Wait()
 	d.watches.setHosts(s.config.Liveness, nil)
 	s.mu.Lock()
 	delete(s.devices, d)

@@ -112,17 +112,26 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 			r.invalidateLaterDeliveries(replica)
 		}
 		state.isInFlight, state.version = true, record.GetVersion()
-		payload := r.encodeRequest(record).Retain()
-		d.calls.Go(func() {
-			_, err := writeMethod.CallWithBuffer(r.ctx, d.store.config.Transport, replica.Host, payload)
-			payload.Release()
-			select {
-			case r.results <- deliveryResult{r, replicaKey{replica.Host, replica.JoinVersion}, err}:
-			case <-r.ctx.Done():
-			}
+		key := replicaKey{replica.Host, replica.JoinVersion}
+		writeMethod.StartCall(r.ctx, d.store.config.Transport, key.host, r.encodeRequest(record), func(_ []byte, err error) {
+			r.reportResult(deliveryResult{r, key, err})
 		})
 	}
 	return isDelivered
+}
+
+// reportResult runs on any goroutine and never blocks. Only results for removed rounds or replicas can fill the channel.
+func (r *round) reportResult(result deliveryResult) {
+	select {
+	case r.results <- result:
+	default:
+		go func() {
+			select {
+			case r.results <- result:
+			case <-r.ctx.Done():
+			}
+		}()
+	}
 }
 
 // describeRequest returns the header of a request that is sent now.

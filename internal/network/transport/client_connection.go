@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -40,8 +41,11 @@ type clientConnection struct {
 
 	mu         sync.Mutex
 	lastCallID uint64
-	calls      map[uint64]chan frame
+	calls      map[uint64]resultHandler
 }
+
+// resultHandler receives the outcome of a call, exactly once. It must not block.
+type resultHandler func(response []byte, err error)
 
 // acquireConnection increments userCount of the result. It returns nil if t is closed.
 func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
@@ -52,7 +56,7 @@ func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
 	}
 	c := t.connections[key]
 	if c == nil {
-		c = &clientConnection{transport: t, key: key, queue: newFrameQueue(), calls: map[uint64]chan frame{}}
+		c = &clientConnection{transport: t, key: key, queue: newFrameQueue(), calls: map[uint64]resultHandler{}}
 		c.ctx, c.cancel = context.WithCancelCause(t.ctx)
 		t.connections[key] = c
 		t.goroutines.Go(c.runConnection)
@@ -61,44 +65,61 @@ func (t *Transport) acquireConnection(key connectionKey) *clientConnection {
 	return c
 }
 
-func (c *clientConnection) callMethod(ctx context.Context, request frame) ([]byte, error) {
-	result := make(chan frame, 1)
-	c.mu.Lock()
-	c.lastCallID++
-	callID := c.lastCallID
-	c.calls[callID] = result
-	c.mu.Unlock()
-
-	request.kind, request.value = frameRequest, callID
-	if c.queue.pushFrame(ctx, c.ctx.Done(), request) {
-		select {
-		case response := <-result:
-			return decodeResponse(response)
-		case <-ctx.Done():
-			if !c.queue.removeRequest(callID) {
-				c.queue.tryPush(frame{kind: frameCancel, value: callID})
+// startCall never blocks, and takes over a unit of userCount.
+func (c *clientConnection) startCall(ctx context.Context, request frame, onResult resultHandler) {
+	drained, err := c.enqueueCall(ctx, request, onResult)
+	if drained != nil {
+		go func() {
+			select {
+			case <-drained:
+			case <-ctx.Done():
+			case <-c.ctx.Done():
 			}
-		case <-c.ctx.Done():
-		}
+			c.startCall(ctx, request, onResult)
+		}()
+		return
 	}
-	c.takeCall(callID)
-	switch {
-	case len(result) > 0:
-		return decodeResponse(<-result)
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case c.transport.ctx.Err() != nil:
-		return nil, ErrClosed
+	c.userCount.Add(-1)
+	if err != nil {
+		onResult(nil, err)
 	}
-	return nil, context.Cause(c.ctx)
 }
 
-func (c *clientConnection) takeCall(callID uint64) chan frame {
+// enqueueCall registers the call, unless it returns an error or the result of tryPush for a full queue.
+func (c *clientConnection) enqueueCall(ctx context.Context, request frame, onResult resultHandler) (drained <-chan struct{}, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	result := c.calls[callID]
+	if err := cmp.Or(ctx.Err(), c.getError()); err != nil {
+		return nil, err
+	}
+	c.lastCallID++
+	callID := c.lastCallID
+	request.kind, request.value = frameRequest, callID
+	if drained := c.queue.tryPush(request); drained != nil {
+		return drained, nil
+	}
+	stop := context.AfterFunc(ctx, func() {
+		if c.takeCall(callID) == nil {
+			return
+		}
+		if !c.queue.removeRequest(callID) {
+			c.queue.tryPush(frame{kind: frameCancel, value: callID})
+		}
+		onResult(nil, ctx.Err())
+	})
+	c.calls[callID] = func(response []byte, err error) {
+		stop()
+		onResult(response, err)
+	}
+	return nil, nil
+}
+
+func (c *clientConnection) takeCall(callID uint64) resultHandler {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	onResult := c.calls[callID]
 	delete(c.calls, callID)
-	return result
+	return onResult
 }
 
 // failConnection unregisters c before it wakes the callers, so that a retry dials again.
@@ -110,6 +131,22 @@ func (c *clientConnection) failConnection(err error) {
 	}
 	t.mu.Unlock()
 	c.cancel(err)
+	c.mu.Lock()
+	calls := c.calls
+	c.calls = nil
+	c.mu.Unlock()
+	for _, onResult := range calls {
+		onResult(nil, c.getError())
+	}
+}
+
+// getError returns nil until the connection has failed.
+func (c *clientConnection) getError() error {
+	cause := context.Cause(c.ctx)
+	if c.transport.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return cause
 }
 
 func (c *clientConnection) runConnection() {
@@ -133,8 +170,8 @@ func (c *clientConnection) readResponses(conn frameConn) error {
 		if err != nil {
 			return err
 		}
-		if result := c.takeCall(response.value); result != nil {
-			result <- response
+		if onResult := c.takeCall(response.value); onResult != nil {
+			onResult(decodeResponse(response))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -50,46 +51,52 @@ func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context
 }
 
 func (t *Transport) callPeer(ctx context.Context, to ids.HostID, class linksched.Class, request frame) ([]byte, error) {
-	if err := validateNameAndClass(request.name, class); err != nil {
-		return nil, err
+	type callResult struct {
+		response []byte
+		err      error
 	}
-	if len(request.payload) > MaxPayloadBytes {
-		return nil, fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), MaxPayloadBytes)
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if to == t.config.Host {
-		return t.callLocalHandler(ctx, request)
-	}
-	connection := t.acquireConnection(connectionKey{to, class})
-	if connection == nil {
-		return nil, ErrClosed
-	}
-	defer connection.userCount.Add(-1)
-	return connection.callMethod(ctx, request)
+	results := make(chan callResult, 1)
+	t.startCall(ctx, to, class, request, func(response []byte, err error) { results <- callResult{response, err} })
+	result := <-results
+	return result.response, result.err
 }
 
-// callLocalHandler has the semantics of a remote call: it does not wait for the handler after ctx
+// startCall never blocks.
+func (t *Transport) startCall(ctx context.Context, to ids.HostID, class linksched.Class, request frame, onResult resultHandler) {
+	if err := cmp.Or(validateRequest(request, class), ctx.Err()); err != nil {
+		onResult(nil, err)
+	} else if to == t.config.Host {
+		t.startLocalCall(ctx, request, onResult)
+	} else if connection := t.acquireConnection(connectionKey{to, class}); connection != nil {
+		connection.startCall(ctx, request, onResult)
+	} else {
+		onResult(nil, ErrClosed)
+	}
+}
+
+func validateRequest(request frame, class linksched.Class) error {
+	if len(request.payload) > MaxPayloadBytes {
+		return fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), MaxPayloadBytes)
+	}
+	return validateNameAndClass(request.name, class)
+}
+
+// startLocalCall has the semantics of a remote call: it does not wait for the handler after ctx
 // ends, and it converts errors.
-func (t *Transport) callLocalHandler(ctx context.Context, request frame) ([]byte, error) {
+func (t *Transport) startLocalCall(ctx context.Context, request frame, onResult resultHandler) {
 	if t.ctx.Err() != nil {
-		return nil, ErrClosed
+		onResult(nil, ErrClosed)
+		return
 	}
-	handlerCtx, cancel := context.WithCancel(t.ctx)
-	defer cancel()
-	result := make(chan frame, 1)
 	go func() {
-		result <- t.runHandler(handlerCtx, t.config.Host, request)
+		handlerCtx, cancel := context.WithCancel(t.ctx)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		stop := context.AfterFunc(handlerCtx, func() { onResult(nil, cmp.Or(ctx.Err(), error(ErrClosed))) })
+		if response := t.runHandler(handlerCtx, t.config.Host, request); handlerCtx.Err() == nil && stop() {
+			onResult(decodeResponse(response))
+		}
 	}()
-	select {
-	case response := <-result:
-		return decodeResponse(response)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-t.ctx.Done():
-		return nil, ErrClosed
-	}
 }
 
 // runHandler returns the frame that answers request.

@@ -20,10 +20,11 @@ func (m RawMethod) Call(ctx context.Context, t *Transport, to ids.HostID, reques
 	return t.callPeer(ctx, to, m.Class, frame{name: m.Name, payload: request})
 }
 
-// CallWithBuffer is Call for the bytes of request. It holds a reference of its own for as long as it
-// reads them, which can be after a canceled call has returned.
-func (m RawMethod) CallWithBuffer(ctx context.Context, t *Transport, to ids.HostID, request *bufferpool.Buffer) ([]byte, error) {
-	return t.callPeer(ctx, to, m.Class, frame{name: m.Name, payload: request.Bytes, buffer: request.Retain()})
+// StartCall is Call without a waiting goroutine. It holds a reference to request for as long as it reads
+// the bytes, which can be after a canceled call has ended. onResult runs exactly once, possibly before
+// StartCall returns or on the reader of the connection, and must not block.
+func (m RawMethod) StartCall(ctx context.Context, t *Transport, to ids.HostID, request *bufferpool.Buffer, onResult func(response []byte, err error)) {
+	t.startCall(ctx, to, m.Class, frame{name: m.Name, payload: request.Bytes, buffer: request.Retain()}, onResult)
 }
 
 // Handle is like Method.Handle. request is reused when the handler returns, so the response must not refer to it.

@@ -32,10 +32,14 @@ func TestPooledRequestOutlivesItsCanceledCall(t *testing.T) {
 				request := bufferpool.Acquire(requestBytes)
 				copy(request.Bytes, bytes.Repeat([]byte{value}, requestBytes))
 				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-				_, err := method.CallWithBuffer(ctx, c.hosts[1], to.GetHost(), request)
-				cancel()
+				results := make(chan error, 1)
+				method.StartCall(ctx, c.hosts[1], to.GetHost(), request, func(_ []byte, err error) {
+					results <- err
+					close(results) // A second result panics.
+				})
 				request.Release()
-				requireError(t, err, context.DeadlineExceeded)
+				requireError(t, <-results, context.DeadlineExceeded)
+				cancel()
 			}
 			time.Sleep(2 * time.Second)
 			if handledCount.Load() < 5 {

@@ -46,7 +46,8 @@ func (t *Transport) serveCalls(conn frameConn, from ids.HostID) error {
 			t.dispatchMessage(from, f)
 		case frameRequest:
 			if err := s.startCall(ctx, f); err != nil {
-				s.sendResponse(ctx, newErrorFrame(f.value, err))
+				s.queue.pushFrame(ctx, nil, newErrorFrame(f.value, err))
+				go s.writeResponses()
 			}
 		case frameCancel:
 			s.cancelCall(f.value)
@@ -70,9 +71,10 @@ func (s *serverConnection) startCall(ctx context.Context, request frame) error {
 	s.calls[request.value] = cancel
 	s.requestBytes += len(request.payload)
 	go func() {
+		defer s.writeResponses()
 		defer cancel()
 		if response := s.transport.runHandler(ctx, s.peer, request); ctx.Err() == nil {
-			s.sendResponse(ctx, response)
+			s.queue.pushFrame(ctx, nil, response)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -90,9 +92,8 @@ func (s *serverConnection) cancelCall(callID uint64) {
 	}
 }
 
-// sendResponse queues response. Unless another goroutine is writing, it then writes the whole queue.
-func (s *serverConnection) sendResponse(ctx context.Context, response frame) {
-	s.queue.pushFrame(ctx, nil, response)
+// writeResponses follows each push. It empties the queue, unless another goroutine is doing that.
+func (s *serverConnection) writeResponses() {
 	for len(s.queue.nonEmpty) > 0 && !s.isWriting.Swap(true) {
 		select {
 		case <-s.queue.nonEmpty:
