@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -114,10 +115,9 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	if err != nil {
 		return err
 	}
-	groupSize, _ := p.GetGroupSize()
-	summary := catalog.Summary{
-		Record: vmrecord.Record{ID: c.vm, Spec: c.Spec},
-		Voters: p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(c.vm), Count: groupSize, Required: diskHosts, IsNew: true}),
+	summary := catalog.Summary{Record: vmrecord.Record{ID: c.vm, Spec: c.Spec}}
+	if summary.Voters, err = p.chooseVotersOfNewVM(ctx, c.vm, diskHosts); err != nil {
+		return err
 	}
 	summary.Record.Spec.Name = c.entryName
 	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))
@@ -140,6 +140,17 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
 	return nil
+}
+
+// chooseVotersOfNewVM returns errRetry instead of voters that would not survive one crash, unless the
+// fleet is that small.
+func (p *Provisioner) chooseVotersOfNewVM(ctx context.Context, vm ids.VMID, diskHosts []ids.HostID) ([]ids.HostID, error) {
+	groupSize, _ := p.GetGroupSize()
+	voters := p.Placer.ChooseVoters(ctx, placement.VoterRequest{Key: uint64(vm), Count: groupSize, Required: diskHosts, IsNew: true})
+	if minCount := min(placement.MinVoterCount, len(membership.ListAgents(p.Placer.Members))); len(voters) < minCount {
+		return nil, fmt.Errorf("%w: %d voters needed, but only %d hosts answer", errRetry, minCount, len(voters))
+	}
+	return voters, nil
 }
 
 // reserveMemory falls back on the memory that the replaced VM will free.

@@ -219,3 +219,33 @@ func TestTwoCrashesAfterReleaseOfTwoOfFiveHostsLoseNoWrite(t *testing.T) {
 		c.WaitUntilConverged()
 	})
 }
+
+// Two hosts stay, and the catalog's third voter is cut off. One of the two crashes after the creation.
+func TestNewVMSurvivesCrashWhileRevokedVoterIsIsolated(t *testing.T) {
+	for name, hostCount := range map[string]int{"with-another-revoked-host": 4, "without-another-host": 3} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: hostCount, GroupSize: 3}, func(_ *testing.T, c *Cluster) {
+				hosts := c.ListHosts()
+				for index, host := range hosts[2:] {
+					c.RequireNoError(host.Revoke(time.Duration(3-index) * time.Minute))
+				}
+				waitUntilReleased(c, time.Minute, hosts[3:]...)
+				time.Sleep(time.Second)
+				hosts[2].Isolate()
+				if hostCount == 3 {
+					time.AfterFunc(3*time.Second, c.Heal) // The creation waits for its third voter.
+				}
+				c.RequireNoError(hosts[0].CreateVM(&evacv1.VMSpec{Name: subjectVM}))
+				hosts[1].Terminate()
+				c.Heal()
+				c.AddHost()
+				c.AddHost()
+				waitUntilReleased(c, time.Minute, hosts[2:]...)
+				for _, host := range hosts[2:] {
+					host.Terminate()
+				}
+				restoreCluster(c)
+			})
+		})
+	}
+}
