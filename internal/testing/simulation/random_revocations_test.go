@@ -41,6 +41,7 @@ func (e *episode) planRevocation() {
 
 // claimLoss keeps the fault budget: it refuses a second unrepaired loss for one disk, and the loss of half
 // of a group's voters to several losses. It grants the first loss of an episode whatever the agents have done.
+// A small fleet keeps a voter that an earlier episode has erased, which counts as a loss too.
 func (e *episode) claimLoss(id ids.HostID) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -52,10 +53,14 @@ func (e *episode) claimLoss(id ids.HostID) bool {
 		}
 		return count
 	}
-	for _, p := range e.takeSnapshot().processes {
+	processes := e.takeSnapshot().processes
+	for _, p := range processes {
 		for _, info := range p.node.Groups.ListLocalGroups() {
 			for _, voters := range [][]ids.HostID{info.Voters, info.OutgoingVoters} {
-				if count := countEarlierLosses(voters); count > 0 && 2*(count+1) >= len(voters) {
+				remaining := slices.DeleteFunc(slices.Clone(voters), func(voter ids.HostID) bool {
+					return voter == id || processes[voter] == nil || slices.Contains(e.lostIDs, voter)
+				})
+				if countEarlierLosses(voters) > 0 && 2*len(remaining) <= len(voters) {
 					return false
 				}
 			}
