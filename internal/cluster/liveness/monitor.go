@@ -171,6 +171,19 @@ func (m *Monitor) Watch(host ids.HostID) (release func()) {
 	})
 }
 
+// ProbeHost asks a watched host for an immediate heartbeat. Without it, the end of an outage shows only at
+// the next tick.
+func (m *Monitor) ProbeHost(host ids.HostID) {
+	var pending effects
+	m.mu.Lock()
+	if p := m.peers[host]; p != nil {
+		m.clock.advance(time.Now())
+		m.queueHeartbeatLocked(&pending, host, p, flagReplyRequested)
+	}
+	m.mu.Unlock()
+	m.applyEffects(pending)
+}
+
 // GetStatus returns the status of a watched host or the local host, and zero for other hosts.
 func (m *Monitor) GetStatus(host ids.HostID) Status {
 	m.mu.Lock()

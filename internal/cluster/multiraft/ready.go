@@ -218,6 +218,9 @@ func (r *replica) applyConfigurationEntry(entry *pb.Entry) {
 		return
 	}
 	next.Position = getEntryPosition(entry)
+	if r.isLeader() && next.isJoint() {
+		r.node.logger.Debug("changing voters", "group", r.group, "from", next.listHosts(member.isOldVoter), "to", next.listHosts(member.isNewVoter))
+	}
 	if r.isReleasedBy(next) {
 		r.removeFormerMember(next)
 		return

@@ -43,7 +43,7 @@ type Demand struct {
 	// LinkDeadline is when the host's downlink must be free for the VM to arrive in time, or zero. Only the
 	// searching host uses it.
 	LinkDeadline time.Time `cbor:"-"`
-	// Driver starts the guest. AvoidedHost names a host whose agent has just ended it. Only the searching host uses them.
+	// Driver starts the guest. AvoidedHost names a host whose failure has just ended it. Only the searching host uses them.
 	Driver      string `cbor:"-"`
 	AvoidedHost string `cbor:"-"`
 }

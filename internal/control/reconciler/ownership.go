@@ -134,7 +134,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	}
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
-	demand.AvoidedHost, demand.AllowsRelocation = findRestartedHost(record), demand.Displaced
+	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
 	owner, err := r.Placer.ReserveMemory(ctx, demand)
 	if errors.Is(err, placement.ErrNoCapacity) {
 		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
@@ -152,12 +152,12 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	return ignoreRejection(err)
 }
 
-// findRestartedHost returns the host whose agent's restart caused the VM's latest eviction, or "". That
-// host is now the emptiest, and its agent may be about to end again.
-func findRestartedHost(record vmrecord.Record) string {
+// findFailedHost returns the host whose silence or restart caused the VM's latest eviction, or "". That
+// host may now be the emptiest, and be about to fail again.
+func findFailedHost(record vmrecord.Record) string {
 	for _, event := range slices.Backward(record.Events) {
 		if event.Type == vmrecord.EventEvicted {
-			if event.Cause == vmrecord.CauseAgentRestart {
+			if event.Cause == vmrecord.CauseAgentRestart || event.Cause == vmrecord.CauseHostFailure {
 				return event.PreviousHost
 			}
 			break

@@ -21,6 +21,8 @@ const (
 	// pollInterval is how often each voter is asked again. Their timeouts expire up to one heartbeat
 	// interval apart.
 	pollInterval = 100 * time.Millisecond
+	// probeTimeout is how long a failed host gets to answer a last heartbeat. It ends before the route leases do.
+	probeTimeout = 100 * time.Millisecond
 )
 
 type silenceRequest struct {
@@ -30,9 +32,17 @@ type silenceRequest struct {
 
 var silenceMethod = transport.Method[silenceRequest, time.Duration]{Name: "quorumcheck.silence", Class: linksched.ClassControl}
 
-// Serve answers from monitor. A host that is not being watched has no silence.
+// Serve answers from monitor. A host that is not being watched has no silence. A failure is reported only
+// after a probe, because the request may be the first message after the end of a partition.
 func Serve(t *transport.Transport, monitor *liveness.Monitor) {
-	silenceMethod.Handle(t, func(_ context.Context, _ ids.HostID, request silenceRequest) (time.Duration, error) {
+	silenceMethod.Handle(t, func(ctx context.Context, _ ids.HostID, request silenceRequest) (time.Duration, error) {
+		if silence := monitor.GetWitnessedSilence(request.Host, request.Voters); silence < liveness.FailureTimeout {
+			return silence, nil
+		}
+		monitor.ProbeHost(request.Host)
+		if err := workqueue.Sleep(ctx, probeTimeout); err != nil {
+			return 0, err
+		}
 		return monitor.GetWitnessedSilence(request.Host, request.Voters), nil
 	})
 }
