@@ -87,6 +87,16 @@ func TestPatchesShortenThePauseOnASlowLink(t *testing.T) {
 	}
 }
 
+func TestFewHotPagesDoNotForcePostcopyOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// In address order, the pages of the network thread are invalidated while most others remain.
+		simulation := startSimulation(t, 1, 300_000, Options{DisableStableFirst: true}, guestSpecification{pageCount: 300, writeBytes: 64})
+		if result := simulation.migrateGuest(2, SenderOptions{}); result.postcopy {
+			t.Errorf("a guest that writes %d pages needed post-copy", networkPageCount)
+		}
+	})
+}
+
 func TestOldCopyIsVerifiedAndPatched(t *testing.T) {
 	for name, test := range map[string]struct {
 		specification guestSpecification

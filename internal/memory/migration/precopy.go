@@ -157,7 +157,7 @@ func (s *Sender) measureRates() error {
 
 // getAchievableRate returns the bytes of pages per second that this migration can expect.
 func (s *Sender) getAchievableRate() int64 {
-	return int64(float64(s.engine.getLinkRate()) * max(min(1-s.precopy.sendRateDeficit, 1)*s.getPatchGain(), minSendRateFraction))
+	return int64(float64(s.engine.getLinkRate()) * max(min(1-s.precopy.sendRateDeficit, 1)*s.updatePatchGain(), minSendRateFraction))
 }
 
 // advanceRounds decides the next action, and starts a round if pre-copy continues.
@@ -192,6 +192,12 @@ func (s *Sender) advanceRounds() action {
 		state.timeLeft = max(1, time.Until(s.options.Deadline))
 	}
 	next := decideAction(*state)
+	// The rates count a page at every scan, so a few pages can exceed a slow link. A round is finished
+	// while what it leaves behind may fit the pause as patches, and a second round measures those.
+	smallRoundPages := 2 * computePausePages(state.linkRate)
+	if s.pages.deferred.GetCount() <= max(smallRoundPages, minPausePages/minPatchRatio) && next != actionPause && (!state.isDrained || state.roundIndex < 2) {
+		next = actionContinue
+	}
 	isLast := next == actionPause || next == actionPostcopy
 	if !s.isEnding && (isLast || state.remainingCount <= countPages(state.linkRate, endingDuration)) {
 		s.isEnding = true
@@ -203,7 +209,7 @@ func (s *Sender) advanceRounds() action {
 	}
 	// A large round follows its predecessor at once. A small one waits for the acknowledgements,
 	// so that its size shows whether the transfer still converges.
-	isSmall := s.pages.deferred.GetCount() <= 2*computePausePages(state.linkRate)
+	isSmall := s.pages.deferred.GetCount() <= smallRoundPages
 	if state.roundIndex == 0 || state.isDrained || isRoundSent && !isSmall && s.pages.deferred.GetCount() > 4*s.pages.inFlight.GetCount() {
 		s.startRoundLocked(isSmall)
 	}

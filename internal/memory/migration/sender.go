@@ -38,6 +38,8 @@ type Progress struct {
 	SentBytes int64
 	// SavedBytes counts the bytes of pages that a Sender has replaced by patches and hashes.
 	SavedBytes int64
+	// PatchGain is the expected size / encoded size of the queued pages as of the last scan, or 0.
+	PatchGain float64
 	// RemainingBytes counts the pages that are not current on the target. A Receiver knows it
 	// only after the handoff.
 	RemainingBytes int64
@@ -200,7 +202,7 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 		return err
 	}
 	// On a slow link, minPausePages exceeds the planned pause. Patches fill half of its bytes.
-	pausePages := max(computePausePages(s.getAchievableRate()), int(minPausePages*s.getPatchGain()/2))
+	pausePages := max(computePausePages(s.getAchievableRate()), int(minPausePages*s.updatePatchGain()/2))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	missing := s.pages.getMissing()

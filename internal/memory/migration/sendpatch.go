@@ -94,15 +94,16 @@ func (s *Sender) recordPatchesLocked(flow *sendFlow, frame *sentFrame, savedByte
 	s.latestPatchRatio = estimate.getRatio()
 }
 
-// getPatchGain returns the expected size / encoded size of the pages that remain to be sent.
-func (s *Sender) getPatchGain() float64 {
+// updatePatchGain returns the expected size / encoded size of the pages that remain to be sent.
+func (s *Sender) updatePatchGain() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var pageCount, patchableCount int
 	for _, pages := range [...]*memory.Bitmap{s.pages.deferred, s.pages.bulk.pages, s.pages.urgent.pages} {
 		pageCount, patchableCount = pageCount+pages.GetCount(), patchableCount+pages.CountCommon(s.pages.patchable)
 	}
-	return 1 / (1 - (1-s.latestPatchRatio)*float64(patchableCount)/float64(max(pageCount, 1)))
+	s.progress.PatchGain = 1 / (1 - (1-s.latestPatchRatio)*float64(patchableCount)/float64(max(pageCount, 1)))
+	return s.progress.PatchGain
 }
 
 // acceptSignaturesLocked handles the reply to the oldest query of a flow.
