@@ -77,7 +77,35 @@ func (s *Scheduler) getGuestRateLocked(now time.Time, direction Direction) (rate
 	if now.Before(q.limitExpiry) {
 		rate = min(rate, q.limit)
 	}
-	return rate, rate < capacity
+	if rate < capacity {
+		return rate, true
+	}
+	if now.Sub(s.burst.waitTime) < estimateLifetime {
+		rate = max(rate, s.burst.rate)
+	}
+	return rate, false
+}
+
+// burstEstimator lets the guests exceed the configured rate while that causes no queue, as on the many cloud
+// instances whose links can burst.
+type burstEstimator struct {
+	rate, growth float64
+	// waitTime is when a guest last waited although no bulk transfer needed the link.
+	waitTime time.Time
+}
+
+// updateRate evaluates the current interval of e, and reports whether a guest has waited in it.
+func (b *burstEstimator) updateRate(now time.Time, observed observation, e *estimator) (hasWaited bool) {
+	hasWaited = !b.waitTime.Before(e.intervalStart)
+	switch rate, threshold := max(b.rate, e.configuredRate*targetUtilization), e.getNoiseDelay(e.configuredRate); {
+	case !observed.hasDelay:
+	case observed.standingDelay > threshold:
+		b.rate, b.growth = min(rate, e.getThroughput(now))*decreaseMargin, 0
+	case hasWaited && observed.latestDelay < threshold:
+		b.growth = min(max(b.growth*growthFactor, minGrowth), maxGrowth)
+		b.rate = rate * (1 + b.growth)
+	}
+	return hasWaited
 }
 
 // computeGuestDelayLocked returns how long a request of vm that starts at the virtual time startBytes must wait.
@@ -92,6 +120,12 @@ func (s *Scheduler) computeGuestDelayLocked(direction Direction, vm ids.VMID, st
 	if excessBytes > 0 && isLowered {
 		maps.DeleteFunc(s.slowedGuests, func(_ ids.VMID, expiry time.Time) bool { return now.After(expiry) })
 		s.slowedGuests[vm] = now.Add(LeaseLifetime)
+	} else if excessBytes > 0 {
+		if now.Sub(s.burst.waitTime) >= estimateLifetime {
+			s.burst = burstEstimator{}
+		}
+		s.burst.waitTime = now
+		s.startProbingLocked(now)
 	}
 	return convertToDuration(max(excessBytes, 0), q.getFlowRate(rate))
 }

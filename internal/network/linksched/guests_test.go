@@ -80,3 +80,27 @@ func TestPacketFloodLeavesPartOfLinkOnlyWhileMigrationRuns(t *testing.T) {
 		}
 	})
 }
+
+func TestGuestsFillAFasterLinkThanConfiguredWithAShortQueue(t *testing.T) {
+	for _, linkRate := range []float64{testRate, 10 * testRate} {
+		runOnLink(t, time.Hour, func(t *testing.T, f *linkFixture) {
+			f.link.setConditions(linkRate, 0, 0)
+			f.goroutines.Go(func() {
+				for f.ctx.Err() == nil {
+					_, _ = f.scheduler.WaitForDiskShare(f.ctx, Egress, 1, 32<<10)
+					f.scheduler.RecordSent(ClassGuestIO, 1, EstimateWireBytes(32<<10))
+					f.link.enqueueBytes(EstimateWireBytes(32 << 10))
+				}
+			})
+			time.Sleep(5 * time.Second)
+			startBytes, meanDelay := f.scheduler.GetSentBytes(ClassGuestIO), time.Duration(0)
+			for range 100 {
+				time.Sleep(50 * time.Millisecond)
+				meanDelay += f.link.enqueueBytes(0) / 100
+			}
+			if share := float64(f.scheduler.GetSentBytes(ClassGuestIO)-startBytes) / (5 * linkRate); share < 0.9 || meanDelay > 15*time.Millisecond {
+				t.Errorf("the guest got %.2f of a link of %g bytes per second, with a mean queue of %v", share, linkRate, meanDelay)
+			}
+		})
+	}
+}

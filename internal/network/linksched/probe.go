@@ -51,11 +51,11 @@ func (s *Scheduler) hasMeasurableTrafficLocked() bool {
 	return float64(s.estimator.pacedByteCount) >= s.estimator.rate*minProbedFraction*(roundsPerInterval*probeInterval).Seconds()
 }
 
-// startProbingLocked starts the probe timer once an interval has measurable paced traffic.
+// startProbingLocked starts the probe timer once an interval has measurable paced traffic, or a guest waits.
 func (s *Scheduler) startProbingLocked(now time.Time) {
 	switch {
 	case s.probeTimer != nil:
-	case s.hasMeasurableTrafficLocked():
+	case s.hasMeasurableTrafficLocked(), s.burst.waitTime.Equal(now):
 		s.estimator.startInterval(now)
 		s.probeRound, s.probeDueTime, s.probeTimer = 0, now, time.AfterFunc(0, s.runProbeRound)
 	case now.Sub(s.estimator.intervalStart) > roundsPerInterval*probeInterval:
@@ -104,10 +104,11 @@ func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
 	} else if isMeasurable {
 		s.applyRateLocked(now, s.estimator.updateRate(now, observed))
 	}
+	hasGuestWaited := s.burst.updateRate(now, observed, &s.estimator)
 	s.paths.expirePaths(now)
 	s.estimator.startInterval(now)
 	s.probeRound = 0
-	return isMeasurable || s.latencyDetector.intervalCount > 0 || now.Before(s.estimator.drainedTime)
+	return isMeasurable || hasGuestWaited || s.latencyDetector.intervalCount > 0 || now.Before(s.estimator.drainedTime)
 }
 
 func (s *Scheduler) expireEstimateLocked(now time.Time) {

@@ -36,6 +36,7 @@ type Scheduler struct {
 	rateMeters      [2][ClassCount]rateMeter
 	sentPerPeer     map[ids.HostID]int64
 	guests          [2]guestQueue
+	burst           burstEstimator
 	// slowedGuests holds the time until which IsGuestSlowed is true.
 	slowedGuests map[ids.VMID]time.Time
 	// peakRates holds the recent estimates of the link rate.
