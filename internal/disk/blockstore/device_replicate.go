@@ -319,7 +319,9 @@ func (r *round) updateRecord() error {
 	if isCurrent, err := d.refreshRecord(); !isCurrent {
 		if r.blockCount > 0 && d.mustAttemptStaleWrite(err) {
 			for _, state := range r.deliveries {
-				state.isAcknowledged = false // A replica may have acknowledged the batch before it was fenced.
+				if state.isAcknowledged { // The replica may have been fenced since.
+					state.isAcknowledged, state.retryTick = false, r.tick+1
+				}
 			}
 			return nil
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"evac/internal/base/failpoint"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/network/linksched"
 )
 
 // runWithHeldOwner calls supersedeOwner with a device on host 4, which has the stale-instance
@@ -55,6 +57,27 @@ func TestHeldOwnerResendsPartlyAcknowledgedWrite(t *testing.T) {
 		for _, host := range controlHosts {
 			c.setBlocked(4, host, false)
 		}
+		return <-result
+	})
+}
+
+// The later owner is in the record, but has not fenced the replicas yet.
+func TestHeldOwnerRepeatsAcceptedWriteOncePerTick(t *testing.T) {
+	runWithHeldOwner(t, func(c *testCluster, stale *Device) error {
+		ctx, result := c.newContext(time.Minute), make(chan error, 1)
+		_, err := c.getObserver().proposeCommand(ctx, stale.disk, diskrecord.Attach(c.hosts[5].id, 6, 1, 0))
+		requireNoError(t, err)
+		c.setBlocked(4, 3, true)
+		go func() { result <- stale.WriteAt(ctx, makeBlock(2), blockSize) }()
+		time.Sleep(3 * time.Second)
+		link := stale.store.config.Transport.GetScheduler()
+		previousBytes := link.GetSentBytes(linksched.ClassGuestIO)
+		const tickCount = 20
+		time.Sleep(tickCount * roundTickInterval)
+		if blockCount := (link.GetSentBytes(linksched.ClassGuestIO) - previousBytes) / blockSize; blockCount == 0 || blockCount > 3*tickCount {
+			t.Errorf("the owner sent %d blocks in %d ticks, expected 1 to %d", blockCount, tickCount, 3*tickCount)
+		}
+		c.attachDisk(5, 7)
 		return <-result
 	})
 }
