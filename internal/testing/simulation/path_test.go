@@ -12,9 +12,10 @@ import (
 	"evac/internal/control/supervisor"
 )
 
-// dropLargePackets leaves heartbeats and small calls between two hosts intact.
+// dropLargePackets leaves heartbeats and small calls between two hosts intact. The limit is below the
+// reduced segment size, which would otherwise repair the path at about the time of the abort.
 func dropLargePackets(c *Cluster, first, second *Host) {
-	const limitBytes = 1400
+	const limitBytes = 500
 	c.Logf("drop large packets between %s and %s", first.Name, second.Name)
 	c.network.SetSizeLimit(first.GetID(), second.GetID(), limitBytes)
 	c.network.SetSizeLimit(second.GetID(), first.GetID(), limitBytes)
