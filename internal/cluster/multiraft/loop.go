@@ -19,6 +19,9 @@ const (
 	// auditInterval is the period at which quiesced followers probe their leaders. It bounds the
 	// lifetime of a removed replica that missed every notification.
 	auditInterval = 10 * time.Minute
+	// leavingAuditInterval replaces it on a leaving host, whose release such a replica prevents. The first
+	// audit follows the delayed replacement of the host's voters.
+	leavingAuditInterval = 20 * time.Second
 	// wakeRate and wakeBurst limit wake-ups per second that liveness changes cause.
 	wakeRate, wakeBurst = 1000, 128
 	// changeRate and changeBurst limit configuration changes and leader transfers per second.
@@ -47,8 +50,9 @@ type loopState struct {
 
 	pending *writeBatch
 	// writeStart is the submission time of the batch in flight, or zero if there is none.
-	writeStart time.Time
-	leaving    bool
+	writeStart  time.Time
+	leaving     bool
+	auditTicker *time.Ticker
 
 	wakeLimiter, changeLimiter *rate.Limiter
 }
@@ -88,8 +92,8 @@ func (n *Node) runLoop() {
 	defer n.releasePeers()
 	tickTimer := time.NewTimer(tickInterval)
 	defer tickTimer.Stop()
-	auditTicker := time.NewTicker(auditInterval)
-	defer auditTicker.Stop()
+	n.auditTicker = time.NewTicker(n.getAuditInterval())
+	defer n.auditTicker.Stop()
 	for tickScheduled := true; n.lifetime.Err() == nil; {
 		n.finishIteration()
 		if !tickScheduled && len(n.awake)+len(n.wakeQueue)+len(n.notices) > 0 {
@@ -104,7 +108,7 @@ func (n *Node) runLoop() {
 			tickScheduled = false
 			n.runTasks()
 			n.tickReplicas()
-		case <-auditTicker.C:
+		case <-n.auditTicker.C:
 			for _, r := range n.replicas {
 				if !r.isLeader() {
 					n.queueWake(r)
@@ -112,6 +116,13 @@ func (n *Node) runLoop() {
 			}
 		}
 	}
+}
+
+func (n *Node) getAuditInterval() time.Duration {
+	if n.leaving {
+		return leavingAuditInterval
+	}
+	return auditInterval
 }
 
 func (n *Node) runTasks() {

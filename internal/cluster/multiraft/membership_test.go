@@ -239,3 +239,18 @@ func TestForceRecoverSucceedsAfterCrashOfEarlierCaller(t *testing.T) {
 		c.incrementRegister(2, 0)
 	})
 }
+
+// Heartbeats still pass, so no change of liveness wakes the removed replica.
+func TestLeavingHostDeletesReplicaWhoseRemovalNoticesWereLost(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2)
+		c.hosts[2].monitor.SetLeaving(true, time.Time{})
+		c.requireQuiescence()
+		c.network.BlockConnections(c.hosts[2].id)
+		c.setMembers(0, 0, 1, 3)
+		time.Sleep(10 * time.Second)
+		c.network.Heal()
+		c.waitUntil(30*time.Second, "the removed replica is deleted", func() bool { return !c.hasReplica(2) })
+	})
+}

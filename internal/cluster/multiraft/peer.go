@@ -86,6 +86,7 @@ func (n *Node) handleLivenessChange(host ids.HostID) {
 	if host == n.host {
 		if n.leaving != status.Leaving {
 			n.leaving = status.Leaving
+			n.auditTicker.Reset(n.getAuditInterval())
 			for _, r := range n.replicas {
 				if r.isLeader() {
 					n.queueWake(r)
