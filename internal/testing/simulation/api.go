@@ -75,6 +75,15 @@ func (h *Host) changeVM(operation, name string, outcome expectation, call func()
 	return err
 }
 
+// clearLateDeletions follows a convergence, after which no failed deletion may take effect.
+func (c *Cluster) clearLateDeletions() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name := range c.expectations {
+		c.expectations[name] &^= expectLateDeletion
+	}
+}
+
 // CreateVM creates a simulated guest through the host. The sizes in spec may be zero.
 func (h *Host) CreateVM(spec *evacv1.VMSpec) error {
 	spec.Driver = driverName

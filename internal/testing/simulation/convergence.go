@@ -56,6 +56,7 @@ func (c *Cluster) WaitUntilConverged() {
 		c.RequireNoError(g.verifyDisk())
 	}
 	c.oracle.recordConvergence(snapshot.records)
+	c.clearLateDeletions()
 	c.Logf("converged")
 	if c.violationCount.Load() > 0 {
 		c.t.FailNow()

@@ -153,17 +153,19 @@ func (h *Host) CopyData() *vfs.MemFS {
 }
 
 // ReplaceData crashes the host and replaces its data directory by a copy of data.
-func (h *Host) ReplaceData(data *vfs.MemFS) {
+func (h *Host) ReplaceData(data *vfs.MemFS) { h.replaceFiles(data, h.cluster.oracle.recordDataFault) }
+
+func (h *Host) replaceFiles(data *vfs.MemFS, recordFault func(*Host)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.crashLocked()
 	h.cluster.Logf("replace the data of %s", h.Name)
-	h.cluster.oracle.recordDataFault(h)
+	recordFault(h)
 	h.files.Store(data.CrashClone(vfs.CrashCloneCfg{}))
 }
 
 // EraseData crashes the host and empties its data directory.
-func (h *Host) EraseData() { h.ReplaceData(vfs.NewCrashableMem()) }
+func (h *Host) EraseData() { h.replaceFiles(vfs.NewCrashableMem(), h.cluster.oracle.recordErasure) }
 
 func (h *Host) crashLocked() {
 	p, c := h.process.Swap(nil), h.cluster

@@ -30,7 +30,8 @@ type oracle struct {
 	startCounts map[ids.HostID]int
 	// faulty holds the processes that a fault has affected since the last convergence.
 	faulty map[*process]bool
-	// dataFaults holds when a fault last changed the files of a host, until the repair is certain.
+	// dataFaults holds when a fault last changed the files of a host, until the repair is certain. The time is
+	// zero for an erasure, which leaves no latent damage and so is repaired at the next convergence.
 	dataFaults map[*Host]time.Time
 	// retained holds the names of the acknowledged VMs whose deletion has not been requested.
 	retained map[ids.VMID]string
@@ -129,6 +130,14 @@ func (o *oracle) recordDataFault(host *Host) {
 	o.dataFaults[host] = time.Now()
 }
 
+func (o *oracle) recordErasure(host *Host) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if _, isFaulty := o.dataFaults[host]; !isFaulty {
+		o.dataFaults[host] = time.Time{}
+	}
+}
+
 // recordCrash ends p and its guests in one step.
 func (o *oracle) recordCrash(p *process) {
 	o.mu.Lock()
@@ -144,6 +153,7 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	clear(o.faulty)
+	maps.DeleteFunc(o.dataFaults, func(_ *Host, faultTime time.Time) bool { return faultTime.IsZero() })
 	for _, record := range records {
 		o.retained[record.ID] = record.Spec.Name
 		if vm := o.vms[record.ID]; vm != nil {
