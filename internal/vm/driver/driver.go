@@ -60,7 +60,7 @@ type Config struct {
 // instance has lost the disk for good, the data is lost, or ctx ends.
 type BlockDevice interface {
 	ReadAt(ctx context.Context, data []byte, offset int64) error
-	// WriteAt returns nil only when data is durable.
+	// WriteAt returns nil only when data is durable. It does not retain data.
 	WriteAt(ctx context.Context, data []byte, offset int64) error
 	// DiscardRange is a WriteAt of length zero bytes that also frees their storage.
 	DiscardRange(ctx context.Context, offset, length int64) error

@@ -22,6 +22,7 @@ import (
 	"net"
 	"sync"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/vm/driver"
 )
 
@@ -127,6 +128,7 @@ func (s *Server) serveRequests(ctx context.Context, reader io.Reader, connection
 		handlers.Go(func() {
 			defer func() { <-slots }()
 			payload, errorCode := s.executeRequest(ctx, next, data)
+			data.Release()
 			header := binary.BigEndian.AppendUint32(make([]byte, 0, 16), replyMagic)
 			header = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(header, errorCode), next.Cookie)
 			reply := net.Buffers{header}
@@ -144,7 +146,7 @@ func (s *Server) serveRequests(ctx context.Context, reader io.Reader, connection
 }
 
 // readRequest returns the next request and, for a write of at most maxRequestBytes, its data.
-func readRequest(reader io.Reader) (next request, data []byte, err error) {
+func readRequest(reader io.Reader) (next request, data *bufferpool.Buffer, err error) {
 	if err := binary.Read(reader, binary.BigEndian, &next); err != nil {
 		return next, nil, err
 	}
@@ -161,8 +163,8 @@ func readRequest(reader io.Reader) (next request, data []byte, err error) {
 		_, err = io.CopyN(io.Discard, reader, int64(next.Length))
 		return next, nil, err
 	}
-	data = make([]byte, next.Length)
-	_, err = io.ReadFull(reader, data)
+	data = bufferpool.Acquire(int(next.Length))
+	_, err = io.ReadFull(reader, data.Bytes)
 	return next, data, err
 }
 
@@ -182,7 +184,7 @@ func (s *Server) isValidRequest(r request) bool {
 	return r.Flags&^validFlags == 0 && isAligned && length > 0 && length <= maxLength && r.Offset <= s.sizeBytes-length
 }
 
-func (s *Server) executeRequest(ctx context.Context, r request, data []byte) (payload []byte, errorCode uint32) {
+func (s *Server) executeRequest(ctx context.Context, r request, data *bufferpool.Buffer) (payload []byte, errorCode uint32) {
 	if r.Command == commandFlush {
 		return nil, 0
 	}
@@ -201,7 +203,7 @@ func (s *Server) executeRequest(ctx context.Context, r request, data []byte) (pa
 	var err error
 	switch r.Command {
 	case commandWrite:
-		err = s.device.WriteAt(ctx, data, int64(r.Offset))
+		err = s.device.WriteAt(ctx, data.Bytes, int64(r.Offset))
 	case commandTrim, commandWriteZeroes:
 		err = s.device.DiscardRange(ctx, int64(r.Offset), int64(r.Length))
 	default:
