@@ -92,7 +92,7 @@ func (t *Transport) startLocalCall(ctx context.Context, request frame, onResult 
 		handlerCtx, cancel := context.WithCancel(t.ctx)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
-		stop := context.AfterFunc(handlerCtx, func() { onResult(nil, cmp.Or(ctx.Err(), error(ErrClosed))) })
+		stop := context.AfterFunc(handlerCtx, func() { onResult(nil, cmp.Or(ctx.Err(), ErrClosed)) })
 		if response := t.runHandler(handlerCtx, t.config.Host, request); handlerCtx.Err() == nil && stop() {
 			onResult(decodeResponse(response))
 		}
