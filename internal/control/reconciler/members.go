@@ -44,11 +44,12 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 		return nil
 	}
 	voters, shortage := r.chooseVoters(ctx, request, info)
-	// A failed voter cannot be added again to a group that has already removed it.
+	// A failed voter cannot be added again to a group that has already removed it. A successor has just
+	// answered, even if its heartbeats are still missing.
 	for _, kind := range vmGroupKinds[1:] {
 		if sibling, ok := r.Groups.GetLocalInfo(vm.GetGroup(kind)); ok {
 			voters = slices.DeleteFunc(slices.Clone(voters), func(host ids.HostID) bool {
-				return !slices.Contains(sibling.Voters, host) && r.Liveness.GetStatus(host).Failed
+				return slices.Contains(info.Voters, host) && !slices.Contains(sibling.Voters, host) && r.Liveness.GetStatus(host).Failed
 			})
 		}
 	}

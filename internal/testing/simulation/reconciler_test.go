@@ -54,3 +54,23 @@ func TestNewLeaderPostponesSummaryWhileVoterIsUnderNotice(t *testing.T) {
 		})
 	})
 }
+
+// The successor answers calls while its heartbeats are still missing, as just after a partition.
+func TestGroupsKeepThreeVotersWhileSuccessorAppearsFailed(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 4, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts, vm := getVMHosts(c, subjectVM), getSubjectID(c)
+		successor := getAPIHost(c, hosts.voters...)
+		successor.AllowRestarts()
+		successor.GetNode().Liveness.SetSuspended(true)
+		getAPIHost(c, successor, hosts.leader).Isolate()
+		time.Sleep(restartLimit)
+		for _, kind := range vmGroupKinds {
+			if info, _ := hosts.leader.GetNode().Groups.GetLocalInfo(vm.GetGroup(kind)); len(info.Voters) != 3 {
+				t.Errorf("group %s has voters %v, expected 3", info.Group, info.Voters)
+			}
+		}
+		successor.GetNode().Liveness.SetSuspended(false)
+		restoreCluster(c)
+	})
+}
