@@ -40,6 +40,8 @@ type Status struct {
 	Suspect, Failed bool
 	// Silence is the time since the last round trip or the start of the watch.
 	Silence time.Duration
+	// HasContact is true if Silence counts from a round trip.
+	HasContact bool
 	// Incarnation is zero until the host has been heard.
 	Incarnation ids.Incarnation
 	// Leaving is true while the host is under notice or draining.
@@ -53,7 +55,7 @@ type Status struct {
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
 // of the activeClock.
 type peer struct {
-	// status has zero Silence, so that comparing two values detects a reportable change.
+	// status has zero Silence and HasContact, so that comparing two values detects a reportable change.
 	status            Status
 	watchCount        int
 	remoteWatchExpiry time.Duration
@@ -197,7 +199,7 @@ func (m *Monitor) GetStatus(host ids.HostID) Status {
 	}
 	status := p.status
 	if !m.closed {
-		status.Silence = m.clock.advance(time.Now()) - p.lastContact
+		status.Silence, status.HasContact = m.clock.advance(time.Now())-p.lastContact, p.hasContact
 	}
 	return status
 }
@@ -223,7 +225,7 @@ func (m *Monitor) SetSuspended(isSuspended bool) {
 	m.isSuspended = isSuspended
 }
 
-// Subscribe calls callback after any field but Silence changes for a watched host or the local
+// Subscribe calls callback after any field but Silence and HasContact changes for a watched host or the local
 // host. Calls may be concurrent, and one may still run after cancel returns. The callback must not
 // block; it may call the monitor.
 func (m *Monitor) Subscribe(callback func(host ids.HostID)) (cancel func()) {
@@ -360,11 +362,11 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	if isWatching {
 		p.remoteWatchExpiry = now + remoteWatchTimeout
 	}
-	if received.echoIncarnation == m.local.Incarnation {
+	if contactTime := min(now, received.echoTime+maxEchoAge); received.echoIncarnation == m.local.Incarnation && contactTime >= p.lastContact {
 		if !p.hasContact || now-p.lastContact >= SuspectTimeout {
 			p.hasContact, p.contactStart = true, now
 		}
-		p.lastContact = max(p.lastContact, min(now, received.echoTime+maxEchoAge))
+		p.lastContact = contactTime
 	}
 	p.updateTimeouts(now)
 	if p.watchCount > 0 && p.status != previousStatus {

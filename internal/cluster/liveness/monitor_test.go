@@ -196,3 +196,20 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		}
 	})
 }
+
+func TestNewWatchOfKnownHostHasNoContactUntilRoundTrip(t *testing.T) {
+	runPair(t, func(t *testing.T, network *simnet.Network, _, watched *Monitor) {
+		network.Isolate(1)
+		watched.Watch(1)
+		time.Sleep(10 * time.Millisecond)
+		if status := watched.GetStatus(1); status.HasContact || status.Incarnation == 0 {
+			t.Errorf("status is %+v, expected a known incarnation and no contact", status)
+		}
+		network.Heal()
+		watched.ProbeHost(1)
+		time.Sleep(10 * time.Millisecond)
+		if status := watched.GetStatus(1); !status.HasContact {
+			t.Errorf("status is %+v after a probe, expected contact", status)
+		}
+	})
+}

@@ -59,7 +59,7 @@ func (r *Reconciler) reconcileSuspension(ctx context.Context, vm ids.VMID) error
 	var command addressrecord.Command
 	switch {
 	case address.Suspended && !status.Suspect:
-		if status.Incarnation == 0 || status.Silence > maxResumeSilence {
+		if !status.HasContact || status.Silence > maxResumeSilence {
 			return fmt.Errorf("owner %s of suspended address %s has been silent for %v", address.Owner, address.Address, status.Silence)
 		}
 		command = addressrecord.Resume(address.Revision)

@@ -108,3 +108,24 @@ func TestRouteIsSuspendedOnlyByMajorityAndOncePerSilence(t *testing.T) {
 		})
 	}
 }
+
+// The new voter receives the owner's heartbeats, and starts to watch it during the suspension.
+func TestNewVoterWithoutRoundTripResumesNoRoute(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		hosts := createVMApartFromVoters(c)
+		newVoter := getAPIHost(c, append(hosts.voters, hosts.owner)...)
+		// The drain takes the catalog's votes from the owner, and the cordons keep the VM there.
+		setCordoned(c, true, listOtherHosts(c, hosts.owner)...)
+		drainHost(hosts.owner)
+		hosts.owner.GetNode().Liveness.Watch(newVoter.GetID())
+		time.Sleep(10 * time.Second)
+		hosts.owner.BlockInput()
+		time.Sleep(liveness.SuspectTimeout + 800*time.Millisecond)
+		setCordoned(c, false, newVoter)
+		drainHost(slices.DeleteFunc(hosts.voters, func(host *Host) bool { return host == hosts.leader })[0])
+		time.Sleep(time.Second)
+		if address := getAddressRecord(newVoter); !address.Suspended {
+			t.Errorf("the address is %+v, expected a suspended one", address)
+		}
+	})
+}
