@@ -100,14 +100,18 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 }
 
 // listLastingCopies returns the other stable hosts that confirm a complete and current replica, which
-// lacks no block that the local one could supply.
+// lacks no block of which the local one has a value.
 func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record diskrecord.Record) []ids.HostID {
 	if len(filterHosts(record.ListCompleteHosts(), s.isStable)) < minStableReplicaCount {
 		return nil
 	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	return filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
-		return s.isStable(host) && (result.statuses[host].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, s.host, host))
+		if !s.isStable(host) || result.statuses[host].DamagedExtentCount == 0 {
+			return s.isStable(host)
+		}
+		isNeeded, err := s.offerRepair(ctx, disk, s.host, host)
+		return err == nil && !isNeeded
 	})
 }
 

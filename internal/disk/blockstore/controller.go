@@ -43,6 +43,8 @@ type controller struct {
 	// lagTime is when a lagging replica was first seen under lagVersion.
 	lagVersion diskrecord.Version
 	lagTime    time.Time
+	// untrustedTime is when the inspections began to find no trusted replica, or zero.
+	untrustedTime time.Time
 	// backoffs delays the repeated addition of a host.
 	backoffs map[ids.HostID]backoff
 	// rebalance delays the next search for a better placement.
@@ -180,7 +182,10 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 		if len(record.FormerHosts) == 0 || !c.isAtFullStrength(record) {
 			return false
 		}
-		c.proposeChange(ctx, diskrecord.ClearFormerHosts(record.GetVersion()))
+		// Reads and rebuilds find the former copies of corrupt blocks through the record.
+		if len(s.surveyReplicas(ctx, c.disk, record, diskrecord.Version{}).listUndamagedHosts()) > 0 || s.repairFromFormerHosts(ctx, c.disk, record) {
+			c.proposeChange(ctx, diskrecord.ClearFormerHosts(record.GetVersion()))
+		}
 		return true
 	}
 
@@ -284,10 +289,16 @@ func (c *controller) inspectReplicas(ctx context.Context, record diskrecord.Reco
 // isLost keeps the recorded value while the evidence is inconclusive.
 func (c *controller) isLost(record diskrecord.Record, result survey) bool {
 	if len(result.trusted) > 0 {
+		c.untrustedTime = time.Time{}
 		return false
 	}
-	return record.Lost || !slices.ContainsFunc(subtractHosts(record.ListCompleteHosts(), result.invalid...), func(host ids.HostID) bool {
-		return c.store.config.Liveness.GetStatus(host).Silence < lossTimeout
+	if c.untrustedTime.IsZero() {
+		c.untrustedTime = time.Now()
+	}
+	// A rebuilding replica gets as long to replace an invalid one by a merge as a silent host gets to return.
+	mayMerge := len(record.ListCompleteHosts()) < len(record.Replicas) && time.Since(c.untrustedTime) < lossTimeout
+	return record.Lost || !slices.ContainsFunc(record.ListCompleteHosts(), func(host ids.HostID) bool {
+		return !c.store.isGone(host) && (mayMerge || !slices.Contains(result.invalid, host))
 	})
 }
 

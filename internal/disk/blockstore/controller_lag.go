@@ -19,6 +19,9 @@ func (c *controller) advanceLaggingReplicas(ctx context.Context, record diskreco
 	if len(lagging) == 0 {
 		return false
 	}
+	if len(result.listUndamagedHosts()) == 0 && c.verifyLaggingReplicas(ctx, record, result) {
+		return true
+	}
 	if c.lagVersion != version {
 		c.lagVersion, c.lagTime = version, time.Now()
 	}
@@ -44,4 +47,15 @@ func (c *controller) advanceLaggingReplicas(ctx context.Context, record diskreco
 		c.lagVersion = diskrecord.Version{}
 	}
 	return true
+}
+
+// verifyLaggingReplicas takes a survey whose trusted replicas are all damaged, and may therefore be unable to
+// supply their last batches. It reports whether others are trusted without them.
+func (c *controller) verifyLaggingReplicas(ctx context.Context, record diskrecord.Record, result survey) bool {
+	hosts := result.excludeDamagedHosts(record, result.trusted...).trusted
+	for _, host := range hosts {
+		// The next inspection repeats it.
+		_, _ = callHost(ctx, c.store, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: result.statuses[host].Generation})
+	}
+	return len(hosts) > 0
 }

@@ -117,7 +117,7 @@ func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host 
 		return err
 	}
 	err := sendRequest()
-	if errors.Is(err, errHoldsCopy) && s.mayOverwriteCopy(ctx, request.Disk, record, host) {
+	if errors.Is(err, errHoldsCopy) && s.mayOverwriteCopy(ctx, record, host, request) {
 		request.MayOverwrite = true
 		err = sendRequest()
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -57,8 +58,12 @@ type extentCopy struct {
 	receivedBytes atomic.Int64
 	// admittedStreamCount counts the open streams that their sources have accepted.
 	admittedStreamCount atomic.Int32
-	// repairedExtentCount is final when copyExtents returns.
+
+	// The remaining fields are final when copyExtents returns.
 	repairedExtentCount int64
+	// hasCorruptBlocks reports that a source has lost a requested block, and hasUnprovenBlocks that one has a
+	// value which cannot be proven current.
+	hasCorruptBlocks, hasUnprovenBlocks bool
 }
 
 type stagedTask struct {
@@ -193,6 +198,8 @@ func (c *extentCopy) recordCommittedExtent(claim taskClaim, extent replicastore.
 		s.repairedBlockCount.Add(int64(extent.RepairedCount))
 		c.repairedExtentCount++
 	}
+	c.hasCorruptBlocks = c.hasCorruptBlocks || slices.ContainsFunc(extent.Missing, func(block replicastore.Block) bool { return block.Corrupt })
+	c.hasUnprovenBlocks = c.hasUnprovenBlocks || extent.HasUnprovenBlocks
 	c.completeTask(claim, extent.Missing)
 }
 

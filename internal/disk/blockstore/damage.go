@@ -2,9 +2,8 @@ package blockstore
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +12,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/network/linksched"
-	"evac/internal/network/transport"
 )
 
 const (
@@ -29,16 +26,6 @@ const (
 	// damagedScrubBytesPerSecond reads 100 GB in six minutes.
 	damagedScrubBytesPerSecond = 256 << 20
 )
-
-// repairOffer names a replica that has left the set.
-type repairOffer struct {
-	Disk       ids.VMID   `cbor:"1,keyasint"`
-	Generation uint64     `cbor:"2,keyasint"`
-	Source     ids.HostID `cbor:"3,keyasint"`
-}
-
-// offerRepairMethod makes the called host repair what it can from the offered replica.
-var offerRepairMethod = transport.Method[repairOffer, struct{}]{Name: "disk.v2.offer_repair", Class: linksched.ClassControl}
 
 // damageMonitor is safe for concurrent use.
 type damageMonitor struct {
@@ -115,7 +102,7 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	for _, host := range subtractHosts(result.current, s.host) {
 		sources = append(sources, copySource{host, result.statuses[host].Generation})
 	}
-	_, err := w.repairExtents(ctx, replica, sources)
+	err := (&extentCopy{worker: w, replica: replica, sources: sources, rank: repairRank}).repairExtents(ctx)
 	remainingCount := replica.GetDamagedExtentCount()
 	if remainingCount == 0 {
 		s.config.Logger.Info("repaired disk replica", "disk", w.disk, "extents", extentCount)
@@ -124,6 +111,10 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 		return true
 	}
 	s.config.Logger.Warn("disk replica is not fully repaired", "disk", w.disk, "extents", remainingCount, "error", err)
+	// A writer would have brought the others up to date since the first attempts.
+	if w.repair.backoff.delay > minRepairBackoff && result.isDamagedAndAhead(s.host) {
+		w.replaceDivergedReplica(replica)
+	}
 	w.repair.backoff = w.repair.backoff.extend(minRepairBackoff)
 	return false
 }
@@ -145,43 +136,48 @@ func (w *replicaWorker) startScrub(replica *replicastore.Replica) {
 	})
 }
 
-// repairExtents reports whether every source has supplied all that it can.
-func (w *replicaWorker) repairExtents(ctx context.Context, replica *replicastore.Replica, sources []copySource) (isExhausted bool, err error) {
+// repairExtents copies the damaged extents.
+func (c *extentCopy) repairExtents(ctx context.Context) error {
 	var extents []replicastore.PendingExtent
-	for _, extent := range replica.ListDamagedExtents() {
+	for _, extent := range c.replica.ListDamagedExtents() {
 		extents = append(extents, replicastore.PendingExtent{Extent: extent})
-		if len(sources) == 0 && ctx.Err() == nil {
+		if len(c.sources) == 0 && ctx.Err() == nil {
 			// The guest may have overwritten the damage. A copy would inspect the extent too.
-			if _, err := replica.InspectExtent(extent, diskrecord.Stamp{}); err != nil {
-				return false, err
+			if _, err := c.replica.InspectExtent(extent, diskrecord.Stamp{}); err != nil {
+				return err
 			}
 		}
 	}
-	copier := &extentCopy{worker: w, replica: replica, sources: sources, rank: repairRank}
-	err = copier.copyExtents(ctx, extents)
-	return err == nil || errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()), err
+	return c.copyExtents(ctx, extents)
 }
 
-// offerRepair reports whether the damaged replica on host lacks no block that the one on source could supply.
-func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source, host ids.HostID) bool {
-	status, err := callHost(ctx, s, sealMethod, source, sealRequest{Disk: disk})
-	if err == nil && !status.Rebuilding { // A partial copy is no source.
-		_, err = callHost(ctx, s, offerRepairMethod, host, repairOffer{Disk: disk, Generation: status.Generation, Source: source})
-	}
-	return err == nil
+// listUndamagedHosts returns the trusted replicas without known damage.
+func (s survey) listUndamagedHosts() []ids.HostID {
+	return filterHosts(s.trusted, func(host ids.HostID) bool { return s.statuses[host].DamagedExtentCount == 0 })
 }
 
-func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request repairOffer) (struct{}, error) {
-	replica, err := s.engine.GetReplica(request.Disk)
-	if err != nil {
-		return struct{}{}, err
+// isDamagedAndAhead reports whether the replica on host is damaged and has a batch that two undamaged ones
+// lack. That batch may have written its corrupt blocks, so without a writer nobody can ever repair them.
+func (s survey) isDamagedAndAhead(host ids.HostID) bool {
+	others := filterHosts(s.listUndamagedHosts(), func(other ids.HostID) bool {
+		return !s.statuses[other].IsReadOnly && s.statuses[other].Progress.IsBefore(s.statuses[host].Progress)
+	})
+	return s.statuses[host].DamagedExtentCount > 0 && len(others) >= diskrecord.MinCopyCount
+}
+
+// excludeDamagedHosts compares the replicas other than those on hosts. The storage fault that the comparison
+// tolerates is then on hosts, so a current replica that has reached its own witness was not rolled back.
+func (s survey) excludeDamagedHosts(record diskrecord.Record, hosts ...ids.HostID) survey {
+	statuses := make(map[ids.HostID]replicastore.Status)
+	for host, status := range s.statuses {
+		if !slices.Contains(hosts, host) {
+			witnessed := status.Witness.Progress
+			status.Verified = status.Verified || slices.Contains(s.current, host) && !witnessed.IsZero() && !status.Progress.IsBefore(witnessed)
+			statuses[host] = status
+		}
+		if slices.Contains(record.ListCompleteHosts(), host) && !slices.Contains(s.current, host) {
+			delete(statuses, host) // The evidence against it may have come from hosts.
+		}
 	}
-	worker := s.getWorker(request.Disk)
-	if worker == nil {
-		return struct{}{}, fmt.Errorf("disk %s: %w", request.Disk, replicastore.ErrNotFound)
-	}
-	if isExhausted, err := worker.repairExtents(ctx, replica, []copySource{{request.Source, request.Generation}}); !isExhausted {
-		return struct{}{}, err
-	}
-	return struct{}{}, nil
+	return compareReplicas(record, statuses, s.missing)
 }

@@ -263,10 +263,7 @@ func (c *testCluster) zeroSlots(host hostNumber) {
 func TestRemovedReplicaRepairsItsSourceBeforeItsResync(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
-		c.fillDisk(device, 1)
-		for range 100 { // The table commits evict the entry page of extent 0.
-			c.writeBlock(device, testBlockCount-1, 1)
-		}
+		c.fillDiskAndEvictPages(device)
 		c.crashHost(3)
 		c.waitUntilReplicasAre(1, 2)
 		c.writeBlock(device, testBlockCount-1, 2)

@@ -3,7 +3,6 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -106,7 +105,8 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 	for result := surveyed; ; {
 		source, hasSource := result.findHeadSource()
 		if !hasSource {
-			return selected, ok // Its corrupt blocks may have been acknowledged, so older values must not be read.
+			// Its corrupt blocks may have been acknowledged, so older values must not be read.
+			return selected, ok && !d.expectsIntactHead(record, surveyed, selected)
 		}
 		head := result.statuses[source].Progress
 		if isEveryReplicaAt(record, surveyed, head) {
@@ -117,15 +117,23 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 		case errors.Is(err, replicastore.ErrStorageFailed):
 		case err != nil || batch.Stamp != head:
 			return batch, false
-		case !slices.ContainsFunc(surveyed.current, func(host ids.HostID) bool { return batch.SpreadsCorruption(surveyed.statuses[host].Progress) }):
+		case !slices.ContainsFunc(record.ListHosts(), func(host ids.HostID) bool { return batch.SpreadsCorruption(surveyed.statuses[host].Progress) }):
 			return batch, true
 		case !ok:
 			selected, ok = batch, true
 		}
-		statuses := maps.Clone(result.statuses)
-		delete(statuses, source)
-		result = compareReplicas(record, statuses, result.missing)
+		result = result.excludeDamagedHosts(record, source)
 	}
+}
+
+// expectsIntactHead reports whether the corrupt blocks of batch would replace values that may soon be trusted:
+// those of a silent replica, or of a tail holder that can still be merged.
+func (d *Device) expectsIntactHead(record diskrecord.Record, surveyed survey, batch replicastore.Batch) bool {
+	return time.Since(d.attachTime) < lossTimeout && slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		status, hasAnswered := surveyed.statuses[replica.Host]
+		return (replica.HoldsTail || replica.Complete && !hasAnswered) && batch.SpreadsCorruption(status.Progress) &&
+			!slices.Contains(surveyed.missing, replica.Host) && !d.store.isGone(replica.Host)
+	})
 }
 
 // isHeadRejected reports whether an attachment must choose its head again. A replica that missed the

@@ -21,8 +21,8 @@ const (
 )
 
 // ReadAt fills data with the last acknowledged value of each block, or with zeros if there is
-// none. It returns ErrCorrupt if a block is corrupt on every complete replica, and waits while
-// the only copies of a block cannot be read.
+// none. It returns ErrCorrupt if a block is corrupt on every complete replica and no former one repairs it.
+// It waits while the only copies of a block cannot be read.
 func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 	if err := d.validateRange(offset, int64(len(data))); err != nil {
 		return err
@@ -62,7 +62,9 @@ func (d *Device) ReadAt(ctx context.Context, data []byte, offset int64) error {
 // readBlocks combines the intact blocks of as many complete replicas as necessary.
 func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicastore.Block, error) {
 	var blocks []replicastore.Block
-	for {
+	// No former replica under exhaustedVersion can supply more.
+	var exhaustedVersion diskrecord.Version
+	for start := time.Now(); ; {
 		record, acknowledged := d.getState()
 		hosts, corruptCounts := d.orderReadHosts(record), make([]int, count)
 		for _, host := range hosts {
@@ -84,7 +86,14 @@ func (d *Device) readBlocks(ctx context.Context, first, count int64) ([]replicas
 			}
 		}
 		if position := slices.Index(corruptCounts, len(hosts)); position >= 0 {
-			return nil, fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, first+int64(position), hosts, ErrCorrupt)
+			mayBeRepaired := len(record.FormerHosts) > 0 && record.GetVersion() != exhaustedVersion && time.Since(start) < lossTimeout
+			if !mayBeRepaired && len(record.ListTailHolders()) == 0 {
+				return nil, fmt.Errorf("disk %s: block %d on hosts %v: %w", d.disk, first+int64(position), hosts, ErrCorrupt)
+			}
+			if mayBeRepaired && d.store.repairFromFormerHosts(ctx, d.disk, record) {
+				exhaustedVersion = record.GetVersion()
+			}
+			_, _ = d.refreshRecord() // The next round stops a stale device.
 		}
 		if err := d.waitForReadRetry(ctx); err != nil {
 			return nil, err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -17,10 +16,7 @@ const (
 	// maxPromotionAttempts bounds the compare-and-swaps of one rebuild attempt.
 	maxPromotionAttempts = 5
 	// maxPassCount bounds the passes of one attempt. A later pass copies only what the earlier ones left.
-	maxPassCount = 2
-	// salvageTime is how long before the deadline of its last source a rebuild gives up the blocks that
-	// cannot be read, so that the rest of the disk survives.
-	salvageTime = 10 * time.Second
+	maxPassCount = 3
 )
 
 // rebuildAttempt brings a replica up to date once. A later attempt skips the extents that this one
@@ -32,9 +28,14 @@ type rebuildAttempt struct {
 	sources []copySource
 	// mergeSource is the result of findMergeSource, or zero.
 	mergeSource ids.HostID
-	// hasSilentReplica reports that a complete replica did not answer the survey.
+	// record is the one under which the sources were selected.
+	record diskrecord.Record
+	// hasSilentReplica reports that a complete replica is neither trusted nor known to be outdated.
 	hasSilentReplica bool
-	passIndex        int
+	// isDamagedAndAhead is the survey's result for the local replica.
+	isDamagedAndAhead bool
+	passIndex         int
+	search            copySearch
 }
 
 // run copies from the sources, and promotes the replica if every block is then verified.
@@ -48,8 +49,12 @@ func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) (err
 			err = a.promoteReplica(ctx, generation)
 		}
 		if !errors.Is(err, replicastore.ErrIncomplete) || errors.Is(err, errSourceBusy) {
-			break
+			return err
 		}
+		a.advanceSearch(ctx)
+	}
+	if a.isDamagedAndAhead {
+		return errors.Join(err, replicastore.ErrDiverged)
 	}
 	return err
 }
@@ -59,7 +64,9 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 	s := a.worker.store
 	// After the seal, no write is acknowledged without the local replica.
 	result := s.surveyReplicas(ctx, a.worker.disk, record, record.GetVersion())
-	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0
+	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0 ||
+		len(result.trusted) > 0 && len(result.trusted) < len(result.current)
+	a.record, a.isDamagedAndAhead = record, result.isDamagedAndAhead(s.host)
 	local, hasLocal := result.statuses[s.host]
 	hosts := result.trusted
 	if len(hosts) == 0 {
@@ -89,21 +96,6 @@ func (s survey) listOutdatedSources(record diskrecord.Record, target ids.HostID)
 	})
 }
 
-// getLossPolicy keeps the rebuild incomplete for as long as an intact copy of a block may turn up.
-func (a *rebuildAttempt) getLossPolicy() replicastore.LossPolicy {
-	hasTime := slices.ContainsFunc(a.sources, func(source copySource) bool {
-		deadline := a.worker.store.config.Liveness.GetStatus(source.host).Deadline
-		return deadline.IsZero() || time.Until(deadline) > salvageTime
-	})
-	switch {
-	case !hasTime && a.passIndex > 0:
-		return replicastore.AcceptUnreadableBlocks
-	case !a.hasSilentReplica || a.mergeSource != 0:
-		return replicastore.AcceptCorruptBlocks
-	}
-	return replicastore.AcceptNoLoss
-}
-
 // runPass copies or verifies the extents that are not rebuilt yet. It returns the generation of the local replica.
 func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 	source, status, err := a.catchUp(ctx, a.sources, diskrecord.Version{})
@@ -127,8 +119,13 @@ func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 			summarizedBytes += int64(listed.DataBlockCount) * blockSize
 		}
 		a.worker.remainingBytes.Store(sumPendingBytes(extents) + max(summary.StoredBytes-summarizedBytes, 0))
-		copier := &extentCopy{worker: a.worker, replica: a.replica, sources: a.sources, rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy}
-		if err := copier.copyExtents(ctx, extents); errors.Is(err, replicastore.ErrIncomplete) && !errors.Is(err, errSourceBusy) {
+		copier := &extentCopy{
+			worker: a.worker, replica: a.replica, sources: slices.Concat(a.sources, a.search.formerSources),
+			rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy,
+		}
+		err = copier.copyExtents(ctx, extents)
+		a.search.recordCopy(copier, err)
+		if errors.Is(err, replicastore.ErrIncomplete) && !errors.Is(err, errSourceBusy) {
 			incompleteErr = err // A block that is unreadable now must not delay the rest of the disk.
 		} else if err != nil {
 			return 0, err
@@ -141,17 +138,27 @@ func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 // fence to version. It returns that source, which is then on the chain of the returned local status.
 func (a *rebuildAttempt) catchUp(ctx context.Context, sources []copySource, version diskrecord.Version) (copySource, replicastore.Status, error) {
 	var errs []error
+	var damaged []copySource
 	for _, source := range sources {
-		status, err := a.catchUpWithSource(ctx, source, version)
+		status, err := a.catchUpWithSource(ctx, source, version, false)
 		if err == nil {
 			return source, status, nil
 		}
-		errs = append(errs, err)
+		if errs = append(errs, err); errors.Is(err, errCorruptBatch) {
+			damaged = append(damaged, source)
+		}
+	}
+	if len(damaged) > 0 {
+		a.search.isNeeded, a.search.hasCorruptBatch = true, true
+		if a.mayAppendCorruptBatch(len(damaged) == len(sources)) {
+			status, err := a.catchUpWithSource(ctx, damaged[0], version, true)
+			return damaged[0], status, err
+		}
 	}
 	return copySource{}, replicastore.Status{}, errors.Join(errs...)
 }
 
-func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySource, version diskrecord.Version) (replicastore.Status, error) {
+func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySource, version diskrecord.Version, acceptsCorruption bool) (replicastore.Status, error) {
 	status, err := a.replica.GetStatus()
 	if err != nil {
 		return status, err
@@ -162,6 +169,9 @@ func (a *rebuildAttempt) catchUpWithSource(ctx context.Context, source copySourc
 	}
 	if err := sourceStatus.ValidateGeneration(source.generation); err != nil {
 		return status, err
+	}
+	if !acceptsCorruption && batch.SpreadsCorruption(status.Progress) {
+		return status, fmt.Errorf("source %s at %s: %w", source.host, batch.Stamp, errCorruptBatch)
 	}
 	if err := a.replica.CatchUp(ctx, batch); err != nil {
 		return status, err

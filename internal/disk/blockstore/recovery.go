@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,30 +82,6 @@ func (t replicaTail) canMergeWith(source replicastore.Status) bool {
 		slices.ContainsFunc([]diskrecord.Stamp{local.Base, local.First, acknowledged}, func(survivor diskrecord.Stamp) bool {
 			return replicastore.IsSameWriter(source.Progress, survivor) && !survivor.IsBefore(source.Progress)
 		})
-}
-
-// mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
-// needs a trusted source that lacks no block which host could supply, and host must not be the one with
-// which a tail holder would be merged.
-func (s *Store) mayOverwriteCopy(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
-	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
-	hasTailHolder := slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
-		_, hasAnswered := result.statuses[replica.Host]
-		return replica.HoldsTail && hasAnswered && s.isStable(replica.Host)
-	})
-	hasSource := slices.ContainsFunc(result.trusted, func(trusted ids.HostID) bool {
-		return result.statuses[trusted].DamagedExtentCount == 0 || s.offerRepair(ctx, disk, host, trusted)
-	})
-	if !hasSource || !hasTailHolder {
-		return hasSource
-	}
-	statuses := s.fetchStatuses(ctx, disk, subtractHosts(record.FormerHosts, filterHosts(record.FormerHosts, s.isSuspect)...))
-	for other, status := range statuses {
-		if isWholeCopy(status) && cmp.Or(status.Progress.Compare(statuses[host].Progress), cmp.Compare(other, host)) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *Store) handleMerge(ctx context.Context, _ ids.HostID, disk ids.VMID) (bool, error) {

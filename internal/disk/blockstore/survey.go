@@ -44,9 +44,7 @@ func (s *Store) surveyReplicas(ctx context.Context, disk ids.VMID, record diskre
 	)
 	for _, host := range record.ListHosts() {
 		calls.Go(func() {
-			ctx, cancel := s.cancelOnSuspicion(ctx, host)
-			defer cancel()
-			status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk, Version: version, JoinVersion: getJoinVersion(record, host)})
+			status, err := s.sealReplica(ctx, host, sealRequest{Disk: disk, Version: version, JoinVersion: getJoinVersion(record, host)})
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -58,6 +56,13 @@ func (s *Store) surveyReplicas(ctx context.Context, disk ids.VMID, record diskre
 	}
 	calls.Wait()
 	return compareReplicas(record, statuses, missing)
+}
+
+// sealReplica does not wait for a suspect host.
+func (s *Store) sealReplica(ctx context.Context, host ids.HostID, request sealRequest) (replicastore.Status, error) {
+	ctx, cancel := s.cancelOnSuspicion(ctx, host)
+	defer cancel()
+	return callHost(ctx, s, sealMethod, host, request)
 }
 
 // getJoinVersion returns the set version at which the complete replica on host was added to the

@@ -57,6 +57,8 @@ type replicaWorker struct {
 	auditTime time.Time
 	// scrubTime is when a repair last started a scrub.
 	scrubTime time.Time
+	// corruptionTime is when the current rebuild first lacked an intact copy of a block.
+	corruptionTime time.Time
 	// failureTime is when the storage was first seen to fail, or zero while it works.
 	failureTime time.Time
 
@@ -194,7 +196,7 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 // rebuildReplica runs one attempt, which it cancels if the plan changes.
 func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
 	s := w.store
-	w.watches.setHosts(s.config.Liveness, record.ListHosts())
+	w.watches.setHosts(s.config.Liveness, append(record.ListHosts(), record.FormerHosts...))
 	plan := s.planRebuild(record)
 	if plan.isDeferred() {
 		return
@@ -232,13 +234,19 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 	if w.failedAttemptCount++; w.failedAttemptCount < maxFailedAttemptCount {
 		return
 	}
-	status, err := replica.GetStatus()
-	if err == nil && w.withdrawReplica(s.ctx, isDiverged) {
+	if isDiverged {
+		w.replaceDivergedReplica(replica)
+	} else if w.withdrawReplica(s.ctx, false) {
 		w.failedAttemptCount = 0
-		if isDiverged {
-			_ = s.deleteRedundantReplica(s.ctx, replica, status) // Otherwise collectUnrecordedReplica deletes it.
-		} else {
-			s.admission.recordStorageFailure()
-		}
+		s.admission.recordStorageFailure()
+	}
+}
+
+// replaceDivergedReplica withdraws and deletes a replica that no resync would bring onto the chain of the others.
+func (w *replicaWorker) replaceDivergedReplica(replica *replicastore.Replica) {
+	s := w.store
+	if status, err := replica.GetStatus(); err == nil && w.withdrawReplica(s.ctx, true) {
+		w.failedAttemptCount = 0
+		_ = s.deleteRedundantReplica(s.ctx, replica, status) // Otherwise collectUnrecordedReplica deletes it.
 	}
 }

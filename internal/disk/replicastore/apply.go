@@ -133,6 +133,10 @@ func (r *Replica) applyBlocksLocked(content *page, slot slotID, changes []blockC
 	for _, change := range changes {
 		previous, offset := content.getEntry(change.Index), slotOffset+getOffsetInSlot(change.Index)
 		isApplied := !isConditional || !change.ExpectedStamp.IsBefore(previous.Stamp)
+		if isConditional && change.Entry.State == stateDamaged && r.state.First.IsZero() {
+			// The change only lowers a bound, and a concurrent repair may have restored the block.
+			isApplied = isApplied && change.Entry.Stamp.IsBefore(previous.Stamp)
+		}
 		if isApplied {
 			content.setEntry(change.Index, change.Entry)
 		}

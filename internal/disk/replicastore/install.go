@@ -27,6 +27,8 @@ type StagedExtent struct {
 	// stamps. Block.Corrupt reports that this source has lost the value, and Block.Unavailable that it
 	// may have it but has not supplied it.
 	Missing []Block
+	// HasUnprovenBlocks reports that the source has a value of a missing block, but has not reached its bound.
+	HasUnprovenBlocks bool
 	// LostCount counts the blocks that the policy gave up.
 	LostCount int
 	// RepairedCount counts the corrupt, unreadable or outdated blocks outside a gap that were replaced.
@@ -56,8 +58,14 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		bound := GetLaterStamp(inventory.Limit, local.Stamp)
 		isInGap := inventory.hasGap && bound == inventory.Limit
 		isCurrent, isWithinBound := isOffered && !sourceProgress.IsBefore(bound), !bound.IsBefore(block.Stamp)
+		// The lowest known bound lets the oldest source repair the block later.
+		lost := Block{Index: index, Stamp: bound, Corrupt: true}
+		if isCurrent && isWithinBound && block.Corrupt {
+			lost.Stamp = block.Stamp
+		}
 		switch {
 		case local.IsIntact() && (!isOffered || !isInGap && (!block.IsIntact() || !isWithinBound || !local.Stamp.IsBefore(block.Stamp))):
+		case local.IsIntact() && isCurrent && block.Corrupt && block.Stamp == local.Stamp: // It is the value that the source has lost.
 		case isCurrent && isWithinBound && block.IsIntact():
 			accepted, dataBlockCount = append(accepted, block), dataBlockCount+len(block.Data)/BlockSize
 			if !isInGap {
@@ -68,9 +76,13 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 				bound = block.Stamp // The earlier stamp lets a removed replica supply the block later.
 			}
 			if staged.LostCount++; isInGap {
-				accepted = append(accepted, Block{Index: index, Stamp: bound, Corrupt: true})
+				accepted = append(accepted, lost)
 			}
 		default:
+			if local.Corrupt && !inventory.hasGap && lost.Stamp.IsBefore(local.Stamp) {
+				accepted = append(accepted, lost)
+			}
+			staged.HasUnprovenBlocks = staged.HasUnprovenBlocks || !isCurrent && len(block.Data) > 0
 			staged.Missing = append(staged.Missing, Block{
 				Index: index, Stamp: bound, Corrupt: isCurrent && block.Corrupt, Unavailable: isCurrent && block.Unavailable,
 			})

@@ -11,11 +11,17 @@ import (
 // CountCopies returns the number of independent ways to restore the disk: one for each complete
 // replica, and one for a removed replica whose later batches a rebuilding replica holds.
 func (r Record) CountCopies() int {
-	copyCount := len(r.ListCompleteHosts())
-	if slices.ContainsFunc(r.Replicas, func(replica Replica) bool { return replica.HoldsTail }) {
-		copyCount++
+	return len(r.ListCompleteHosts()) + min(len(r.ListTailHolders()), 1)
+}
+
+// ListTailHolders returns the hosts of the replicas that have HoldsTail set.
+func (r Record) ListTailHolders() (hosts []ids.HostID) {
+	for _, replica := range r.Replicas {
+		if replica.HoldsTail {
+			hosts = append(hosts, replica.Host)
+		}
 	}
-	return copyCount
+	return hosts
 }
 
 // SelectRemovableHosts returns as many of hosts as RemoveReplicas accepts. Rebuilding replicas go

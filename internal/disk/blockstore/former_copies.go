@@ -1,0 +1,136 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// This file repairs recorded replicas from those that have left the set. See journal/former-copies.md.
+
+// repairOffer names a replica that has left the set.
+type repairOffer struct {
+	Disk       ids.VMID   `cbor:"1,keyasint"`
+	Generation uint64     `cbor:"2,keyasint"`
+	Source     ids.HostID `cbor:"3,keyasint"`
+}
+
+// offerRepairMethod makes the called host repair what it can from the offered replica. It reports whether
+// that replica has a value of a block that is still corrupt, which cannot be proven current.
+var offerRepairMethod = transport.Method[repairOffer, bool]{Name: "disk.v2.offer_repair", Class: linksched.ClassControl}
+
+// canSupplyBlocks also accepts a replica whose resync has not skipped a batch.
+func canSupplyBlocks(status replicastore.Status) bool {
+	return status.First.IsZero() && !status.Progress.IsZero()
+}
+
+// isGone reports whether a watched host is no longer expected to return.
+func (s *Store) isGone(host ids.HostID) bool {
+	return s.config.Liveness.GetStatus(host).Silence >= lossTimeout
+}
+
+// surveyFormerHosts returns the former replicas that can supply blocks. hasSilentHost reports that a
+// former host which is not gone did not answer.
+func (s *Store) surveyFormerHosts(ctx context.Context, disk ids.VMID, record diskrecord.Record) (statuses map[ids.HostID]replicastore.Status, hasSilentHost bool) {
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+	)
+	statuses = make(map[ids.HostID]replicastore.Status)
+	for _, host := range record.FormerHosts {
+		calls.Go(func() {
+			status, err := s.sealReplica(ctx, host, sealRequest{Disk: disk})
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && canSupplyBlocks(status) {
+				statuses[host] = status
+			}
+			hasSilentHost = hasSilentHost || err != nil && !errors.Is(err, replicastore.ErrNotFound) && !s.isGone(host)
+		})
+	}
+	calls.Wait()
+	return statuses, hasSilentHost
+}
+
+// repairFromFormerHosts reports whether the complete replicas have all that the former ones can supply.
+func (s *Store) repairFromFormerHosts(ctx context.Context, disk ids.VMID, record diskrecord.Record) (isExhausted bool) {
+	statuses, hasSilentHost := s.surveyFormerHosts(ctx, disk, record)
+	isExhausted = !hasSilentHost
+	for source := range statuses {
+		_, err := s.offerRepair(ctx, disk, source, record.ListCompleteHosts()...)
+		isExhausted = isExhausted && err == nil
+	}
+	return isExhausted
+}
+
+// offerRepair makes the replicas on hosts copy every block that the one on source can supply. isNeeded
+// reports that source may still have the only value of a block.
+func (s *Store) offerRepair(ctx context.Context, disk ids.VMID, source ids.HostID, hosts ...ids.HostID) (isNeeded bool, err error) {
+	status, err := callHost(ctx, s, sealMethod, source, sealRequest{Disk: disk})
+	if errors.Is(err, replicastore.ErrNotFound) { // A new replica does not overwrite orphaned files.
+		return false, nil
+	}
+	if err != nil || !canSupplyBlocks(status) {
+		return false, err
+	}
+	for _, host := range hosts {
+		hasUnprovenBlocks, offerErr := callHost(ctx, s, offerRepairMethod, host, repairOffer{Disk: disk, Generation: status.Generation, Source: source})
+		isNeeded, err = isNeeded || hasUnprovenBlocks, errors.Join(err, offerErr)
+	}
+	return isNeeded, err
+}
+
+func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request repairOffer) (bool, error) {
+	replica, err := s.engine.GetReplica(request.Disk)
+	if err != nil {
+		return false, err
+	}
+	worker := s.getWorker(request.Disk)
+	if worker == nil {
+		return false, fmt.Errorf("disk %s: %w", request.Disk, replicastore.ErrNotFound)
+	}
+	copier := &extentCopy{worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank}
+	if err = copier.repairExtents(ctx); errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()) {
+		err = nil
+	}
+	return copier.hasUnprovenBlocks, err
+}
+
+// mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
+// needs a trusted source that lacks no block which host could supply, and host must not be the one with
+// which a tail holder would be merged. Only a second copy outranks values that cannot be proven current.
+func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) bool {
+	disk := request.Disk
+	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
+	if len(result.trusted) == 0 {
+		return false
+	}
+	isDamaged := len(result.listUndamagedHosts()) == 0
+	if isDamaged {
+		if isNeeded, err := s.offerRepair(ctx, disk, host, result.trusted...); err != nil || isNeeded && !request.IsUrgent {
+			return false
+		}
+	}
+	if !slices.ContainsFunc(record.ListTailHolders(), func(holder ids.HostID) bool {
+		_, hasAnswered := result.statuses[holder]
+		return hasAnswered && s.isStable(holder) || isDamaged && !s.isGone(holder)
+	}) {
+		return true
+	}
+	statuses := s.fetchStatuses(ctx, disk, subtractHosts(record.FormerHosts, filterHosts(record.FormerHosts, s.isSuspect)...))
+	for other, status := range statuses {
+		if isWholeCopy(status) && cmp.Or(status.Progress.Compare(statuses[host].Progress), cmp.Compare(other, host)) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,187 @@
+package blockstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// loseTable restarts host without its stored table. Every block is then corrupt, and its last batch is the
+// only bound on their stamps.
+func (c *testCluster) loseTable(host hostNumber) {
+	c.crashHost(host)
+	c.startHost(host) // The replay commits the table.
+	c.crashHost(host)
+	path, _ := c.readFile(host, "index-")
+	c.overwriteFile(host, path, make([]byte, 2*blockSize), blockSize)
+	c.startHost(host)
+}
+
+// fillDiskAndEvictPages writes value 1 to every block, and leaves no entry page of extent 0 in memory.
+func (c *testCluster) fillDiskAndEvictPages(device *Device) {
+	c.fillDisk(device, 1)
+	for range 100 {
+		c.writeBlock(device, testBlockCount-1, 1)
+	}
+}
+
+func (c *testCluster) isolateHosts(numbers ...hostNumber) {
+	for _, id := range c.getIDs(numbers...) {
+		c.network.Isolate(id)
+	}
+}
+
+// requireIntactDisk waits for three undamaged replicas, which must have value 1 in every block.
+func (c *testCluster) requireIntactDisk() {
+	c.t.Helper()
+	c.waitUntil("three replicas are undamaged", func() bool {
+		record := c.readRecord()
+		hosts := record.ListCompleteHosts()
+		return len(record.Replicas) == 3 && len(hosts) == 3 && !slices.ContainsFunc(hosts, func(host hostNumber) bool {
+			return c.hosts[host].stop == nil || c.hosts[host].store.GetUsage().DamagedExtents > 0
+		})
+	})
+	c.requireValueOnHosts(1, c.readRecord().ListCompleteHosts()...)
+}
+
+// damageHost1AndIsolateOthers leaves a write to extent 0 in flight on host 1 alone, which then loses every block.
+func damageHost1AndIsolateOthers(c *testCluster) *Device {
+	device := c.attachDisk(controlHosts[1], 1)
+	c.fillDisk(device, 1)
+	c.isolateHosts(2, 3)
+	requireError(c.t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(1), 0), context.DeadlineExceeded)
+	c.loseTable(1)
+	return device
+}
+
+func TestRemovedReplicasRepairBlocksThatTheOnlySourceHasLost(t *testing.T) {
+	for _, outage := range []time.Duration{15 * time.Second, 3 * time.Minute} {
+		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+				device := damageHost1AndIsolateOthers(c)
+				c.startHost(4)
+				c.setBlocked(controlHosts[1], 4, true) // The rebuild sees the corrupt batch before the writer's.
+				time.Sleep(time.Second)
+				c.setBlocked(controlHosts[1], 4, false)
+				c.startHost(5)
+				time.AfterFunc(outage, c.network.Heal)
+				if outage < lossTimeout {
+					c.requireBlock(device, 1, 1)
+				}
+				time.Sleep(outage)
+				c.requireIntactDisk()
+			})
+		})
+	}
+}
+
+// The replicas that could prove the blocks of hosts 2 and 3 current are replaced before those hosts return.
+func TestLaterReplicasInheritTheBoundsOfCorruptBlocks(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDiskAndEvictPages(device)
+		c.zeroSlots(1)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 1)
+		c.waitUntilReplicasAre(1, 4)
+		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), blockSize), ErrCorrupt)
+		c.writeBlock(device, 0, 1)
+		c.startHost(5)
+		c.startHost(6)
+		c.setLeaving(1, true)
+		c.setLeaving(4, true)
+		c.waitUntilReplicasAre(5, 6)
+		c.crashHosts(1, 4)
+		c.startHost(2)
+		c.requireIntactDisk()
+	})
+}
+
+func TestTakeoverWaitsForReplicasThatACorruptBatchWouldOverwrite(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		damageHost1AndIsolateOthers(c).Close()
+		status, err := c.getTestReplica(1).GetStatus()
+		requireNoError(t, err)
+		requireNoError(t, c.getTestReplica(1).MarkVerified(t.Context(), status.Generation, status.Fence))
+		c.startHost(4)
+		time.AfterFunc(15*time.Second, c.network.Heal)
+		c.requireBlock(c.attachDisk(4, 2), 1, 1)
+		c.requireIntactDisk()
+	})
+}
+
+// No writer follows, so nothing ever sends the last batch of host 1 to the others.
+func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
+	for _, restarted := range [][]hostNumber{nil, {2, 3}} {
+		t.Run(fmt.Sprint("restarted=", restarted), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+				interruptWrite(c, 2)
+				c.crashHosts(restarted...)
+				c.loseTable(1)
+				for _, number := range restarted {
+					c.startHost(number)
+				}
+				c.requireIntactDisk()
+			})
+		})
+	}
+}
+
+// Host 3 has missed a batch, and nothing records any longer which blocks that batch wrote.
+func TestFormerCopyIsKeptButNotServedUnlessProvenCurrent(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		c.crashHost(3)
+		c.writeBlock(device, 0, 2)
+		c.loseTable(1)
+		c.loseTable(2)
+		c.startHost(3)
+		c.startHost(4)
+		time.Sleep(2 * time.Minute)
+		requireError(t, device.ReadAt(c.newContext(time.Second), makeBlock(0), 0), ErrCorrupt)
+		c.requireQuarantine(3)
+		c.requireValueOnHosts(1, 3)
+		c.fillDisk(device, 1)
+		c.requireIntactDisk()
+		c.waitUntil("no copy is quarantined", func() bool { return len(c.hosts[3].store.GetUsage().Quarantined) == 0 })
+	})
+}
+
+// The damage is unknown when the resync of host 2 begins, and host 3 never returns.
+func TestResyncKeepsBlockThatItsSourceHasLost(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHost(2)
+		for range 3 {
+			c.writeBlock(device, 0, 2)
+		}
+		c.corruptBlock(1, 6)
+		c.crashHost(3)
+		c.startHost(2)
+		c.writeBlock(device, 0, 3)
+		c.waitUntilReplicasAre(1, 2)
+		c.requireBlock(device, 6, 1)
+	})
+}
+
+func TestDeviceSurvivesMergeAfterLastCompleteReplicaHasLostItsFiles(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+		device, emptyFiles := c.attachDisk(controlHosts[1], 1), c.copyDiskFiles(4)
+		c.fillDisk(device, 1)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 2)
+		c.crashHost(1)
+		c.hosts[1].diskFS = emptyFiles
+		c.startHost(1)
+		time.Sleep(5 * time.Second)
+		requireNoError(t, device.Err())
+		c.startHost(2)
+		c.requireBlock(device, 0, 2)
+		c.requireBlock(device, testBlockCount-1, 1)
+	})
+}
