@@ -39,6 +39,10 @@ func (c *Client) NeedsConfirmation(record vmrecord.Record) bool {
 // address and none is free, it is left without one.
 func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord.Record, error) {
 	record := summary.Record
+	// A new leader may not have applied the destruction of the group yet. Nothing would remove the entry.
+	if _, err := vmrecord.Type.Read(ctx, c.Groups, record.ID); err != nil {
+		return record, err
+	}
 	summary.Record.Events = nil
 	restored, err := runCommand[Entry](ctx, c, GetShard(record.Spec.Name), command{Restore: &summary})
 	if err != nil {

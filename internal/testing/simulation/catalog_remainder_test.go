@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
@@ -63,5 +65,20 @@ func TestVMThatReturnsAfterLossOfAllAgentsDoesNotBootUnderReusedName(t *testing.
 		if id := getSubjectID(c); id != expectedID {
 			t.Errorf("VM %s has the name, expected %s", id, expectedID)
 		}
+	})
+}
+
+// A restarted leader publishes before it has applied the destruction in its log, to a recovered catalog
+// that lacks the tombstone.
+func TestSummaryOfDestroyedGroupRestoresNoEntry(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		node, voters, vm := getAPIHost(c).GetNode(), listHostIDs(c.ListHosts()), ids.New[ids.VMID]()
+		node.Groups.AddHints(vm.GetGroup(ids.KindVM), voters)
+		c.RequireNoError(node.Groups.PurgeGroup(t.Context(), vm.GetGroup(ids.KindVM), voters))
+		record := vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}, Revision: 5, Intent: vmrecord.IntentDeleted}
+		if err := node.API.Catalog.PublishVM(t.Context(), catalog.Summary{Record: record, Voters: voters}); !errors.Is(err, multiraft.ErrGroupNotFound) {
+			t.Errorf("PublishVM returned %v, expected ErrGroupNotFound", err)
+		}
+		c.WaitUntilConverged()
 	})
 }
