@@ -5,6 +5,8 @@ GOLANGCI_LINT := .tools/golangci-lint
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo --preserve-env=PATH,HOME,CI,RAPID_SEED env "PATH=$$PATH")
 # The seed of the property tests. RAPID_SEED=0 selects a random one.
 export RAPID_SEED ?= 1
+SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
+SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
 .PHONY: build demo test lint unit-test simulation-test cluster-test test-packages generate release clean
 
@@ -22,13 +24,14 @@ lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags cluster ./...
 
 unit-test: test-packages
-	$(SUDO) go test -race -timeout 15m $$(go list ./... | grep -v /simulation)
+	$(SUDO) go test -race -timeout 15m $(filter-out $(SINGLE_THREAD_PACKAGES),$(shell go list ./...))
+	$(SUDO) go test -race -timeout 15m $(SEPARATE_PROCESSES) $(filter-out %/simulation,$(SINGLE_THREAD_PACKAGES))
 
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
 simulation-test:
 	EVAC_SIMULATION_SEED_COUNT=200 go test -timeout 20m ./internal/testing/simulation
-	go test -race -timeout 20m ./internal/testing/simulation -run \
+	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
 		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 
 # test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
