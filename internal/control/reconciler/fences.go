@@ -2,11 +2,21 @@ package reconciler
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
+)
+
+const (
+	// Gossip lists a crashed host for many seconds, so a fetch asks another host after each fenceHedgeDelay.
+	fenceHedgeDelay     = 100 * time.Millisecond
+	maxFenceSourceCount = 4
 )
 
 // exchangeFences gossips the digest of the local recovery fences, and fetches those of one host whose
@@ -29,8 +39,8 @@ func (r *Reconciler) exchangeFences(ctx context.Context, _ struct{}) error {
 		}
 	}
 	if r.mergedFenceDigests = merged; len(sources) > 0 {
-		source := sources[rand.N(len(sources))]
-		if err := r.Groups.FetchFences(ctx, source.ID); err != nil {
+		source, err := r.fetchFencesFromAny(ctx, sources)
+		if err != nil {
 			return err
 		}
 		merged[source.FenceDigest] = true
@@ -38,4 +48,27 @@ func (r *Reconciler) exchangeFences(ctx context.Context, _ struct{}) error {
 	}
 	// The recovery of many groups changes every digest many times.
 	return workqueue.Sleep(ctx, fleetChangeDelay)
+}
+
+// fetchFencesFromAny returns one of sources whose fences it has merged.
+func (r *Reconciler) fetchFencesFromAny(ctx context.Context, sources []membership.Member) (membership.Member, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	order, errs := rand.Perm(len(sources)), make([]error, min(len(sources), maxFenceSourceCount))
+	var fetches sync.WaitGroup
+	for index := range errs {
+		fetches.Go(func() {
+			if errs[index] = workqueue.Sleep(ctx, time.Duration(index)*fenceHedgeDelay); errs[index] != nil {
+				return
+			}
+			if errs[index] = r.Groups.FetchFences(ctx, sources[order[index]].ID); errs[index] == nil {
+				cancel()
+			}
+		})
+	}
+	fetches.Wait()
+	if index := slices.Index(errs, nil); index >= 0 {
+		return sources[order[index]], nil
+	}
+	return membership.Member{}, errors.Join(errs...)
 }

@@ -57,12 +57,12 @@ func (r *Reconciler) handleRepublish(_ context.Context, _ ids.HostID, shard cata
 func (r *Reconciler) confirmIdentity(ctx context.Context, record vmrecord.Record) error {
 	// exchangeFences may not have run yet on a host that has just returned.
 	members, digest := r.Placer.Members.ListMembers(), r.Groups.GetFenceDigest()
-	if index := slices.IndexFunc(members, func(member membership.Member) bool {
-		return member.FenceDigest != 0 && member.FenceDigest != digest && member.ID != r.Transport.GetHost() && !r.Liveness.GetStatus(member.ID).Suspect
-	}); index >= 0 {
+	if sources := slices.DeleteFunc(slices.Clone(members), func(member membership.Member) bool {
+		return member.FenceDigest == 0 || member.FenceDigest == digest || member.ID == r.Transport.GetHost() || r.Liveness.GetStatus(member.ID).Suspect
+	}); len(sources) > 0 {
 		fetchCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
-		_ = r.Groups.FetchFences(fetchCtx, members[index].ID) // An unreachable host must not keep the VM down.
+		_, _ = r.fetchFencesFromAny(fetchCtx, sources) // An unreachable host must not keep the VM down.
 	}
 	if !r.Catalog.NeedsConfirmation(record) {
 		return nil

@@ -74,3 +74,26 @@ func TestGroupsKeepThreeVotersWhileSuccessorAppearsFailed(t *testing.T) {
 		restoreCluster(c)
 	})
 }
+
+// Three of the four hosts that gossip the fence have just crashed.
+func TestFencesArriveAlthoughMostOfTheirSourcesHaveCrashed(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 7, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		group, voters := catalog.GetShard(subjectVM).GetGroup(), listShardHosts(c, subjectVM)
+		for _, host := range voters[:3] {
+			host.Terminate()
+		}
+		time.Sleep(gossipTimeout + time.Second)
+		c.RequireNoError(voters[3].GetNode().Groups.ForceRecover(t.Context(), group, nil))
+		time.Sleep(5 * time.Second)
+		for _, host := range c.ListHosts()[1:] {
+			host.Crash()
+		}
+		added := []*Host{c.AddHost(), c.AddHost(), c.AddHost()}
+		time.Sleep(700 * time.Millisecond)
+		for _, host := range added {
+			if host.GetNode().Groups.GetFenceDigest() == 0 {
+				t.Errorf("%s has no fence", host.Name)
+			}
+		}
+	})
+}
