@@ -66,7 +66,7 @@ func (s *Set) Configure(name Name, rule *Rule) error {
 // Hold blocks while the point is armed for vm and targetHost. It calls setHeld before and after
 // blocking, and not at all if it does not block.
 func (s *Set) Hold(ctx context.Context, name Name, vm, targetHost string, setHeld func(bool)) {
-	point := s.claimPoint(name, vm, targetHost)
+	point := s.findPoint(name, vm, targetHost, true)
 	if point == nil {
 		return
 	}
@@ -84,9 +84,14 @@ func (s *Set) Hold(ctx context.Context, name Name, vm, targetHost string, setHel
 }
 
 // IsHoldingStaleInstances reports whether StaleInstance is armed for every VM.
-func (s *Set) IsHoldingStaleInstances() bool { return s.claimPoint(StaleInstance, "", "") != nil }
+func (s *Set) IsHoldingStaleInstances() bool { return s.IsArmed(StaleInstance, "", "") }
 
-func (s *Set) claimPoint(name Name, vm, targetHost string) *armedPoint {
+// IsArmed reports whether Hold would block.
+func (s *Set) IsArmed(name Name, vm, targetHost string) bool {
+	return s.findPoint(name, vm, targetHost, false) != nil
+}
+
+func (s *Set) findPoint(name Name, vm, targetHost string, isUsed bool) *armedPoint {
 	if s == nil {
 		return nil
 	}
@@ -97,6 +102,6 @@ func (s *Set) claimPoint(name Name, vm, targetHost string) *armedPoint {
 		(len(point.rule.TargetHosts) > 0 && !slices.Contains(point.rule.TargetHosts, targetHost)) {
 		return nil
 	}
-	point.used = name != StaleInstance
+	point.used = isUsed && name != StaleInstance
 	return point
 }

@@ -20,6 +20,7 @@ const (
 	flagReplyRequested
 	flagLeaving
 	flagHasDeadline
+	flagMigrating
 )
 
 // heartbeat is the only message. It is encoded as formatVersion followed by the fields in order,

@@ -98,6 +98,7 @@ type Monitor struct {
 	// closed is true before Start and after Close.
 	closed      bool
 	isSuspended bool
+	isMigrating bool
 }
 
 // New is NewStopped followed by Start.
@@ -404,6 +405,9 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 	}
 	if m.local.Leaving {
 		h.flags |= flagLeaving
+	}
+	if m.isMigrating {
+		h.flags |= flagMigrating
 	}
 	if !m.local.Deadline.IsZero() {
 		h.flags |= flagHasDeadline

@@ -1,29 +1,49 @@
 package liveness
 
-import "time"
+import (
+	"time"
 
-// The replicas of a host under notice are replaced between these delays, or between these fractions
-// of the notice if that is earlier. At the notice itself, they would take the processors and the
-// disks from the migrations, which take no less time under a short notice.
-const (
-	minReplacementDelay    = 7200 * time.Millisecond
-	maxReplacementDelay    = 18 * time.Second
-	minReplacementFraction = 0.25
-	maxReplacementFraction = 0.4
+	"evac/internal/base/ids"
 )
 
-// GetReplacementDelay returns the time until the host's replica of a resource should be replaced,
-// provided that the resource has no other problem. key identifies the resource and is random.
-// The result is not positive if the replacement is due, or if the host has no deadline.
-func (s Status) GetReplacementDelay(key uint64) time.Duration {
-	if !s.Leaving || s.Deadline.IsZero() || s.Suspect {
+// The replacement of a leaving host's replicas would take processors and disks from running migrations, and
+// yields to them until a point of the notice between these fractions. The rest is left for the replacement.
+const (
+	minYieldFraction = 0.25
+	maxYieldFraction = 0.4
+)
+
+// SetMigrating tells the watchers, with the next heartbeat, whether the local host is evacuating VMs.
+func (m *Monitor) SetMigrating(isMigrating bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isMigrating = isMigrating
+}
+
+// IsAnyHostMigrating reports whether the local host, or a watched one that is not suspect, is evacuating VMs.
+func (m *Monitor) IsAnyHostMigrating() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.peers {
+		if p.latest.flags&flagMigrating != 0 && p.watchCount > 0 && !p.status.Suspect {
+			return true
+		}
+	}
+	return m.isMigrating
+}
+
+// GetReplacementDelay returns when to ask again about replacing host's replica of a resource that has no other
+// problem. key identifies the resource and is random, which spreads the replacements. The result is not
+// positive if the replacement is due.
+func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration {
+	s := m.GetStatus(host)
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() {
 		return 0
 	}
 	const stepCount = 1000
 	position := float64(key%stepCount) / stepCount
-	delay := float64(minReplacementDelay) + position*float64(maxReplacementDelay-minReplacementDelay)
-	fraction := minReplacementFraction + position*(maxReplacementFraction-minReplacementFraction)
-	return time.Duration(min(delay, fraction*float64(s.Deadline.Sub(s.noticeTime)))) - time.Since(s.noticeTime)
+	yieldTime := (minYieldFraction + position*(maxYieldFraction-minYieldFraction)) * float64(s.Deadline.Sub(s.noticeTime))
+	return min(time.Duration(yieldTime)-time.Since(s.noticeTime), heartbeatInterval+time.Duration(position*float64(SuspectTimeout)))
 }
 
 // setDeadline keeps the time of the first notice when a later one moves the deadline.

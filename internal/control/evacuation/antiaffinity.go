@@ -1,7 +1,6 @@
 package evacuation
 
 import (
-	"cmp"
 	"slices"
 
 	"evac/internal/base/workqueue"
@@ -44,9 +43,7 @@ func listColocated(instances []supervisor.InstanceStatus) []supervisor.InstanceS
 			colocated = append(colocated, members...)
 		}
 	}
-	slices.SortFunc(colocated, func(a, b supervisor.InstanceStatus) int {
-		return cmp.Or(cmp.Compare(a.Record.Spec.Priority, b.Record.Spec.Priority), cmp.Compare(a.Record.Spec.MemoryBytes, b.Record.Spec.MemoryBytes))
-	})
+	slices.SortFunc(colocated, compareForQuietMove)
 	return colocated
 }
 

@@ -2,12 +2,8 @@ package evacuation
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/cluster/placement"
-	"evac/internal/control/supervisor"
 )
 
 var errTargetDegraded = errors.New("the target is degraded")
@@ -28,18 +24,4 @@ func (e *Evacuator) listDegradedHosts() (hosts []ids.HostID) {
 		}
 	}
 	return hosts
-}
-
-// leaveDegradedTarget is replaceTarget, unless no host is better.
-func (e *Evacuator) leaveDegradedTarget(instance supervisor.InstanceStatus) {
-	if slices.ContainsFunc(e.Placer.Members.ListMembers(), placement.IsPreferred) {
-		e.replaceTarget(instance, errTargetDegraded, e.listDegradedHosts()...)
-	}
-}
-
-// hasTimeToRestart reports whether the plan can spare restartCost. A VM that reaches a degraded host keeps its memory.
-func (e *Evacuator) hasTimeToRestart(restartCost time.Duration) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.linkDeadline.IsZero() || time.Until(e.linkDeadline) > restartCost
 }

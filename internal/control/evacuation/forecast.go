@@ -8,7 +8,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
-	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
 )
 
 // Forecast is what operators are told about an evacuation. A Plan covers only the local link, whose order
@@ -24,15 +24,18 @@ type Forecast struct {
 
 // ForecastEvacuation returns the expected outcome with timeToDeadline left.
 func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) Forecast {
-	linkRate := e.Link.GetAverageRate()
-	plan := projectEvacuation(instances, linkRate, timeToDeadline)
-	forecast := Forecast{Bytes: plan.Bytes, Duration: plan.Duration, UnplacedVMs: map[string]int64{}}
+	snapshot := e.takeSnapshot(instances, timeToDeadline)
+	snapshot.PeakCapacity = snapshot.Capacity
+	plan := snapshot.buildPlan()
+	// The guests are slowed only as far as the goal needs.
+	duration := max(plan.Duration, snapshot.estimateLoadBound(), min(EstimateDuration(plan.Bytes, snapshot.getFreeRate()), snapshot.TimeToGoal))
+	forecast := Forecast{Bytes: plan.Bytes, Duration: duration, UnplacedVMs: map[string]int64{}}
 	receivedBytes := map[ids.HostID]int64{}
 	for position, transfer := range slices.Concat(plan.Saved, plan.AtRisk) {
-		instance := instances[slices.IndexFunc(instances, func(instance supervisor.InstanceStatus) bool { return instance.Key.VM == transfer.VM })]
+		instance := transfer.state.InstanceStatus
 		target, byteCount := e.predictTarget(instance), transfer.Bytes
 		if target != instance.Standby.Holder {
-			byteCount = max(byteCount, estimateReceivedBytes(instance, linkRate))
+			byteCount = max(byteCount, transfer.state.estimateReceivedBytes(snapshot.LinkRate))
 		}
 		// VMs whose targets are not known yet are assumed to get one each.
 		if target != 0 {
@@ -40,7 +43,7 @@ func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, ti
 			byteCount = receivedBytes[target]
 		}
 		member, _ := e.Placer.Members.GetMember(target)
-		duration := EstimateDuration(byteCount, cmp.Or(member.LinkBytesPerSecond, linkRate))
+		duration := EstimateDuration(byteCount, linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, snapshot.LinkRate)))
 		forecast.Duration = max(forecast.Duration, duration)
 		spec, isUnplaced := instance.Record.Spec, e.isUnplaced(instance.Key)
 		if isUnplaced {
@@ -66,15 +69,6 @@ func (e *Evacuator) predictTarget(instance supervisor.InstanceStatus) ids.HostID
 		return holder.ID
 	}
 	return 0
-}
-
-// estimateReceivedBytes returns the wire bytes that a target other than the holder has yet to receive,
-// from the source and the holder together.
-func estimateReceivedBytes(instance supervisor.InstanceStatus, linkRate int64) int64 {
-	if outgoing := instance.Outgoing; outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
-		return convertToWireBytes(instance, outgoing.RemainingBytes)
-	}
-	return migration.EstimateBytes(instance.Profile, linkRate)
 }
 
 // ListStoppedVMs returns the names of the VMs that the deadline of the current notice has stopped.

@@ -8,33 +8,16 @@ import (
 	"evac/internal/base/ids"
 )
 
-const (
-	// StopMargin is how long before the deadline the remaining guests are stopped, so that their
-	// releases commit while the host still exists.
-	StopMargin = 600 * time.Millisecond
-	// handoffTime is the cost of an evacuation apart from its bytes: the first reservation and
-	// guest start, and the last commit and forwarding. Other handoffs overlap with transfers.
-	handoffTime = 100 * time.Millisecond
-	// payloadFraction is the part of the link that carries pages. The rest is headers, pacing
-	// headroom and other traffic.
-	payloadFraction = 0.9
-)
-
-// goalFraction is the part of a notice in which the transfers should end. The rest allows for a failed target.
-const goalFraction = 0.75
-
-func computeTimeToGoal(notice time.Duration) time.Duration {
-	return time.Duration(goalFraction * float64(max(notice, StopMargin)-StopMargin))
-}
-
 // Transfer is a VM that has to leave.
 type Transfer struct {
 	VM       ids.VMID
 	Priority int32
-	// Bytes is what still has to cross the link, after compression.
+	// Bytes is what still has to cross the link, in wire bytes.
 	Bytes int64
 	// Started transfers keep their position within their priority.
 	Started bool
+
+	state *VM
 }
 
 // Plan orders the transfers of one host.
@@ -48,42 +31,52 @@ type Plan struct {
 	Duration time.Duration
 }
 
-// EstimateDuration returns how long it takes to move byteCount bytes of pages.
-func EstimateDuration(byteCount, linkBytesPerSecond int64) time.Duration {
-	if byteCount == 0 {
+func computeTimeToGoal(notice time.Duration) time.Duration {
+	return time.Duration(goalFraction * float64(max(notice, StopMargin)-StopMargin))
+}
+
+// computeLinkTime returns the time that wireBytes take at rate.
+func computeLinkTime(wireBytes int64, rate float64) time.Duration {
+	return time.Duration(min(float64(wireBytes)/max(rate, 1), 1e9) * float64(time.Second))
+}
+
+// EstimateDuration returns how long it takes to move VMs of wireBytes at rate. Only the first start and
+// the last commit overlap with no transfer.
+func EstimateDuration(wireBytes int64, rate float64) time.Duration {
+	if wireBytes == 0 {
 		return 0
 	}
-	seconds := float64(byteCount) / (payloadFraction * float64(max(linkBytesPerSecond, 1)))
-	return handoffTime + time.Duration(min(seconds, 1e9)*float64(time.Second))
+	return minSetupTime/2 + computeLinkTime(wireBytes, rate)
 }
 
 // BuildPlan saves the most VMs of the highest priority, then the most of the next, and so on.
 // Within a priority, smallest first maximizes the count.
-func BuildPlan(transfers []Transfer, linkBytesPerSecond int64, timeToDeadline time.Duration) Plan {
+func BuildPlan(transfers []Transfer, rate float64, timeToDeadline time.Duration) Plan {
 	ordered := slices.SortedFunc(slices.Values(transfers), func(a, b Transfer) int {
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), compareStarted(a, b), cmp.Compare(a.Bytes, b.Bytes), cmp.Compare(a.VM, b.VM))
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), compareFlags(b.Started, a.Started), cmp.Compare(a.Bytes, b.Bytes), cmp.Compare(a.VM, b.VM))
 	})
 	var plan Plan
 	var savedBytes int64
 	for _, transfer := range ordered {
 		plan.Bytes += transfer.Bytes
-		if EstimateDuration(savedBytes+transfer.Bytes, linkBytesPerSecond) <= timeToDeadline-StopMargin {
+		if EstimateDuration(savedBytes+transfer.Bytes, rate) <= timeToDeadline-StopMargin {
 			savedBytes += transfer.Bytes
 			plan.Saved = append(plan.Saved, transfer)
 		} else {
 			plan.AtRisk = append(plan.AtRisk, transfer)
 		}
 	}
-	plan.Duration = EstimateDuration(plan.Bytes, linkBytesPerSecond)
+	plan.Duration = EstimateDuration(plan.Bytes, rate)
 	return plan
 }
 
-func compareStarted(a, b Transfer) int {
+// compareFlags orders false before true.
+func compareFlags(a, b bool) int {
 	switch {
-	case a.Started == b.Started:
+	case a == b:
 		return 0
-	case a.Started:
-		return -1
+	case a:
+		return 1
 	}
-	return 1
+	return -1
 }

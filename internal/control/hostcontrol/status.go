@@ -98,7 +98,8 @@ func (c *Controller) GetLoad() placement.Load {
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
 		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(),
-		UrgentCopyTime: c.Disks.EstimateUrgentCopyTime(), IsDegraded: local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
+		UrgentCopyTime: c.Transport.GetScheduler().GetOffer(linksched.Lease{Class: linksched.ClassMigration}).Delay,
+		IsDegraded:     local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
 	}
 }
 

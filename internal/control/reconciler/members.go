@@ -75,17 +75,16 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 }
 
 // getReplacementDelay is positive only for a group whose one problem is a single voter under notice,
-// and only early in that notice. Every other group is repaired at once.
+// and only while migrations run early in that notice. Every other group is repaired at once.
 func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) (delay time.Duration) {
 	if len(info.Voters) != request.Count || !hasVoters(info, info.Voters) || len(request.Current) != request.Count-1 {
 		return 0
 	}
 	for _, host := range info.Voters {
-		status := r.Liveness.GetStatus(host)
-		if status.Suspect {
+		if r.Liveness.GetStatus(host).Suspect {
 			return 0
 		}
-		delay = max(delay, status.GetReplacementDelay(uint64(vm)))
+		delay = max(delay, r.Liveness.GetReplacementDelay(host, uint64(vm)))
 	}
 	return delay
 }

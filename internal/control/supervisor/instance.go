@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/workqueue"
@@ -43,9 +44,10 @@ type instance struct {
 	// intentChanged wakes superviseShutdown.
 	intentChanged workqueue.Signal
 	// incoming is the migration that created the instance, or nil for an instance that boots.
-	incoming *incomingMigration
-	prober   *guestcheck.Prober
-	requests guestcheck.RequestTracker
+	incoming        *incomingMigration
+	prober          *guestcheck.Prober
+	requests        guestcheck.RequestTracker
+	sentPacketCount atomic.Int64
 
 	// createGuest sets these before the guest runs.
 	region *memory.Region

@@ -11,6 +11,7 @@ const packetOverheadBytes = 100
 // waitForPacketShare reports whether the guest's share of the link has room for packets. The output of a
 // guest that is parking is neither delayed nor dropped, because either would lengthen its pause.
 func (i *instance) waitForPacketShare(packets [][]byte) bool {
+	i.sentPacketCount.Add(int64(len(packets)))
 	wireBytes := len(packets) * packetOverheadBytes
 	for _, packet := range packets {
 		wireBytes += len(packet)

@@ -138,6 +138,11 @@ func (s *Supervisor) SetDeadline(deadline time.Time) {
 	}
 }
 
+// SetRank replaces the MigrationRequest.Rank of the instance's migration, if it has one.
+func (s *Supervisor) SetRank(key migration.Key, rank int) {
+	s.updateOptions(key, func(options *migration.SenderOptions) { options.Rank = rank })
+}
+
 // SetStrategy tells the instance's pre-copy, if it has one, what to do if it does not converge.
 func (s *Supervisor) SetStrategy(key migration.Key, strategy migration.Strategy) {
 	s.updateOptions(key, func(options *migration.SenderOptions) { options.Strategy = strategy })

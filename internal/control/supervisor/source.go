@@ -138,6 +138,9 @@ func (o *outgoingMigration) awaitCommit() {
 
 func (o *outgoingMigration) runPrecopy(*lifecycle.Event) error {
 	o.holdAt(o.handoffCtx, failpoint.Precopy)
+	if o.Failpoints != nil {
+		return o.runPrecopyUntilFailpoint()
+	}
 	return o.sender.Precopy(o.handoffCtx)
 }
 

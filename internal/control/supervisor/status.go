@@ -54,7 +54,7 @@ type MigrationStatus struct {
 	Epoch          ids.Epoch
 	Source, Target vmrecord.Owner
 	Phase          Phase
-	// Rank is MigrationRequest.Rank on the source.
+	// Rank is the current rank on the source.
 	Rank int
 	// Held is true while a failpoint holds the migration.
 	Held bool
@@ -77,6 +77,7 @@ type InstanceStatus struct {
 	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
 	Interference         lifecycle.Interference
 	LastInterferenceTime time.Time
+	SentPacketCount      int64
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -89,7 +90,7 @@ func (i *instance) getStatus() InstanceStatus {
 	i.updateLinkLimitLocked()
 	status := InstanceStatus{
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
-		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime,
+		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
 	}
 	if status.Interference != "" {
 		status.LastInterferenceTime = time.Now()
@@ -112,7 +113,7 @@ func (i *instance) getStatus() InstanceStatus {
 	if o := i.getOutgoingLocked(); o != nil {
 		status.Outgoing = &MigrationStatus{
 			Epoch: o.targetKey.Epoch, Source: i.Local, Target: o.request.Target, Phase: o.getPhaseLocked(),
-			Rank: o.request.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued,
+			Rank: o.options.Rank, Held: o.isHeld, Queued: i.state.Outgoing.IsQueued,
 		}
 		if o.sender != nil {
 			status.Outgoing.Progress = o.sender.GetProgress()

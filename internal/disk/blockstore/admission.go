@@ -85,6 +85,7 @@ func (s *Store) registerReplicaSetHandlers() {
 	prepareMethod.Handle(t, s.handlePrepare)
 	backlogMethod.Handle(t, s.handleBacklog)
 	claimMethod.Handle(t, s.handleClaim)
+	t.GetScheduler().SetLocalLeases(s.listLeases)
 	copyLoadMethod.Handle(t, s.handleCopyLoad)
 	deleteMethod.Handle(t, s.handleDelete)
 	leaderVersionMethod.Handle(t, s.handleLeaderVersion)

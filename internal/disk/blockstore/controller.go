@@ -125,7 +125,7 @@ func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
 }
 
 // getReplacementDelay is zero unless the disk is small, and its only problem is one complete replica
-// on a host whose notice has just begun. The two other replicas then satisfy every write. A large disk
+// on a host under notice while migrations run. The two other replicas then satisfy every write. A large disk
 // never waits, because link time that it leaves unused is missing if a second wave follows.
 func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.Duration) {
 	s, hosts := c.store, record.ListCompleteHosts()
@@ -134,7 +134,7 @@ func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.D
 		return 0
 	}
 	for _, host := range hosts {
-		delay = max(delay, s.config.Liveness.GetStatus(host).GetReplacementDelay(uint64(c.disk)))
+		delay = max(delay, s.config.Liveness.GetReplacementDelay(host, uint64(c.disk)))
 	}
 	if delay == 0 || !slices.Contains(hosts, s.host) || !s.isQuickToCopy(c.disk) {
 		return 0

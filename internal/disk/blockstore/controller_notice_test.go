@@ -5,36 +5,39 @@ import (
 	"time"
 )
 
-func TestNoticeDelaysRepairOnlyOfSmallDiskWithTwoSafeReplicas(t *testing.T) {
-	const notice, checkTime, maxDelay = 2 * time.Minute, 2500 * time.Millisecond, 19 * time.Second
+func TestRepairYieldsToMigrationsOnlyForSmallDiskWithTwoSafeReplicas(t *testing.T) {
+	const notice, checkTime = 2 * time.Minute, 2500 * time.Millisecond
 	revokeHost := func(c *testCluster, number hostNumber) {
 		c.hosts[number].monitor.SetLeaving(true, time.Now().Add(notice))
 	}
 	for name, scenario := range map[string]struct {
-		applyFault func(*testCluster)
-		linkRate   int64
-		isDelayed  bool
+		applyFault         func(*testCluster)
+		linkRate           int64
+		migrationTime      time.Duration
+		minDelay, maxDelay time.Duration
 	}{
-		"one notice":        {func(*testCluster) {}, 2 * testSizeBytes, true},
-		"long copy":         {func(*testCluster) {}, testSizeBytes / 2, false},
-		"unknown link rate": {func(*testCluster) {}, 0, false},
-		"two notices":       {func(c *testCluster) { revokeHost(c, 2) }, 2 * testSizeBytes, false},
-		"notice and crash":  {func(c *testCluster) { c.crashHost(2) }, 2 * testSizeBytes, false},
+		"short migrations":  {func(*testCluster) {}, 2 * testSizeBytes, 3 * time.Second, 3 * time.Second, 3 * time.Second},
+		"long migrations":   {func(*testCluster) {}, 2 * testSizeBytes, notice, notice / 4, notice * 2 / 5},
+		"no migration":      {func(*testCluster) {}, 2 * testSizeBytes, 0, 0, 0},
+		"long copy":         {func(*testCluster) {}, testSizeBytes / 2, notice, 0, 0},
+		"unknown link rate": {func(*testCluster) {}, 0, notice, 0, 0},
+		"two notices":       {func(c *testCluster) { revokeHost(c, 2) }, 2 * testSizeBytes, notice, 0, 0},
+		"notice and crash":  {func(c *testCluster) { c.crashHost(2) }, 2 * testSizeBytes, notice, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{hostCount: 5, linkRate: scenario.linkRate}, func(t *testing.T, c *testCluster) {
 				c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
 				time.Sleep(time.Second)
-				version := c.readRecord().SetVersion
+				version, monitor := c.readRecord().SetVersion, c.hosts[1].monitor
+				monitor.SetMigrating(scenario.migrationTime > 0)
+				defer time.AfterFunc(scenario.migrationTime, func() { monitor.SetMigrating(false) }).Stop()
 				revokeHost(c, 1)
 				scenario.applyFault(c)
-				time.Sleep(checkTime)
-				if isDelayed := c.readRecord().SetVersion == version; isDelayed != scenario.isDelayed {
-					t.Errorf("after %s the record is unchanged: %t, expected %t", checkTime, isDelayed, scenario.isDelayed)
+				if time.Sleep(scenario.minDelay); scenario.minDelay > 0 && c.readRecord().SetVersion != version {
+					t.Errorf("the record has changed within %s", scenario.minDelay)
 				}
-				time.Sleep(maxDelay - checkTime)
-				if c.readRecord().SetVersion == version {
-					t.Errorf("the record is unchanged %s after the notice", maxDelay)
+				if time.Sleep(scenario.maxDelay - scenario.minDelay + checkTime); c.readRecord().SetVersion == version {
+					t.Errorf("the record is unchanged %s after the notice", scenario.maxDelay+checkTime)
 				}
 			})
 		})

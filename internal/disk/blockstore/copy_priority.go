@@ -108,17 +108,21 @@ func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
 	return selectCopyPriority(rank, w.getPreparationTime(), remainingBytes, neededTime, s.getTimeToDeadline(w.getRecord()))
 }
 
-// EstimateUrgentCopyTime returns how long copies that outrank guest memory will take the host's downlink.
-func (s *Store) EstimateUrgentCopyTime() (copyTime time.Duration) {
+// listLeases describes the local rebuilds to the link scheduler. One that has no source yet is not urgent.
+func (s *Store) listLeases() (leases []linksched.Lease) {
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
 		plan := s.planRebuild(record)
-		if plan.joinVersion != 0 && !record.Lost && (plan.rank == 0 || plan.hasStableSource) &&
-			worker.getReceiverPriority(plan.rank).class == linksched.ClassUrgentRepair {
-			copyTime += computeTransferTime(worker.remainingBytes.Load(), s.getUrgentCopyRate(linksched.Ingress))
+		if plan.joinVersion == 0 {
+			continue
 		}
+		lease := linksched.Lease{VM: worker.disk, Class: linksched.ClassRepair, Rank: plan.rank, Bytes: int64(linksched.EstimateWireBytes(int(worker.remainingBytes.Load())))}
+		if !record.Lost && (plan.rank == 0 || plan.hasStableSource) {
+			lease.Class = worker.getReceiverPriority(plan.rank).class
+		}
+		leases = append(leases, lease)
 	}
-	return copyTime
+	return leases
 }
 
 // getTimeToDeadline returns the time until the last deadline of a complete replica's host. It is

@@ -30,3 +30,12 @@ func (s *Store) waitForLink(ctx context.Context, direction linksched.Direction, 
 	_, err := s.config.Transport.GetScheduler().WaitForDiskShare(ctx, direction, disk, byteCount)
 	return err
 }
+
+// delayAcknowledgement slows a remote writer, which has a window, while bulk transfers need the downlink.
+// At other times its own host paces it.
+func (s *Store) delayAcknowledgement(ctx context.Context, writer ids.HostID, disk ids.VMID, blocks []replicastore.Block) error {
+	if !s.config.Transport.GetScheduler().AreGuestsYielding(linksched.Ingress) {
+		return nil
+	}
+	return s.waitForLink(ctx, linksched.Ingress, writer, disk, blocks)
+}

@@ -108,7 +108,7 @@ func (s *Store) listFasterReceivers(ctx context.Context, disk ids.VMID, record d
 	}
 	loads = s.fetchCopyLoads(ctx, disk, hosts)
 	hosts = filterHosts(hosts, func(host ids.HostID) bool {
-		return loads[host].IngressRate > 0 && time.Duration(minSpeedup*float64(estimateCopyTime(host)))+claimTime < currentTime
+		return loads[host].IngressRate > 0 && time.Duration(minSpeedup*float64(estimateCopyTime(host)))+linksched.LeaseLifetime < currentTime
 	})
 	slices.SortStableFunc(hosts, func(a, b ids.HostID) int { return cmp.Compare(estimateCopyTime(a), estimateCopyTime(b)) })
 	return hosts

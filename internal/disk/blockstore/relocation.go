@@ -22,8 +22,6 @@ const (
 	relocationDelay = 3 * time.Second
 	// urgentRelocationInterval is the time between two searches for a disk without a lasting copy.
 	urgentRelocationInterval = 250 * time.Millisecond
-	// claimTime keeps a host that has accepted a moved rebuild busy until the record names it.
-	claimTime = time.Second
 	// relocationSampleSize bounds the hosts that one search asks.
 	relocationSampleSize = 8
 )
@@ -79,16 +77,28 @@ func (s *Store) listPendingRebuilds() []pendingRebuild {
 	return rebuilds
 }
 
+func (r backlogRequest) validateRequest() error {
+	if r.QueueLimit < 0 || r.Rank < 0 || r.Rank >= diskrecord.TargetReplicaCount {
+		return fmt.Errorf("queue limit %d is negative, or rank %d is not from 0 to %d: %w", r.QueueLimit, r.Rank, diskrecord.TargetReplicaCount-1, ErrInvalidArgument)
+	}
+	return nil
+}
+
+// buildLease stands for the rebuild until the record names it, and listLeases has its size.
+func (r backlogRequest) buildLease() linksched.Lease {
+	return linksched.Lease{VM: r.Disk, Class: linksched.ClassRepair, Rank: r.Rank, Bytes: extentBytes}
+}
+
+func (r backlogRequest) isAcceptable(offer linksched.Offer) bool {
+	return offer.PrecedingRepairCount <= r.QueueLimit
+}
+
 func (s *Store) handleBacklog(_ context.Context, _ ids.HostID, request backlogRequest) (backlogResponse, error) {
-	if request.QueueLimit < 0 || request.Rank < 0 || request.Rank >= diskrecord.TargetReplicaCount {
-		return backlogResponse{}, fmt.Errorf("queue limit %d is negative, or rank %d is not from 0 to %d: %w",
-			request.QueueLimit, request.Rank, diskrecord.TargetReplicaCount-1, ErrInvalidArgument)
+	if err := request.validateRequest(); err != nil {
+		return backlogResponse{}, err
 	}
 	rebuilds := s.listPendingRebuilds()
-	s.mu.Lock()
-	isClaimed := s.isLinkClaimedLocked(request.Rank)
-	s.mu.Unlock()
-	response := backlogResponse{IsIdle: !isClaimed && (len(rebuilds) <= request.QueueLimit || rebuilds[request.QueueLimit].rank > request.Rank)}
+	response := backlogResponse{IsIdle: request.isAcceptable(s.config.Transport.GetScheduler().GetOffer(request.buildLease()))}
 	if index := slices.IndexFunc(rebuilds, func(rebuild pendingRebuild) bool { return rebuild.disk == request.Disk }); index > 0 {
 		rebuild := rebuilds[index]
 		waitTime := time.Since(rebuild.since)
@@ -101,27 +111,15 @@ func (s *Store) handleBacklog(_ context.Context, _ ids.HostID, request backlogRe
 	return response, nil
 }
 
-func (s *Store) isLinkClaimedLocked(rank int) bool {
-	return slices.ContainsFunc(s.claimExpiries[:rank+1], time.Now().Before)
-}
-
-// claimIdleLink succeeds for only one of several controllers that saw the host idle.
-func (s *Store) claimIdleLink(ctx context.Context, request backlogRequest) error {
-	backlog, err := s.handleBacklog(ctx, s.host, request)
-	if err != nil {
-		return err
+// handleClaim succeeds for only one of several controllers that saw the host idle.
+func (s *Store) handleClaim(_ context.Context, _ ids.HostID, request backlogRequest) (struct{}, error) {
+	if err := request.validateRequest(); err != nil {
+		return struct{}{}, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !backlog.IsIdle || s.isLinkClaimedLocked(request.Rank) {
-		return errHostBusy
+	if _, isGranted := s.config.Transport.GetScheduler().RequestLease(request.buildLease(), request.isAcceptable); !isGranted {
+		return struct{}{}, errHostBusy
 	}
-	s.claimExpiries[request.Rank] = time.Now().Add(claimTime)
-	return nil
-}
-
-func (s *Store) handleClaim(ctx context.Context, _ ids.HostID, request backlogRequest) (struct{}, error) {
-	return struct{}{}, s.claimIdleLink(ctx, request)
+	return struct{}{}, nil
 }
 
 // startRelocation looks for a move in the background, so that the controller stays responsive.

@@ -170,8 +170,7 @@ func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte
 	if err != nil {
 		return nil, err
 	}
-	// The writer has a window, so a later acknowledgement slows it.
-	return nil, s.waitForLink(ctx, linksched.Ingress, from, request.Disk, blocks)
+	return nil, s.delayAcknowledgement(ctx, from, request.Disk, blocks)
 }
 
 func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte) ([]byte, error) {

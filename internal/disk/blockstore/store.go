@@ -131,8 +131,6 @@ type Store struct {
 	devices     map[*Device]struct{}
 	workers     map[ids.VMID]*replicaWorker
 	controllers map[ids.VMID]*controller
-	// claimExpiries holds, by rank, when the last moved rebuild stops counting as a claim on the link.
-	claimExpiries [diskrecord.TargetReplicaCount]time.Time
 }
 
 // Open recovers the replicas in config.Directory and starts to serve and repair them.

@@ -1,9 +1,11 @@
 package migration
 
 import (
+	"cmp"
 	"time"
 
 	"evac/internal/memory"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -32,19 +34,22 @@ const (
 	maxWasteFraction = 0.08
 	// hotWasteFraction replaces maxWasteFraction when the dirty rate rules out convergence.
 	hotWasteFraction = 0.01
+	// hotDirtyFraction is the dirty rate, as a share of the link, that rules out convergence.
+	hotDirtyFraction = 0.7
+	// workingSetInvalidationFraction is the rate of invalidations, as a share of the link, that shows that a
+	// transfer has reached the working set, which it sends last.
+	workingSetInvalidationFraction = 0.1
 	// convergentWasteFraction replaces maxWasteFraction for a remainder of at most convergenceDuration
 	// and a dirty rate below convergentDirtyFraction of the link. It is finite because the link rate may
 	// be overestimated.
 	convergentWasteFraction = 0.5
 	convergenceDuration     = 100 * time.Millisecond
 	convergentDirtyFraction = 0.25
-	// wireOverheadFraction covers frame, TLS and TCP/IP headers at an MTU of 1,500 bytes.
-	wireOverheadFraction = 0.05
 
 	// deadlineMargin is the time that a cutover and the last pages need before a deadline.
 	deadlineMargin = time.Second
 	// throttledDirtyFraction is the dirty rate, as a share of the link, that throttling aims for.
-	throttledDirtyFraction = 0.3
+	throttledDirtyFraction = convergentDirtyFraction / 2
 	maxThrottle            = 0.99
 )
 
@@ -145,27 +150,43 @@ func decideAction(o observation) action {
 	if !isStalled && o.remainingCount <= 2*pausePages {
 		return actionContinue
 	}
-	linkPageRate := float64(o.linkRate) / memory.PageSize
-	isConverging := o.remainingCount <= countPages(o.linkRate, convergenceDuration) && o.dirtyRate < convergentDirtyFraction*linkPageRate
-	waste := float64(o.wastedCount) / float64(max(1, o.nonZeroCount))
-	transferTime := time.Duration(float64(o.remainingCount) / linkPageRate * float64(time.Second))
-	isLate := o.timeLeft != 0 && o.timeLeft < transferTime*3/2+deadlineMargin
-	// With stable pages first, invalidations start when the transfer reaches the working set.
-	isInWorkingSet := o.invalidationRate > 0.1*linkPageRate && waste > hotWasteFraction
-	isOutpaced := isInWorkingSet && o.dirtyRate > 0.7*linkPageRate
-	wasteLimit := maxWasteFraction
-	if isConverging && !isLate {
-		wasteLimit = convergentWasteFraction
-	}
+	isWasteful := o.isWasteful()
+	// A post-copy that ends within a few pauses cannot stall requests for longer.
+	isPostcopyBrief := o.timeLeft != 0 && o.remainingCount <= 4*pausePages
 	switch {
-	case isLate && isInWorkingSet:
+	case o.isLate() && o.isInWorkingSet():
 		return actionPostcopy
-	case o.strategy == StrategyThrottle && o.throttle < maxThrottle && (isStalled || isOutpaced):
+	case o.strategy == StrategyThrottle && o.throttle < maxThrottle && (isStalled && !isPostcopyBrief || !isStalled && isWasteful && o.getDirtyFraction() > convergentDirtyFraction):
 		return actionThrottle
-	case isStalled || o.strategy == StrategyPostcopy && (isOutpaced || waste > wasteLimit) || waste > 1:
+	case isStalled || o.strategy == StrategyPostcopy && isWasteful || o.getWasteFraction() > 1:
 		return actionPostcopy
 	}
 	return actionContinue
+}
+
+func (o observation) getDirtyFraction() float64 {
+	return o.dirtyRate * memory.PageSize / float64(o.linkRate)
+}
+
+func (o observation) getWasteFraction() float64 {
+	return float64(o.wastedCount) / float64(max(1, o.nonZeroCount))
+}
+
+func (o observation) isInWorkingSet() bool {
+	return o.invalidationRate*memory.PageSize > workingSetInvalidationFraction*float64(o.linkRate) && o.getWasteFraction() > hotWasteFraction
+}
+
+func (o observation) isLate() bool {
+	return o.timeLeft != 0 && countPages(o.linkRate, o.timeLeft-deadlineMargin) < o.remainingCount*3/2
+}
+
+// isWasteful reports whether further rounds would mostly send pages that are written again.
+func (o observation) isWasteful() bool {
+	wasteLimit := maxWasteFraction
+	if o.remainingCount <= countPages(o.linkRate, convergenceDuration) && o.getDirtyFraction() < convergentDirtyFraction && !o.isLate() {
+		wasteLimit = convergentWasteFraction
+	}
+	return o.getWasteFraction() > wasteLimit || o.isInWorkingSet() && o.getDirtyFraction() > hotDirtyFraction
 }
 
 // computeThrottle returns the fraction that follows o.throttle. It at least halves the run time.
@@ -181,13 +202,14 @@ func EstimateBytes(profile memory.Profile, linkBytesPerSecond int64) int64 {
 	}
 	nonZeroBytes := float64(profile.NonZeroBytes)
 	wastedBytes := 2 * hotWasteFraction * nonZeroBytes
-	if load := profile.DirtyBytesPerSecond / float64(linkBytesPerSecond); load < 0.7 {
+	if load := profile.DirtyBytesPerSecond / float64(linkBytesPerSecond); load < hotDirtyFraction {
 		// The working set is sent last. On average half of it is then exposed to writes.
 		wastedBytes = min(maxWasteFraction*nonZeroBytes, float64(profile.WorkingSetBytes)*load/(2*(1-load)))
 	}
-	ratio := profile.CompressionRatio
-	if ratio <= 0 {
-		ratio = 1
-	}
-	return int64((nonZeroBytes + wastedBytes) * ratio * (1 + wireOverheadFraction))
+	return ConvertToWireBytes(profile, int64(nonZeroBytes+wastedBytes))
+}
+
+// ConvertToWireBytes returns what pageBytes of a guest's memory occupy on the link.
+func ConvertToWireBytes(profile memory.Profile, pageBytes int64) int64 {
+	return int64(linksched.EstimateWireBytes(int(float64(pageBytes) * cmp.Or(profile.CompressionRatio, 1))))
 }

@@ -43,6 +43,9 @@ func (s *Scheduler) GetAvailableRate(direction Direction, class Class) int64 {
 	return int64(math.Ceil(max(rate, linkRate*maxFloorFraction)))
 }
 
+// ComputeCapacity returns the wire bytes per second that a scheduler admits to a link of linkRate.
+func ComputeCapacity(linkRate int64) float64 { return float64(linkRate) * targetUtilization }
+
 // Budget describes one direction of the link in wire bytes per second. It is zero if the link is unlimited.
 type Budget struct {
 	// Capacity is what control traffic leaves to the guests and the paced classes.

@@ -11,7 +11,8 @@ import (
 const (
 	targetUtilization = 0.97
 
-	// burstDuration is the link time that a bucket accumulates, so that a late timer loses nothing.
+	// burstDuration is the link time that a bucket accumulates, so that a late timer loses nothing. A
+	// host that is short of processor time adds estimator.getStallAllowance to it, and to windowDuration.
 	burstDuration = 4 * time.Millisecond
 	// maxDebtDuration limits how long a past burst of unpaced traffic delays the paced classes.
 	maxDebtDuration = 100 * time.Millisecond
@@ -42,7 +43,7 @@ type priority struct {
 }
 
 func (p priority) outranks(other priority) bool {
-	isComparable := p.sender == other.sender || p.class == ClassUrgentRepair || p.class == ClassRepair
+	isComparable := p.sender == other.sender || p.class.isRepair()
 	return p.class < other.class || p.class == other.class && isComparable && p.rank < other.rank
 }
 
@@ -57,10 +58,11 @@ type level struct {
 // bucket is the token bucket and the queue of one direction. A request is granted when tokens
 // reaches its reserve, whatever its size, so tokens may be negative. All methods require mu.
 type bucket struct {
-	mu         *sync.Mutex
-	rate       float64 // bytes per second
-	tokens     float64
-	refillTime time.Time
+	mu             *sync.Mutex
+	rate           float64 // bytes per second
+	tokens         float64
+	refillTime     time.Time
+	stallAllowance time.Duration
 	// wasExhausted is set when a request waits for tokens, and wasSuspended when it waits for the end
 	// of a preemption. The estimator clears both.
 	wasExhausted, wasSuspended bool
@@ -79,13 +81,13 @@ func (b *bucket) getReserveBytes(depth int) float64 {
 	if depth == 0 {
 		return 0
 	}
-	return minQuantumBytes + b.convertToBytes(burstDuration+time.Duration(min(depth, maxReserveDepth)-1)*reserveStep)
+	return minQuantumBytes + b.convertToBytes(burstDuration+b.stallAllowance+time.Duration(min(depth, maxReserveDepth)-1)*reserveStep)
 }
 
 func (b *bucket) convertToBytes(duration time.Duration) float64 { return b.rate * duration.Seconds() }
 
 func (b *bucket) refillTokens(now time.Time) {
-	capacity := max(b.convertToBytes(burstDuration), b.getReserveBytes(b.maxDepth)+b.convertToBytes(reserveStep))
+	capacity := max(b.convertToBytes(burstDuration+b.stallAllowance), b.getReserveBytes(b.maxDepth)+b.convertToBytes(reserveStep))
 	b.tokens = min(b.tokens+b.convertToBytes(now.Sub(b.refillTime)), capacity)
 	b.refillTime = now
 }

@@ -16,6 +16,7 @@
 // Both also apply to the flows that PreemptForPeer suspends.
 //
 // Guests share their class fairly, and leave a part of the link while migrations or urgent repairs need it.
+// Bulk transfers announce themselves to their receiver with a Lease.
 //
 // The configured rate is an upper bound. The estimator lowers the rate when round-trip probes to all
 // sampled peers show a standing queue, and raises it again while there is demand and no queue. One

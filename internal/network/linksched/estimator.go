@@ -10,9 +10,13 @@ const (
 	congestionDelay = 3 * time.Millisecond
 	// A host that is short of processor time delays the probes to every peer, as a queue does, but
 	// sending less does not help it. A delay below schedulingDelayFactor times the mean lateness of
-	// the probe timer, over about schedulingDelaySampleCount rounds, is therefore no congestion.
+	// the probe timer, over about schedulingDelaySampleCount rounds, is therefore no congestion. The same
+	// holds for the mean jitter.
 	schedulingDelayFactor      = 8
 	schedulingDelaySampleCount = 16
+	// A policer drops instead of queueing. It shows as a loss of policedLossFraction of the probes, over
+	// about averageTimeConstant, which is far more than a working network loses at random.
+	policedLossFraction = 0.08
 	// decreaseMargin offsets the bytes that a sender counts while they fill the queue.
 	decreaseMargin = 0.96
 	// maxDrainDuration limits the pause of the paced classes after a decrease.
@@ -42,6 +46,10 @@ type observation struct {
 	hasDelay bool
 	// standingDelay is the lowest queue delay to any peer; latestDelay covers only the last probes.
 	standingDelay, latestDelay time.Duration
+	// jitter is the gap between the two lowest delays. Without a queue, standingDelay has about the same mean.
+	jitter time.Duration
+	// lossFraction is the part of the probes that was lost, apart from those to the peer that has lost most.
+	lossFraction float64
 	// wasExhausted reports whether a request had to wait for tokens.
 	wasExhausted bool
 	// wasSuspended reports whether grants were withheld, so that the throughput is not the link rate.
@@ -62,6 +70,9 @@ type estimator struct {
 
 	// schedulingDelay is the exponential moving average of the lateness of the probe timer.
 	schedulingDelay time.Duration
+	// jitter and lossFraction are the moving averages of the observations.
+	jitter       time.Duration
+	lossFraction float64
 
 	intervalStart  time.Time
 	byteCounts     [2]int // per direction, since intervalStart
@@ -89,6 +100,11 @@ func (e *estimator) recordTimerLateness(lateness time.Duration) {
 	e.schedulingDelay += (lateness - e.schedulingDelay) / schedulingDelaySampleCount
 }
 
+// getStallAllowance returns the queue that bridges most waits for a processor. It stays below getNoiseDelay.
+func (e *estimator) getStallAllowance() time.Duration {
+	return min(schedulingDelayFactor/2*e.schedulingDelay, windowDuration)
+}
+
 func (e *estimator) startInterval(now time.Time) {
 	e.intervalStart, e.byteCounts, e.pacedByteCount = now, [2]int{}, 0
 }
@@ -96,7 +112,7 @@ func (e *estimator) startInterval(now time.Time) {
 // getNoiseDelay returns the highest delay that is no evidence of a queue at rate. On a very slow link,
 // that is the transmission time of the smallest window, which a single sender may send at once.
 func (e *estimator) getNoiseDelay(rate float64) time.Duration {
-	return max(congestionDelay, schedulingDelayFactor*e.schedulingDelay, time.Duration(minWindowQuantumCount*minQuantumBytes/rate*float64(time.Second)))
+	return max(congestionDelay, schedulingDelayFactor*max(e.schedulingDelay, e.jitter), time.Duration(minWindowQuantumCount*minQuantumBytes/rate*float64(time.Second)))
 }
 
 func (e *estimator) getThroughput(now time.Time) float64 {
@@ -117,14 +133,20 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	}
 	throughput, threshold := e.getThroughput(now), e.getNoiseDelay(e.rate)
 	isThroughputValid := !observed.wasSuspended || e.suspendedIntervalCount > maxSuspendedIntervalCount
+	if observed.standingDelay <= threshold {
+		// The limit keeps the one interval in which a queue appears from counting as jitter.
+		e.jitter += (min(observed.jitter, threshold) - e.jitter) / schedulingDelaySampleCount
+	}
+	e.lossFraction += (observed.lossFraction - e.lossFraction) * float64(roundsPerInterval*probeInterval) / float64(averageTimeConstant)
 	switch {
-	case observed.standingDelay > threshold && isThroughputValid:
+	case (observed.standingDelay > threshold || e.lossFraction > policedLossFraction) && isThroughputValid:
+		e.lossFraction = 0
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
 		drainDuration = min(observed.latestDelay, maxDrainDuration)
 		e.drainedTime = now.Add(2 * drainDuration)
 		return drainDuration
-	case observed.wasExhausted && observed.latestDelay < threshold && now.Sub(e.drainedTime) > increaseHoldoff:
+	case observed.wasExhausted && observed.latestDelay < threshold && observed.lossFraction == 0 && now.Sub(e.drainedTime) > increaseHoldoff:
 		e.rate = min(e.rate*(1+e.growth), e.configuredRate)
 		e.growth = min(e.growth*growthFactor, maxGrowth)
 	}

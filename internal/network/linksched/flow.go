@@ -69,7 +69,7 @@ func (f *Flow) GetLimits() Limits {
 	}
 	getBytes := func(duration time.Duration) int { return int(s.estimator.rate * duration.Seconds()) }
 	quantum := min(max(getBytes(quantumDuration)/segmentBytes*segmentBytes, minQuantumBytes), maxQuantumBytes)
-	window := min(getBytes(windowDuration), defaultWindowBytes) + getBytes(2*s.paths.getBaseline(f.peer))
+	window := min(getBytes(windowDuration+s.estimator.getStallAllowance()), defaultWindowBytes) + getBytes(2*s.paths.getBaseline(f.peer))
 	return Limits{QuantumBytes: quantum, WindowBytes: min(max(window, minWindowQuantumCount*quantum), maxWindowBytes), IsPaced: true}
 }
 

@@ -11,12 +11,10 @@ import (
 )
 
 const (
-	// LeaseLifetime is how long a reservation of the link lasts unless it is repeated.
-	LeaseLifetime = time.Second
 	// MinBulkFraction is the part of the link that guests leave while migrations or urgent repairs use it.
 	MinBulkFraction = 0.25
 	// minGuestFraction is the part of the link that no deadline takes from the guests.
-	minGuestFraction = 0.1
+	minGuestFraction = 0.05
 	// Every guest flow may use minGuestFlowRate, in bytes per second, which is a full segment every 10 ms.
 	minGuestFlowRate = 100 * segmentBytes
 	// minGuestBurstBytes is how far a flow may be ahead of its share on a slow link.
@@ -214,4 +212,12 @@ func (s *Scheduler) IsGuestSlowed(vm ids.VMID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Now().Before(s.slowedGuests[vm])
+}
+
+// AreGuestsYielding reports whether a migration or an urgent repair has lowered the guests' rate in direction.
+func (s *Scheduler) AreGuestsYielding(direction Direction) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, isLowered := s.getGuestRateLocked(time.Now(), direction)
+	return isLowered
 }

@@ -29,8 +29,9 @@ func TestGuestsShareWhatIsLeftFairlyAtEveryRate(t *testing.T) {
 					vm, requestBytes := min(index, 1), int(linkRate/2000)*(1+min(index, 1))
 					guests.Go(func() {
 						for ctx.Err() == nil {
-							_, _ = s.WaitForDiskShare(ctx, Egress, ids.VMID(vm), requestBytes)
-							sentBytes[vm].Add(int64(EstimateWireBytes(requestBytes)))
+							if _, err := s.WaitForDiskShare(ctx, Egress, ids.VMID(vm), requestBytes); err == nil {
+								sentBytes[vm].Add(int64(EstimateWireBytes(requestBytes)))
+							}
 						}
 					})
 				}
@@ -43,7 +44,8 @@ func TestGuestsShareWhatIsLeftFairlyAtEveryRate(t *testing.T) {
 					}
 				}
 				guests.Wait()
-				expected := max(targetUtilization-reservedFraction, targetUtilization*minGuestFraction) / 2
+				const lightRate = 10 * (4096 + 1000)
+				expected := (max(targetUtilization-reservedFraction, targetUtilization*minGuestFraction) - lightRate/linkRate) / 2
 				for vm := range sentBytes {
 					if share := float64(sentBytes[vm].Load()) / duration.Seconds() / linkRate; math.Abs(share/expected-1) > 0.06 {
 						t.Errorf("rate %g, reserved %g: VM %d got %.3f of the link, expected %.3f", linkRate, reservedFraction, vm, share, expected)

@@ -2,6 +2,7 @@ package linksched
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,6 +21,13 @@ type fifoLink struct {
 	// maxProbeDelay is the length of a bounded queue. The remaining backlog waits in the sockets.
 	maxProbeDelay time.Duration
 	emptyTime     time.Time
+	// maxJitter bounds a random delay of each probe.
+	maxJitter time.Duration
+	// isPoliced replaces the queue by the loss of a quarter of the probes while the sockets have a backlog.
+	isPoliced bool
+	// lossyPeer loses half of its probes, and the others lose randomLossFraction.
+	lossyPeer          ids.HostID
+	randomLossFraction float64
 }
 
 func (l *fifoLink) enqueueBytes(wireBytes int) (queueDelay time.Duration) {
@@ -31,17 +39,18 @@ func (l *fifoLink) enqueueBytes(wireBytes int) (queueDelay time.Duration) {
 }
 
 func (l *fifoLink) answerProbes(ctx context.Context, scheduler *Scheduler) {
-	for ctx.Err() == nil {
+	for random := rand.New(rand.NewPCG(1, 1)); ctx.Err() == nil; {
 		select {
 		case peer := <-scheduler.GetProbeRequests():
-			roundTrip := time.Millisecond + min(l.enqueueBytes(100), l.maxProbeDelay)
+			queueDelay := l.enqueueBytes(100)
 			l.mu.Lock()
-			roundTrip += l.addedLatency
+			roundTrip := time.Millisecond + min(queueDelay, l.maxProbeDelay) + l.addedLatency + time.Duration(random.Float64()*float64(l.maxJitter))
+			isLost := l.isPoliced && queueDelay > 20*time.Millisecond && random.IntN(4) == 0 || peer == l.lossyPeer && random.IntN(2) == 0 || random.Float64() < l.randomLossFraction
 			if peer == 1 {
 				roundTrip += l.slowPeerDelay
 			}
 			l.mu.Unlock()
-			if peer != 4 {
+			if peer != 4 && !isLost {
 				time.AfterFunc(roundTrip, func() { scheduler.RecordRoundTrip(peer, roundTrip) })
 			}
 		case <-ctx.Done():
@@ -65,9 +74,14 @@ type linkFixture struct {
 
 func runOnLink(t *testing.T, maxProbeDelay time.Duration, body func(t *testing.T, f *linkFixture)) {
 	t.Helper()
+	runOnLinkOfRate(t, testRate, maxProbeDelay, body)
+}
+
+func runOnLinkOfRate(t *testing.T, linkRate int64, maxProbeDelay time.Duration, body func(t *testing.T, f *linkFixture)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		f := &linkFixture{ctx: ctx, scheduler: New(testRate), link: &fifoLink{rate: testRate, maxProbeDelay: maxProbeDelay}}
+		f := &linkFixture{ctx: ctx, scheduler: New(linkRate), link: &fifoLink{rate: float64(linkRate), maxProbeDelay: maxProbeDelay}}
 		defer f.scheduler.Close()
 		defer f.goroutines.Wait()
 		defer cancel()
@@ -234,5 +248,31 @@ func TestRateFollowsCollapsedLinkDespiteDisturbance(t *testing.T) {
 				t.Errorf("%s: estimated rate is %.2f times the link rate", name, ratio)
 			}
 		})
+	}
+}
+
+func TestRateIgnoresJitterAndLossButFollowsAPolicer(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturbLink      func(*fifoLink)
+		expectedFraction float64
+	}{
+		"jitter":      {func(l *fifoLink) { l.maxJitter = 40 * time.Millisecond }, 1},
+		"random loss": {func(l *fifoLink) { l.lossyPeer, l.randomLossFraction = 2, 0.01 }, 1},
+		"policer":     {func(l *fifoLink) { l.isPoliced, l.maxProbeDelay, l.rate = true, 0, l.rate/4 }, 0.25},
+	} {
+		for _, linkRate := range []int64{3e6 / 8, testRate, 100e9 / 8} {
+			runOnLinkOfRate(t, linkRate, time.Hour, func(t *testing.T, f *linkFixture) {
+				f.link.mu.Lock()
+				test.disturbLink(f.link)
+				f.link.mu.Unlock()
+				f.startMigration()
+				time.Sleep(4 * time.Second)
+				expectedRate := test.expectedFraction * float64(linkRate)
+				share := f.measureMigrationShare(3*time.Second) * testRate / expectedRate
+				if ratio := float64(f.scheduler.GetAverageRate()) / expectedRate; share < 0.85 || ratio < 0.85 || ratio > 1.5 {
+					t.Errorf("%s at %d bytes per second: the migration got %.2f of the link, and the estimate is %.2f times its rate", name, linkRate, share, ratio)
+				}
+			})
+		}
 	}
 }

@@ -26,6 +26,10 @@ type path struct {
 	probeTime       time.Time
 	replyTime       time.Time // the creation time until the first reply
 	unansweredCount int
+	// probeTimes holds the send times of the probes that may still be answered, oldest first.
+	probeTimes []time.Time
+	// recentLossCount decays with every interval.
+	recentLossCount float64
 
 	baseline, nextBaseline time.Duration // zero until the first reply
 	baselineTime           time.Time
@@ -70,6 +74,7 @@ func (p *path) claimProbe(now time.Time, interval time.Duration) bool {
 	}
 	p.probeTime = now
 	p.unansweredCount++
+	p.probeTimes = append(p.probeTimes[max(len(p.probeTimes)-maxUnansweredProbes, 0):], now)
 	return true
 }
 
@@ -133,6 +138,13 @@ func (t *pathTable) recordRoundTrip(now time.Time, peer ids.HostID, roundTrip ti
 		return
 	}
 	p.replyTime, p.unansweredCount = now, 0
+	// The probe that was answered is the last one that was sent before the round trip began.
+	for index, probeTime := range slices.Backward(p.probeTimes) {
+		if now.Sub(probeTime) >= roundTrip {
+			p.probeTimes = slices.Delete(p.probeTimes, index, index+1)
+			break
+		}
+	}
 	if p.baseline == 0 {
 		p.baseline, p.nextBaseline, p.baselineTime = roundTrip, roundTrip, now
 	} else if now.Sub(p.baselineTime) > baselineLifetime {
@@ -146,9 +158,31 @@ func (t *pathTable) recordRoundTrip(now time.Time, peer ids.HostID, roundTrip ti
 	}
 }
 
+// countLostProbes forgets the probes whose replies are overdue. It counts them neither for peers that stay
+// silent, nor for the peer that has lost most, whose own link may be the cause.
+func (t *pathTable) countLostProbes(now time.Time) (lostCount int) {
+	var worstCount int
+	var worstRecentCount float64
+	for _, p := range t.rotation {
+		count := 0
+		p.probeTimes = slices.DeleteFunc(p.probeTimes, func(probeTime time.Time) bool {
+			isOverdue := now.Sub(probeTime) > p.baseline+maxDrainDuration/2
+			if isOverdue && (p.unansweredCount == 1 || p.replyTime.After(probeTime)) && now.Sub(probeTime) < p.baseline+maxDrainDuration {
+				count++
+			}
+			return isOverdue
+		})
+		if p.recentLossCount += float64(count) - p.recentLossCount/schedulingDelaySampleCount; p.recentLossCount > worstRecentCount {
+			worstCount, worstRecentCount = count, p.recentLossCount
+		}
+		lostCount += count
+	}
+	return lostCount - worstCount
+}
+
 // takeObservation summarizes and clears the samples. A queue at the local link delays the probes to
 // every peer, so it takes the minimum, and it needs two peers if there are two.
-func (t *pathTable) takeObservation() observation {
+func (t *pathTable) takeObservation(now time.Time) observation {
 	var delays []time.Duration
 	sampledPaths := map[*path]bool{}
 	for _, sample := range t.samples {
@@ -163,12 +197,16 @@ func (t *pathTable) takeObservation() observation {
 		}
 	}
 	var observed observation
+	lostCount := t.countLostProbes(now)
 	if len(delays) >= latestSampleCount && len(sampledPaths) >= min(responsiveCount, 2) {
 		observed = observation{
 			hasDelay:      true,
 			standingDelay: slices.Min(delays),
 			latestDelay:   slices.Min(delays[len(delays)-latestSampleCount:]),
+			lossFraction:  float64(lostCount) / float64(lostCount+len(t.samples)),
 		}
+		slices.Sort(delays)
+		observed.jitter = delays[1] - delays[0]
 	}
 	if len(delays) == 0 || slices.Min(delays) < congestionDelay {
 		for _, sample := range t.samples {

@@ -84,7 +84,7 @@ func (s *Scheduler) runProbeRound() {
 
 // finishIntervalLocked reports whether probing continues.
 func (s *Scheduler) finishIntervalLocked(now time.Time) bool {
-	observed, isMeasurable := s.paths.takeObservation(), s.hasMeasurableTrafficLocked()
+	observed, isMeasurable := s.paths.takeObservation(now), s.hasMeasurableTrafficLocked()
 	for direction := range s.buckets {
 		b := &s.buckets[direction]
 		observed.wasExhausted = observed.wasExhausted || b.wasExhausted
@@ -120,5 +120,6 @@ func (s *Scheduler) expireEstimateLocked(now time.Time) {
 func (s *Scheduler) applyRateLocked(now time.Time, drainDuration time.Duration) {
 	for direction := range s.buckets {
 		s.buckets[direction].setRate(now, s.estimator.rate*targetUtilization, drainDuration)
+		s.buckets[direction].stallAllowance = s.estimator.getStallAllowance()
 	}
 }

@@ -3,6 +3,7 @@ package linksched
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -20,7 +21,8 @@ const (
 
 // Scheduler counts and paces the traffic of one host. It is safe for concurrent use.
 type Scheduler struct {
-	probeRequests chan ids.HostID
+	probeRequests   chan ids.HostID
+	listLocalLeases atomic.Pointer[func() []Lease]
 
 	// mu guards the fields below and all flows.
 	mu              sync.Mutex
@@ -37,6 +39,7 @@ type Scheduler struct {
 	sentPerPeer     map[ids.HostID]int64
 	guests          [2]guestQueue
 	burst           burstEstimator
+	leases          map[leaseKey]grantedLease
 	// slowedGuests holds the time until which IsGuestSlowed is true.
 	slowedGuests map[ids.VMID]time.Time
 	// peakRates holds the recent estimates of the link rate.
@@ -53,6 +56,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
 		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
 		sentPerPeer:      map[ids.HostID]int64{},
+		leases:           map[leaseKey]grantedLease{},
 		slowedGuests:     map[ids.VMID]time.Time{},
 		preemptionCounts: map[ids.HostID]int{},
 	}

@@ -125,8 +125,11 @@ func TestHostEventsAreComplete(t *testing.T) {
 		afterNotice func(*Cluster, *Host)
 		expected    []string
 	}{
-		"killed-on-release":   {crashOnRelease, []string{"host_revoked", "host_released"}},
-		"killed-under-notice": {func(_ *Cluster, host *Host) { time.AfterFunc(time.Second, host.Crash) }, []string{"host_revoked", "host_down"}},
+		"killed-on-release": {crashOnRelease, []string{"host_revoked", "host_released"}},
+		"killed-under-notice": {func(c *Cluster, host *Host) {
+			setCordoned(c, true, c.ListHosts()...) // Without a successor for its votes, the host is not released.
+			time.AfterFunc(time.Second, host.Crash)
+		}, []string{"host_revoked", "host_down"}},
 		"agent-restarts": {func(_ *Cluster, host *Host) {
 			host.Crash()
 			host.Start()

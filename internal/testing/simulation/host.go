@@ -223,7 +223,7 @@ func (h *Host) startProcessLocked() error {
 	if c.options.ConfigureMember != nil {
 		c.options.ConfigureMember(&member)
 	}
-	link := linksched.New(c.options.LinkBytesPerSecond)
+	link := linksched.New(member.LinkBytesPerSecond)
 	peers, err := c.network.NewPacedTransport(id, link, func(config *transport.Config) { config.Versions = version.NewTracker(member.Versions) })
 	if err != nil {
 		return err

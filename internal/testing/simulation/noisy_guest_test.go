@@ -31,6 +31,7 @@ func TestGuestThatSaturatesALinkIsSlowedForTheDeadline(t *testing.T) {
 	}{
 		"disk writes on the source": {Workload{Interval: time.Millisecond}, true},
 		"packets on the source":     {Workload{Interval: 10 * time.Millisecond, PacketBytes: 20000}, true},
+		"disk writes to the target": {Workload{Interval: time.Millisecond}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runParallelCluster(t, Options{GroupSize: 3, HostCount: 5, LinkBytesPerSecond: 1e6, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {

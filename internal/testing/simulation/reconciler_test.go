@@ -40,6 +40,10 @@ func TestNewLeaderPostponesSummaryWhileVoterIsUnderNotice(t *testing.T) {
 		}
 		// A constant latency delivers the heartbeat with the notice before the leadership.
 		c.network.SetLatency(time.Millisecond, time.Millisecond)
+		// The voter stays while another host evacuates VMs.
+		for _, host := range listOtherHosts(c, hosts.leader) {
+			host.GetNode().Liveness.SetMigrating(true)
+		}
 		revoked := hosts.leader.GetID()
 		c.RequireNoError(hosts.leader.Revoke(2 * time.Minute))
 		time.Sleep(2 * time.Second)

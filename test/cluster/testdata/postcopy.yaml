@@ -12,4 +12,6 @@ warmup: 3s
 duration: 3s
 events:
   - {at: 0s, action: revoke, hosts: {count: 1, role: vm_owner, vm: world-0}, notice: 120s}
+  # The failpoint of this event makes a post-copy certain. On a busy machine the guest would only be throttled.
+  - {at: 0s, action: set_link, hosts: {count: 1, role: migration_source}, when: postcopy, link: 25Gbit, for: 1s}
 expect: {min_live_fraction: 1.0, max_pause_p99: 30s}

@@ -77,6 +77,7 @@ func Check(h *history.History) *Result {
 	c.summarizeMeasures()
 	c.summarizePartialFaults()
 	c.checkExpectations()
+	c.checkZoneDelay()
 	c.summarizePromises()
 	r := c.result
 	r.Passed = len(r.Violations) == 0 && len(r.FailedExpectations) == 0 && len(r.Untested) == 0

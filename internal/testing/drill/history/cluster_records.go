@@ -135,6 +135,10 @@ type HostUsage struct {
 	// SentBytes and ReceivedBytes are the counters of the host's network interface.
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`
+	// DelayedPacketCount counts the packets that the testbed has delayed between any zones. DelayLateness is
+	// the sum of their delays beyond the scenario's.
+	DelayedPacketCount int64         `json:"delayed_packet_count,omitempty"`
+	DelayLateness      time.Duration `json:"delay_lateness,omitempty"`
 }
 
 // GuestProcess is a guest process and the size of its RAM file.

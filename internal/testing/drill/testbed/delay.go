@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -28,6 +29,8 @@ type zoneDelay struct {
 	oneWay time.Duration
 	tables map[string]int // by zone
 	files  []*os.File
+	// packetCount and latenessNanoseconds cover all lines. Lateness is the delay beyond oneWay.
+	packetCount, latenessNanoseconds atomic.Int64
 }
 
 // addHost diverts the packets that host sends. It must be called once for each host.
@@ -63,7 +66,9 @@ func (d *zoneDelay) startDelayLine(table int) error {
 	if err != nil {
 		return err
 	}
-	go delayPackets(file, d.oneWay)
+	// The lines carry the traffic of all hosts, as a gateway does. The sandbox has its own session.
+	setSessionNice("self")
+	go d.delayPackets(file)
 	return errors.Join(
 		netlink.LinkSetTxQLen(link, maxDelayedPackets),
 		netlink.LinkSetUp(link),
@@ -94,8 +99,8 @@ func createTUN(name string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), name), nil
 }
 
-// delayPackets writes each packet from device back to it after delay, until device is closed.
-func delayPackets(device *os.File, delay time.Duration) {
+// delayPackets writes each packet from device back to it after d.oneWay, until device is closed.
+func (d *zoneDelay) delayPackets(device *os.File) {
 	type delayedPacket struct {
 		data    []byte
 		dueTime time.Time
@@ -109,6 +114,8 @@ func delayPackets(device *os.File, delay time.Duration) {
 				timeout := unix.NsecToTimespec(remaining.Nanoseconds())
 				_ = unix.Nanosleep(&timeout, nil)
 			}
+			d.packetCount.Add(1)
+			d.latenessNanoseconds.Add(int64(time.Since(packet.dueTime)))
 			_, _ = device.Write(packet.data) // a failed write is a lost packet
 		}
 	}()
@@ -118,7 +125,7 @@ func delayPackets(device *os.File, delay time.Duration) {
 		if err != nil {
 			return
 		}
-		queue <- delayedPacket{data: slices.Clone(buffer[:length]), dueTime: time.Now().Add(delay)}
+		queue <- delayedPacket{data: slices.Clone(buffer[:length]), dueTime: time.Now().Add(d.oneWay)}
 	}
 }
 

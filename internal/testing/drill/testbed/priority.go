@@ -28,5 +28,10 @@ func StartClient(process *exec.Cmd) error {
 // process only keeps its priority.
 func raisePriority(sessionID int) {
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, sessionID, sharedServiceNice)
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", sessionID), []byte(strconv.Itoa(sharedServiceNice)), 0o600)
+	setSessionNice(strconv.Itoa(sessionID))
+}
+
+// setSessionNice is the part of raisePriority that new sessions do not inherit. process is a name in /proc.
+func setSessionNice(process string) {
+	_ = os.WriteFile(fmt.Sprintf("/proc/%s/autogroup", process), []byte(strconv.Itoa(sharedServiceNice)), 0o600)
 }

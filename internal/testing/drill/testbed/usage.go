@@ -3,6 +3,7 @@ package testbed
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"evac/internal/testing/drill/history"
 )
@@ -32,6 +33,9 @@ func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
 		}
 		usage := history.HostUsage{
 			Time: history.Now(), Host: name, Guests: guestsByNode[name], SentBytes: counters.SentBytes, ReceivedBytes: counters.ReceivedBytes,
+		}
+		if l.delay != nil {
+			usage.DelayedPacketCount, usage.DelayLateness = l.delay.packetCount.Load(), time.Duration(l.delay.latenessNanoseconds.Load())
 		}
 		for _, file := range files {
 			if slices.ContainsFunc(strings.Split(file.Path, "/"), func(name string) bool { return slices.Contains(capacityDirectories, name) }) {

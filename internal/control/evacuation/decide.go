@@ -1,0 +1,232 @@
+package evacuation
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
+)
+
+// ActionKind says what to do with a VM.
+type ActionKind string
+
+// The kinds of actions.
+const (
+	// ActionLoad begins a queued migration: the target loads the standby pages, which needs no local link.
+	ActionLoad ActionKind = "load"
+	// ActionStart gives the link to a new or a queued migration.
+	ActionStart ActionKind = "start"
+	// ActionCancel aborts a pre-copy. ActionRetarget does so only if a better target has room.
+	ActionCancel   ActionKind = "cancel"
+	ActionRetarget ActionKind = "retarget"
+)
+
+// Action is one step of a Decision.
+type Action struct {
+	Kind ActionKind
+	VM   *VM
+	// IsEarly marks an ActionStart before the VM's turn.
+	IsEarly bool
+	// BusyTargets holds, for an ActionStart, the hosts whose links other transfers will still fill after its setup.
+	BusyTargets []ids.HostID
+	Reason      error
+}
+
+// Assignment is how a migration should run.
+type Assignment struct {
+	// Rank is zero for a migration that does not have the link.
+	Rank     int
+	Strategy migration.Strategy
+	Lease    linksched.Lease
+	// MinRate is the rate below which the transfer would end after all others.
+	MinRate float64
+}
+
+// Decision is the result of Decide.
+type Decision struct {
+	Plan Plan
+	// ReservedRate is the part of the uplink that the guests must leave.
+	ReservedRate float64
+	Actions      []Action
+	Assignments  map[migration.Key]Assignment
+}
+
+// decider is one call of Decide.
+type decider struct {
+	*Snapshot
+	Decision
+	setupTime time.Duration
+	// rate is what the transfers get.
+	rate float64
+	// order holds all transfers in the order in which they get the link.
+	order []Transfer
+}
+
+// Decide returns what a leaving host should do now. It is a pure function.
+func Decide(snapshot *Snapshot) Decision {
+	d := decider{Snapshot: snapshot, Decision: Decision{Plan: snapshot.buildPlan()}, setupTime: snapshot.getSetupTime()}
+	requiredRate := float64(d.Plan.Bytes) / max(d.TimeToGoal, planInterval).Seconds()
+	d.ReservedRate = min(max(requiredRate, linksched.MinBulkFraction*d.Capacity), d.PeakCapacity)
+	d.rate = max(d.getFreeRate(), min(d.ReservedRate, d.Capacity-d.MinGuestRate))
+	d.orderTransfers()
+	for index, transfer := range d.order {
+		d.reviewTransfer(transfer, index >= len(d.Plan.Saved))
+	}
+	d.startLoad(d.startTransfer())
+	d.assignLink()
+	return d.Decision
+}
+
+// orderTransfers follows the plan, except that critical transfers lead their priority, longest first.
+func (d *decider) orderTransfers() {
+	d.order = slices.Concat(d.Plan.Saved, d.Plan.AtRisk)
+	slices.SortStableFunc(d.order[:len(d.Plan.Saved)], func(a, b Transfer) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(d.getCriticalTime(b), d.getCriticalTime(a)))
+	})
+}
+
+// getCriticalTime returns the duration of a transfer whose slow target would make it outlast all others, and
+// otherwise zero. It must not endanger the smaller VMs that it delays: either all fit and none waits for
+// its target, or some have other targets and all would have time to spare even at its rate.
+func (d *decider) getCriticalTime(transfer Transfer) time.Duration {
+	target, rate := transfer.state.Target, d.rate
+	duration := computeLinkTime(transfer.Bytes, target.Rate)
+	if target.Rate == 0 || target.Rate >= sufficientFraction*rate || duration < computeLinkTime(d.Plan.Bytes, rate/sufficientFraction) {
+		return 0
+	}
+	elsewhereCount := d.countVMs(func(other *VM) bool { return other.Target.Host != 0 && other.Target.Host != target.Host })
+	if elsewhereCount == len(d.VMs)-1 && len(d.Plan.AtRisk) == 0 || elsewhereCount > 0 && computeLinkTime(d.Plan.Bytes, goalFraction*target.Rate) <= d.TimeToGoal {
+		return duration
+	}
+	return 0
+}
+
+// hasSpareLink reports whether the transfers before next would leave the link underused within the setup
+// time. If next is nil, all transfers count.
+func (d *decider) hasSpareLink(next *VM) bool {
+	transferCount := d.countVMs(func(vm *VM) bool { return vm.isTransferring() && !vm.isReclaiming() })
+	var supply float64
+	supplyByTarget := map[ids.HostID]float64{}
+	for _, transfer := range d.order {
+		vm := transfer.state
+		if vm == next {
+			break
+		}
+		if vm.isTransferring() && !vm.isReclaiming() {
+			targetBytes := cmp.Or(vm.Target.Rate, math.Inf(1)) * d.setupTime.Seconds()
+			added := max(min(float64(transfer.Bytes), targetBytes-supplyByTarget[vm.Target.Host]), 0)
+			supply += added
+			supplyByTarget[vm.Target.Host] += added
+		}
+	}
+	// If several transfers have not filled the link, the cause is probably local.
+	isUnderused := 1-d.IdleFraction < math.Pow(sufficientFraction, float64(transferCount))
+	// Offers vary less than measurements, so they get half the tolerance.
+	return transferCount < maxTransferCount && (isUnderused || supply < (1+sufficientFraction)/2*d.rate*d.setupTime.Seconds())
+}
+
+func (vm *VM) isReclaiming() bool { return vm.Outgoing != nil && vm.Outgoing.IsReclaiming }
+
+func (d *decider) canAddMigration() bool {
+	return d.countVMs(func(vm *VM) bool { return vm.IsManaged }) < maxMigrationCount
+}
+
+func (d *decider) isSavedVMWaiting() bool {
+	return slices.ContainsFunc(d.Plan.Saved, func(transfer Transfer) bool { return transfer.state.canStart() })
+}
+
+// startTransfer starts at most one. It reports whether the link has spare time that no saved VM can use yet.
+func (d *decider) startTransfer() (isLinkUnclaimed bool) {
+	canAddMigration := d.canAddMigration()
+	candidates := slices.DeleteFunc(slices.Clone(d.order[:len(d.Plan.Saved)]), func(transfer Transfer) bool {
+		return !transfer.state.canStart() || transfer.state.needsLoad() && canAddMigration
+	})
+	if len(candidates) > 0 {
+		if next := slices.MinFunc(candidates, d.compareCandidates); d.hasSpareLink(next.state) {
+			d.Actions = append(d.Actions, Action{Kind: ActionStart, VM: next.state, IsEarly: d.getCriticalTime(next) > 0, BusyTargets: d.listBusyTargets()})
+		}
+		return false
+	}
+	// A VM that is not expected to fit gets only the link time that no other VM can use.
+	index := slices.IndexFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.canStart() })
+	if index >= 0 && d.countVMs((*VM).isTransferring) == 0 && !d.isSavedVMWaiting() {
+		d.Actions = append(d.Actions, Action{Kind: ActionStart, VM: d.Plan.AtRisk[index].state})
+	}
+	return d.hasSpareLink(nil)
+}
+
+func (d *decider) listBusyTargets() (hosts []ids.HostID) {
+	for _, transfer := range d.order {
+		if vm := transfer.state; vm.isTransferring() && computeLinkTime(transfer.Bytes, vm.Target.Rate) > safetyFactor*d.setupTime {
+			hosts = append(hosts, vm.Target.Host)
+		}
+	}
+	return hosts
+}
+
+// compareCandidates puts last the VMs whose cutover has to wait for pages, and prefers an unused target.
+func (d *decider) compareCandidates(a, b Transfer) int {
+	isTargetUsed := func(transfer Transfer) bool {
+		return slices.ContainsFunc(d.VMs, func(vm *VM) bool { return vm.isTransferring() && vm.Target.Host == transfer.state.Target.Host })
+	}
+	return cmp.Or(
+		compareFlags(a.state.Incoming != nil, b.state.Incoming != nil), compareFlags(a.state.isLoading(), b.state.isLoading()),
+		cmp.Compare(b.Priority, a.Priority), compareFlags(isTargetUsed(a), isTargetUsed(b)),
+	)
+}
+
+// startLoad starts at most one. Standby pages can take several times as long as a VM's other pages, so the
+// targets load in parallel, ahead of the link. A load starts no earlier than it must, and apart from the
+// previous one, because handshakes and hashing delay the guests.
+func (d *decider) startLoad(isLinkUnclaimed bool) {
+	var backlogBytes int64
+	for _, transfer := range d.Plan.Saved {
+		if transfer.state.IsManaged {
+			backlogBytes += transfer.Bytes
+		}
+	}
+	leadTime := EstimateDuration(backlogBytes, d.rate) / safetyFactor
+	if d.TimeSinceLoad < max(planInterval, min(d.setupTime, leadTime)) || !d.canAddMigration() {
+		return
+	}
+	var next *VM
+	for _, transfer := range d.Plan.Saved {
+		vm := transfer.state
+		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || isKnown && !isLinkUnclaimed && d.setupTime+loadTime < leadTime {
+			continue
+		}
+		// A load that crosses a link can outlast all transfers together, but an idle local link comes first.
+		if next == nil || backlogBytes > 0 && vm.getRemoteLoadBytes() > next.getRemoteLoadBytes() {
+			next = vm
+		}
+	}
+	if next != nil {
+		d.Actions = append(d.Actions, Action{Kind: ActionLoad, VM: next})
+	}
+}
+
+// assignLink follows the other steps, because it includes the transfer that they have started.
+func (d *decider) assignLink() {
+	d.Assignments = map[migration.Key]Assignment{}
+	rank, rate := 0, d.rate
+	for _, transfer := range d.order {
+		vm := transfer.state
+		assigned := Assignment{
+			Strategy: d.chooseStrategy(vm), Lease: linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: transfer.Bytes + vm.getRemoteLoadBytes()},
+			MinRate: min(float64(transfer.Bytes)/float64(max(d.Plan.Bytes, 1)), sufficientFraction) * rate,
+		}
+		if vm.isTransferring() || slices.ContainsFunc(d.Actions, func(action Action) bool { return action.Kind == ActionStart && action.VM == vm }) {
+			rank++
+			assigned.Rank, assigned.Lease.Sender = rank, vm.Record.Owner.Host
+			assigned.Lease.MaxRate, assigned.Lease.RequiredRate = int64(rate), int64(d.ReservedRate)
+		} else if loadBytes := vm.getRemoteLoadBytes(); loadBytes > 0 {
+			assigned.Lease.Sender, assigned.Lease.MaxRate = vm.Standby.Holder, cmp.Or(vm.Standby.LoadBytesPerSecond, d.LinkRate)
+			assigned.Lease.RequiredRate = int64(float64(loadBytes) / max(d.TimeToGoal, planInterval).Seconds())
+		}
+		d.Assignments[vm.Key] = assigned
+	}
+}

@@ -1,0 +1,179 @@
+package evacuation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/control/supervisor"
+	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
+	"evac/internal/network/linksched"
+)
+
+const testRate = 10_000_000
+
+// newVM returns a waiting VM whose pages take the given seconds of the link, with a target of its own.
+func newVM(id ids.VMID, seconds float64, changes ...func(*VM)) *VM {
+	vm := &VM{}
+	vm.Key.VM, vm.Movable, vm.Profile.NonZeroBytes = id, true, int64(seconds*testRate)
+	vm.Target.Host, vm.Target.Rate = ids.HostID(id), testRate
+	for _, change := range changes {
+		change(vm)
+	}
+	return vm
+}
+
+func setStarted(vm *VM) {
+	vm.Movable, vm.IsManaged = false, true
+	vm.Outgoing = &supervisor.MigrationStatus{Phase: supervisor.PhasePrecopy}
+	vm.Outgoing.RemainingBytes, vm.Outgoing.DelegatedBytes = vm.Profile.NonZeroBytes, vm.Standby.CurrentBytes
+}
+
+func setQueued(vm *VM) {
+	setStarted(vm)
+	vm.Outgoing.Queued = true
+}
+
+func setTarget(host ids.HostID, linkFraction float64) func(*VM) {
+	return func(vm *VM) { vm.Target.Host, vm.Target.Rate = host, linkFraction*testRate }
+}
+
+// addCopy adds standby pages that holder loads in the given seconds.
+func addCopy(holder ids.HostID, seconds float64) func(*VM) {
+	return func(vm *VM) {
+		vm.Standby = standby.Status{Holder: holder, CurrentBytes: int64(seconds * 100 * testRate), LoadBytesPerSecond: 100 * testRate}
+		vm.Profile.NonZeroBytes += vm.Standby.CurrentBytes
+	}
+}
+
+func newSnapshot(notice time.Duration, vms ...*VM) *Snapshot {
+	return &Snapshot{
+		TimeToDeadline: notice, TimeToGoal: computeTimeToGoal(notice), TimeSinceLoad: time.Hour,
+		LinkRate: testRate, Budget: linksched.Budget{Capacity: testRate, PeakCapacity: testRate}, VMs: vms,
+	}
+}
+
+// Each rule has a case in which it acts, and one that differs only in its condition.
+func TestDecideActions(t *testing.T) {
+	setArriving := func(vm *VM) { vm.Incoming = &supervisor.MigrationStatus{} }
+	setEarly := func(vm *VM) { vm.IsEarly = true }
+	setDegraded := func(vm *VM) { vm.Target.IsDegraded = true }
+	setStarved := func(vm *VM) { vm.Target.Rate, vm.Target.StarvedCount = testRate/10, safetyFactor+1 }
+	setDelayed := func(vm *VM) { vm.Target.Delay = 5 * time.Second }
+	setIdle := func(s *Snapshot) { s.IdleFraction = 0.2 }
+	setNotice := func(seconds time.Duration) func(*Snapshot) {
+		return func(s *Snapshot) { *s = *newSnapshot(seconds*time.Second, s.VMs...) }
+	}
+	running, next := newVM(1, 5, setStarted), newVM(2, 6)
+	for name, test := range map[string]struct {
+		vms      []*VM
+		change   func(*Snapshot)
+		expected string
+	}{
+		"smallest first":            {[]*VM{newVM(1, 7), next}, nil, "start 2"},
+		"no target":                 {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
+		"the link is full":          {[]*VM{running, newVM(2, 1)}, nil, ""},
+		"a higher priority":         {[]*VM{running, newVM(2, 6, func(vm *VM) { vm.Record.Spec.Priority = 1 })}, nil, "start 2"},
+		"ends within the setup":     {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
+		"ends after the setup":      {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
+		"setup over a long path":    {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
+		"unused target first":       {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},
+		"arriving VM last":          {[]*VM{newVM(1, 1, setArriving), next}, nil, "start 2"},
+		"a slow target":             {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"two slow targets":          {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(3, 0.6)), next}, nil, ""},
+		"one slow target for two":   {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"underused by one":          {[]*VM{running, next}, setIdle, "start 2"},
+		"underused by two":          {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
+		"too many transfers":        {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
+		"a reclaiming transfer":     {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},
+		"critical":                  {[]*VM{running, newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
+		"not critical yet":          {[]*VM{running, newVM(2, 4, setTarget(2, 0.6))}, nil, ""},
+		"critical without time":     {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, setNotice(60), ""},
+		"critical with time":        {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
+		"critical on the same host": {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
+		"no longer critical":        {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
+
+		"at risk on an idle link":  {[]*VM{next}, setNotice(3), "start 2"},
+		"at risk beside another":   {[]*VM{newVM(1, 0.1, setStarted), next}, setNotice(3), ""},
+		"at risk and in the way":   {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
+		"at risk and alone":        {[]*VM{running}, setNotice(3), ""},
+		"past the cutover":         {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
+		"a leaving target":         {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
+		"an urgent copy":           {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
+		"a restart takes longer":   {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
+		"an operator's target":     {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
+		"degraded":                 {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
+		"degraded without time":    {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
+		"starved":                  {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
+		"starved on the holder":    {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
+		"starved briefly":          {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
+		"starved but not the last": {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
+
+		"load on an idle link":      {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
+		"load is not due":           {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, nil, ""},
+		"load is due":               {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, nil, "load 2"},
+		"backlog is stuck":          {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, setIdle, "load 2"},
+		"loads start apart":         {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, func(s *Snapshot) { s.TimeSinceLoad = minSetupTime / 2 }, ""},
+		"largest remote load":       {[]*VM{running, newVM(2, 1, addCopy(8, 0.5)), newVM(3, 2, addCopy(9, 1))}, nil, "load 3"},
+		"remote load after backlog": {[]*VM{newVM(2, 1, addCopy(2, 1)), newVM(3, 2, addCopy(9, 1))}, nil, "load 2"},
+		"loaded VM first":           {[]*VM{newVM(1, 1, addCopy(1, 1), setQueued), newVM(2, 2, setQueued)}, nil, "start 2"},
+	} {
+		snapshot := newSnapshot(2*time.Minute, test.vms...)
+		if test.change != nil {
+			test.change(snapshot)
+		}
+		var actions []string
+		for _, action := range Decide(snapshot).Actions {
+			actions = append(actions, fmt.Sprintf("%s %d%s", action.Kind, uint64(action.VM.Key.VM), map[bool]string{true: " early"}[action.IsEarly]))
+		}
+		if actual := strings.Join(actions, ", "); actual != test.expected {
+			t.Errorf("%s: the actions are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestCriticalTransferLeadsUntilItsRateEndangersTheOthers(t *testing.T) {
+	postcopy := newVM(3, 2, setStarted, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })
+	for linkFraction, expectedRank := range map[float64]int{0.6: 2, 0.2: 3} {
+		large := newVM(2, 20, setStarted, setTarget(2, linkFraction))
+		assignments := Decide(newSnapshot(2*time.Minute, newVM(1, 1, setStarted, setTarget(2, linkFraction)), large, postcopy)).Assignments
+		if assignments[postcopy.Key].Rank != 1 || assignments[large.Key].Rank != expectedRank {
+			t.Errorf("target at %g of the link: the assignments are %+v, expected rank %d", linkFraction, assignments, expectedRank)
+		}
+	}
+}
+
+func TestGuestsLeaveWhatTheDeadlineNeeds(t *testing.T) {
+	vm := newVM(1, 15)
+	for notice, expected := range map[time.Duration]float64{noDeadline: linksched.MinBulkFraction, 40 * time.Second: 0.53, 20 * time.Second: 1} {
+		decision := Decide(newSnapshot(notice, vm))
+		if fraction := decision.ReservedRate / testRate; fraction < expected || fraction > expected+0.01 || decision.Assignments[vm.Key].Lease.RequiredRate != int64(decision.ReservedRate) {
+			t.Errorf("notice %v: the decision is %+v, expected %.2f of both links", notice, decision, expected)
+		}
+	}
+}
+
+func TestThrottlingIsChosenIfPostcopyIsSlowOrRiskyAndTimeAllows(t *testing.T) {
+	for _, test := range []struct {
+		timeToDeadline, roundTrip time.Duration
+		packetRate                float64
+		isTargetLeaving           bool
+		expected                  migration.Strategy
+	}{
+		{noDeadline, 0, 0, false, migration.StrategyThrottle},
+		{time.Minute, 0, 0, true, migration.StrategyThrottle},
+		{time.Minute, time.Millisecond, 100, false, migration.StrategyPostcopy},
+		{time.Minute, 8 * time.Millisecond, 100, false, migration.StrategyThrottle},
+		{time.Minute, time.Millisecond, 1000, false, migration.StrategyThrottle},
+		{12 * time.Second, time.Second, 1000, true, migration.StrategyPostcopy},
+	} {
+		vm := newVM(1, 10, setStarted)
+		vm.PacketRate, vm.Target.RoundTrip, vm.Target.IsLeaving = test.packetRate, test.roundTrip, test.isTargetLeaving
+		if actual := Decide(newSnapshot(test.timeToDeadline, vm)).Assignments[vm.Key].Strategy; actual != test.expected {
+			t.Errorf("%+v: strategy is %d", test, actual)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package evacuation
+
+import "time"
+
+// transferMeasure is what a transfer has achieved while it had the first claim on the link. Others cannot
+// be judged, because they get only what it leaves.
+type transferMeasure struct {
+	// latestRate is zero unless the transfer left a part of the link unused in the last sample, and limitedRate
+	// unless it did so in the last two. One sample may be a stall of the local processors.
+	latestRate, limitedRate float64
+	starvedCount            int
+}
+
+// meterReading holds counters in wire bytes.
+type meterReading struct {
+	time     time.Time
+	capacity float64
+	// competingBytes counts the classes that outrank migrations.
+	competingBytes, migrationBytes int64
+	// lead belongs to the transfer of the lowest rank, and is nil unless that has pages queued.
+	lead      *transferMeasure
+	leadBytes int64
+	// hasSeveralTargets is set if transfers to different hosts have pages queued.
+	hasSeveralTargets bool
+}
+
+// linkMeter turns readings into samples. Its zero value starts with the next reading.
+type linkMeter struct {
+	// start has the lowest capacity of the sample, and a lead only if that has not changed.
+	start meterReading
+	// idleFraction is the lower of the last two samples.
+	idleFraction, latestIdleFraction float64
+	// localRate, unless it is zero, is what migrations achieved in total although several targets were asked
+	// for more. Such a limit is local, and another target would not help.
+	localRate float64
+}
+
+// restartSample forgets the use of the link before a new transfer.
+func (m *linkMeter) restartSample() { *m = linkMeter{localRate: m.localRate} }
+
+// addReading ends a sample after minDuration, or later if the link could not carry minSampleBytes. Progress
+// is counted in frames, so a shorter sample would blame the target for a busy uplink.
+func (m *linkMeter) addReading(current meterReading, minDuration time.Duration) {
+	start := &m.start
+	if start.time.IsZero() {
+		*start = current
+	}
+	if start.capacity = min(start.capacity, current.capacity); start.lead != current.lead {
+		start.lead = nil
+	}
+	elapsed := current.time.Sub(start.time)
+	capacityBytes := start.capacity * elapsed.Seconds()
+	availableBytes := capacityBytes - float64(current.competingBytes-start.competingBytes)
+	if elapsed < minDuration || capacityBytes < minSampleBytes || availableBytes > 0 && availableBytes < minSampleBytes {
+		return
+	}
+	migrationBytes := float64(current.migrationBytes - start.migrationBytes)
+	idleFraction := (availableBytes - migrationBytes) / capacityBytes
+	m.idleFraction, m.latestIdleFraction = min(idleFraction, m.latestIdleFraction), idleFraction
+	if rate := max(migrationBytes/elapsed.Seconds(), 1); start.hasSeveralTargets && current.hasSeveralTargets || m.localRate > 0 && rate > m.localRate {
+		m.localRate = rate
+	}
+	if lead, leadBytes := start.lead, float64(current.leadBytes-start.leadBytes); lead != nil {
+		previous, rate := *lead, max(leadBytes/elapsed.Seconds(), 1)
+		if *lead = (transferMeasure{}); availableBytes-leadBytes >= (1-sufficientFraction)*capacityBytes {
+			if lead.latestRate = rate; previous.latestRate > 0 {
+				lead.limitedRate = max(rate, previous.latestRate)
+			}
+			if safetyFactor*leadBytes < availableBytes && (m.localRate == 0 || safetyFactor*rate < m.localRate) {
+				lead.starvedCount = previous.starvedCount + 1
+			}
+		}
+	}
+	*start = current
+}

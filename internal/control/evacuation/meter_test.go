@@ -1,0 +1,44 @@
+package evacuation
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestMeterBlamesTheTargetOnlyForCapacityThatWasAvailable(t *testing.T) {
+	for _, capacity := range []float64{375e3, 1.25e10} {
+		for name, test := range map[string]struct {
+			competing, lead, others float64
+			isLimited, isStarved    bool
+		}{
+			"the lead fills the link":         {0, 0.95, 0, false, false},
+			"two sources share the target":    {0, 0.5, 0.5, true, false},
+			"the target's link has collapsed": {0, 0.1, 0, true, true},
+			"another target is faster":        {0, 0.1, 0.9, true, true},
+			"another target is as slow":       {0, 0.1, 0.1, true, false},
+			"local repair takes the link":     {0.9, 0.01, 0, false, false},
+		} {
+			var meter linkMeter
+			var measure transferMeasure
+			startTime := time.Now()
+			for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += planInterval {
+				const frameBytes = 16 << 10
+				countBytes := func(fraction float64) int64 {
+					return int64(fraction*capacity*elapsed.Seconds()) / frameBytes * frameBytes
+				}
+				meter.addReading(meterReading{
+					time: startTime.Add(elapsed), capacity: capacity, competingBytes: countBytes(test.competing),
+					migrationBytes: countBytes(test.lead + test.others), lead: &measure, leadBytes: countBytes(test.lead), hasSeveralTargets: test.others > 0,
+				}, planInterval)
+				if measure.starvedCount > safetyFactor && !test.isStarved {
+					t.Fatalf("%s at %g bytes per second: starved after %v", name, capacity, elapsed)
+				}
+			}
+			if (measure.limitedRate > 0) != test.isLimited || (measure.starvedCount > safetyFactor) != test.isStarved ||
+				math.Abs(1-test.competing-test.lead-test.others-meter.idleFraction) > 1-sufficientFraction {
+				t.Errorf("%s at %g bytes per second: the measure is %+v with %.2f idle", name, capacity, measure, meter.idleFraction)
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package evacuation
+
+import (
+	"cmp"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/control/supervisor"
+	"evac/internal/network/linksched"
+)
+
+// managedMigration is what the evacuator knows about a migration that it runs. Evacuator.mu guards it.
+type managedMigration struct {
+	assignment Assignment
+	// isQueued is that of the request.
+	isEarly, isQueued bool
+	// startPacketCount is the guest's SentPacketCount at startTime.
+	startTime        time.Time
+	startPacketCount int64
+	// reply is the target's latest, and roundTrip is a moving average of the time that replies take.
+	reply     leaseReply
+	roundTrip time.Duration
+	transferMeasure
+	retargetTime time.Time
+}
+
+// takeSnapshot leaves the fields unset that only the planning goroutine knows.
+func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) *Snapshot {
+	s := &Snapshot{
+		TimeToDeadline: timeToDeadline, TimeToGoal: computeTimeToGoal(timeToDeadline),
+		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress),
+	}
+	for _, instance := range instances {
+		s.VMs = append(s.VMs, &VM{InstanceStatus: instance, Target: e.describeTarget(instance)})
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.deadline.IsZero() {
+		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
+	}
+	for _, vm := range s.VMs {
+		m := e.migrations[vm.Key]
+		if m == nil {
+			continue
+		}
+		vm.IsManaged, vm.IsEarly = true, m.isEarly
+		if m.isQueued && vm.Outgoing == nil {
+			vm.Movable = false // It neither waits nor transfers until the supervisor has the request.
+		}
+		vm.PacketRate = float64(vm.SentPacketCount-m.startPacketCount) / max(time.Since(m.startTime), planInterval).Seconds()
+		target := &vm.Target
+		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
+		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
+		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
+	}
+	return s
+}
+
+// describeTarget returns what gossip and heartbeats show.
+func (e *Evacuator) describeTarget(instance supervisor.InstanceStatus) (target Target) {
+	if target.Owner, _ = e.reservations.getTarget(instance.Key.VM); instance.Outgoing != nil {
+		target.Owner = instance.Outgoing.Target
+	}
+	member, _ := e.Placer.Members.GetMember(target.Host)
+	status := e.Liveness.GetStatus(target.Host)
+	target.Rate, target.IsLeaving, target.Slack = linksched.ComputeCapacity(member.LinkBytesPerSecond), status.Leaving, noDeadline
+	if !status.Deadline.IsZero() {
+		// The target's own VMs are not known here, so assume that it is full of them.
+		target.Slack = time.Until(status.Deadline) - EstimateDuration(int64(linksched.EstimateWireBytes(int(member.MemoryBytes))), target.Rate)
+	}
+	return target
+}
+
+// measureLink completes snapshot, and updates the measures for the next one.
+func (e *Evacuator) measureLink(snapshot *Snapshot) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	current := meterReading{
+		time: time.Now(), capacity: linksched.ComputeCapacity(min(snapshot.LinkRate, e.Link.GetRate())),
+		competingBytes: e.Link.SumSentBytes(linksched.ClassMigration - 1), migrationBytes: e.Link.GetSentBytes(linksched.ClassMigration),
+	}
+	setupTime, isStarting := snapshot.getSetupTime(), false
+	var backloggedTarget ids.HostID
+	for _, vm := range snapshot.VMs {
+		if !vm.isTransferring() {
+			continue
+		}
+		outgoing := vm.Outgoing
+		isStarting = isStarting || outgoing == nil || outgoing.SentBytes == 0 && !outgoing.IsReclaiming
+		// An arriving VM may be limited by its page source, and a remote load shares the target's link.
+		if outgoing == nil || !outgoing.IsBacklogged || outgoing.IsReclaiming || vm.Incoming != nil || vm.getRemoteLoadBytes() > 0 {
+			continue
+		}
+		if backloggedTarget = cmp.Or(backloggedTarget, vm.Target.Host); backloggedTarget != vm.Target.Host {
+			current.hasSeveralTargets = true
+		}
+		if m := e.migrations[vm.Key]; m != nil && outgoing.Rank == 1 {
+			current.lead, current.leadBytes = &m.transferMeasure, getSentWireBytes(outgoing)
+		}
+	}
+	// A migration that an operator has requested outranks all others.
+	if snapshot.countVMs(func(vm *VM) bool { return vm.isTransferring() && !vm.IsManaged }) > 0 {
+		current.lead = nil
+	}
+	if snapshot.countVMs((*VM).isTransferring) == 0 || isStarting && time.Since(e.lastStartTime) < safetyFactor*setupTime {
+		e.meter.restartSample()
+	}
+	e.meter.addReading(current, setupTime)
+	snapshot.IdleFraction, snapshot.TimeSinceLoad = e.meter.idleFraction, time.Since(e.lastLoadTime)
+}

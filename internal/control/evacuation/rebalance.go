@@ -1,0 +1,73 @@
+package evacuation
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
+	"evac/internal/control/supervisor"
+)
+
+// rebalanceInterval is the least time between two checks. A host rebalances after two quiet ones in a row.
+const rebalanceInterval = 30 * time.Second
+
+// rebalanceVMs moves VMs away, one at a time, while a wave has left this host in its evacuation reserve or
+// unable to meet its expected notice. That fills the replacement hosts.
+func (e *Evacuator) rebalanceVMs() {
+	for wasQuiet := false; workqueue.Sleep(e.ctx, rebalanceInterval+rand.N(rebalanceInterval)) == nil; wasQuiet = e.isQuiet() {
+		for hasMoved := wasQuiet; hasMoved; {
+			hasMoved = e.isQuiet() && e.relieveHost()
+		}
+	}
+}
+
+func (e *Evacuator) isQuiet() bool {
+	e.mu.Lock()
+	leaving := e.leaving
+	e.mu.Unlock()
+	return !leaving && !e.Liveness.IsAnyHostMigrating() && !e.Supervisor.Ledger.IsExpectingDisplacedVM() &&
+		!slices.ContainsFunc(e.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool {
+			return instance.Incoming != nil || instance.Outgoing != nil
+		})
+}
+
+// relieveHost reports whether it has moved a VM.
+func (e *Evacuator) relieveHost() bool {
+	instances := slices.DeleteFunc(e.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool { return !instance.Movable })
+	// The ledger still counts the VMs that have just left.
+	var usedBytes int64
+	for _, instance := range instances {
+		usedBytes += instance.Record.Spec.MemoryBytes
+	}
+	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
+	load := e.Supervisor.Ledger.GetMemoryLoad()
+	usesReserve := usedBytes > load.CapacityBytes-load.ReserveBytes
+	if !usesReserve && len(e.ForecastEvacuation(instances, local.ExpectedNotice).VMsAtRisk) == 0 {
+		return false
+	}
+	instance := slices.MinFunc(instances, compareForQuietMove)
+	record := instance.Record
+	target, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, false), local.ID, e.reservations.listExcluded(record, true)...)
+	if err != nil {
+		return false
+	}
+	// A small gain would not be worth a migration, and could be undone by the next one.
+	isMuchFaster := func(candidate placement.Candidate) bool {
+		return computeLinkTime(candidate.Load.Memory.UsedBytes, goalFraction*float64(candidate.Load.LinkBytesPerSecond)) <= computeLinkTime(usedBytes, float64(local.LinkBytesPerSecond))
+	}
+	if !usesReserve && !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isMuchFaster), isMuchFaster) {
+		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
+		return false
+	}
+	e.Logger.Info("moving VM to rebalance the fleet", "vm", record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
+	return e.moveQuietly(instance.Key, target)
+}
+
+// compareForQuietMove puts the lowest priority first, and then the smallest VM.
+func compareForQuietMove(a, b supervisor.InstanceStatus) int {
+	return cmp.Or(cmp.Compare(a.Record.Spec.Priority, b.Record.Spec.Priority), cmp.Compare(a.Record.Spec.MemoryBytes, b.Record.Spec.MemoryBytes))
+}

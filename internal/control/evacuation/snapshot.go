@@ -1,0 +1,109 @@
+package evacuation
+
+import (
+	"math"
+	"time"
+
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/supervisor"
+	"evac/internal/network/linksched"
+)
+
+// noDeadline is the time to the deadline of a drain.
+const noDeadline = time.Duration(math.MaxInt64)
+
+// Snapshot is the input of Decide. Its rates are wire bytes per second.
+type Snapshot struct {
+	// TimeToGoal is when the transfers should end, however much of the link the guests would use.
+	TimeToDeadline, TimeToGoal time.Duration
+	// LinkRate is the estimate from which Budget follows.
+	LinkRate int64
+	linksched.Budget
+	// IdleFraction is the part of Capacity that the running transfers have left unused.
+	IdleFraction float64
+	// TimeSinceLoad counts from the last ActionLoad.
+	TimeSinceLoad time.Duration
+	VMs           []*VM
+}
+
+// VM is an instance and what has been measured about its way out.
+type VM struct {
+	supervisor.InstanceStatus
+	// IsManaged is set from an ActionLoad or ActionStart until that migration ends.
+	IsManaged bool
+	// IsEarly repeats that of the ActionStart.
+	IsEarly bool
+	// Target is zero for a VM with neither a migration nor a reservation.
+	Target Target
+	// PacketRate is the guest's output in packets per second.
+	PacketRate float64
+}
+
+// Target describes the host to which a VM moves.
+type Target struct {
+	vmrecord.Owner
+	// Rate is the lower of the offered and the measured rate, or zero if neither is known.
+	Rate float64
+	// Delay is how long urgent disk copies will take the target's link.
+	Delay     time.Duration
+	RoundTrip time.Duration
+	// StarvedCount counts the consecutive samples in which the transfer used little of what it was given.
+	StarvedCount          int
+	IsDegraded, IsLeaving bool
+	// Slack is the time that a leaving target has beyond moving its own VMs.
+	Slack time.Duration
+}
+
+func (vm *VM) isQueued() bool { return vm.Outgoing != nil && vm.Outgoing.Queued }
+
+func (vm *VM) isLoading() bool {
+	return vm.isQueued() && (vm.Outgoing.Phase == supervisor.PhasePreparing || vm.Outgoing.DelegatedBytes > 0)
+}
+
+// isTransferring includes a migration that is still asking for its lease.
+func (vm *VM) isTransferring() bool {
+	if vm.Outgoing == nil {
+		return vm.IsManaged && vm.Movable
+	}
+	return vm.Outgoing.Phase < supervisor.PhaseForwarding && !vm.Outgoing.Queued
+}
+
+// isWaiting lets a VM move onward during its post-copy, unless it has standby pages to delegate.
+func (vm *VM) isWaiting() bool {
+	return vm.isQueued() || vm.Movable && !vm.IsManaged && (vm.Incoming == nil || vm.Standby.CurrentBytes == 0)
+}
+
+func (vm *VM) canStart() bool { return vm.isWaiting() && vm.Target.Host != 0 }
+
+// needsLoad reports whether the VM begins with an ActionLoad.
+func (vm *VM) needsLoad() bool {
+	return vm.canStart() && !vm.isQueued() && hasSubstantialCopy(vm.InstanceStatus)
+}
+
+// getSetupTime returns how long a migration needs until its first page: a commit, a guest start and handshakes.
+func (s *Snapshot) getSetupTime() time.Duration {
+	roundTrip := time.Duration(0)
+	for _, vm := range s.VMs {
+		if measured := vm.Target.RoundTrip; measured > 0 && (roundTrip == 0 || measured < roundTrip) {
+			roundTrip = measured
+		}
+	}
+	return max(minSetupTime, setupRoundTripCount*roundTrip)
+}
+
+// getFreeRate returns what the transfers get at the guests' current rate.
+func (s *Snapshot) getFreeRate() float64 {
+	return max(s.Capacity-s.GuestRate, linksched.MinBulkFraction*s.Capacity, 1)
+}
+
+// getBestRate returns what the transfers get if the guests are slowed as far as possible.
+func (s *Snapshot) getBestRate() float64 { return max(s.PeakCapacity-s.MinGuestRate, 1) }
+
+func (s *Snapshot) countVMs(isCounted func(*VM) bool) (count int) {
+	for _, vm := range s.VMs {
+		if isCounted(vm) {
+			count++
+		}
+	}
+	return count
+}

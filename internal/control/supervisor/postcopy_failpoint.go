@@ -1,0 +1,34 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"evac/internal/base/failpoint"
+	"evac/internal/base/workqueue"
+)
+
+// failpointRemainderDivisor is the ratio of a guest's memory to what the post-copy failpoint leaves missing.
+const failpointRemainderDivisor = 20
+
+var errPostcopyFailpoint = errors.New("the post-copy failpoint is armed")
+
+// runPrecopyUntilFailpoint leaves the last pages of a throttled guest to a post-copy while that failpoint
+// is armed. Such a guest would otherwise never reach the point.
+func (o *outgoingMigration) runPrecopyUntilFailpoint() error {
+	ctx, cancel := context.WithCancelCause(o.handoffCtx)
+	defer cancel(nil)
+	o.operations.Go(func() {
+		for workqueue.Sleep(ctx, 20*time.Millisecond) == nil {
+			if o.getState().IsThrottled && o.Failpoints.IsArmed(failpoint.Postcopy, o.name, o.request.Target.Name) &&
+				o.sender.GetProgress().RemainingBytes <= o.region.GetProfile().NonZeroBytes/failpointRemainderDivisor {
+				cancel(errPostcopyFailpoint)
+			}
+		}
+	})
+	if err := o.sender.Precopy(ctx); !errors.Is(err, errPostcopyFailpoint) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/membership"
+	"evac/internal/control/evacuation"
+	"evac/internal/memory"
+	"evac/internal/network/linksched"
+)
+
+// EVAC_SIMULATION_DEADLINE_COUNT is the number of fleets. They differ in links, latency, standby memory, sizes,
+// priorities, dirty rates and guest traffic.
+func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
+	t.Parallel()
+	for index := range getSetting(t, "EVAC_SIMULATION_DEADLINE_COUNT", 3) {
+		seed := getFirstSeed(t) + uint64(index)
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random, linkRates := rand.New(rand.NewPCG(seed, 0)), map[string]float64{}
+			options := Options{Seed: seed, GroupSize: 3, HostCount: 5 + random.IntN(3), MemoryBytes: 256 << 20, DiskBytes: 256 << 20}
+			options.ConfigureMember = func(member *membership.Member) {
+				linkRates[member.Name] = 8e6 * math.Pow(2.5, random.Float64())
+				member.LinkBytesPerSecond = int64(linkRates[member.Name])
+			}
+			if random.IntN(3) > 0 {
+				options.ConfigureNode = disableStandby
+			}
+			RunCluster(t, options, func(t *testing.T, c *Cluster) { runRandomDeadline(t, c, random, linkRates) })
+		})
+	}
+}
+
+func runRandomDeadline(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
+	latency := time.Duration(100e3 * math.Pow(10, random.Float64()))
+	c.network.SetLatency(latency, 2*latency)
+	sources, workloads := c.ListHosts()[:1+random.IntN(2)], map[string]Workload{}
+	for _, source := range sources {
+		vmCount := 2 + random.IntN(5)
+		for index := range vmCount {
+			pageCount := int64((0.2 + 1.6*random.Float64()) * 4 * linkRates[source.Name] / float64(vmCount) / memory.PageSize)
+			name := fmt.Sprint(source.Name, "-", index)
+			createVMsOn(c, source, &evacv1.VMSpec{Name: name, MemoryBytes: max(pageCount*memory.PageSize, DefaultMemoryBytes), Priority: random.Int32N(2)})
+			workloads[name] = []Workload{
+				IdleWorkload, IdleWorkload, {Interval: 200 * time.Millisecond, DirtyPageCount: 80},
+				{Interval: 100 * time.Millisecond, DirtyPageCount: 500}, {Interval: 10 * time.Millisecond, PacketBytes: 60000},
+			}[random.IntN(5)]
+		}
+	}
+	setCordoned(c, false, c.ListHosts()...)
+	for name, workload := range workloads {
+		c.SetWorkload(name, workload)
+	}
+	time.Sleep(10 * time.Second)
+	var seconds, totalBytes, totalRate, bestRate float64
+	for _, target := range listOtherHosts(c, sources...) {
+		totalRate, bestRate = totalRate+linkRates[target.Name], max(bestRate, linkRates[target.Name])
+	}
+	for _, source := range sources {
+		hostBytes := 0.0
+		for _, instance := range source.GetNode().Supervisor.ListInstances() {
+			wireBytes := float64(linksched.EstimateWireBytes(int(instance.Profile.NonZeroBytes)))
+			hostBytes, seconds = hostBytes+wireBytes, max(seconds, wireBytes/bestRate)
+		}
+		totalBytes, seconds = totalBytes+hostBytes, max(seconds, hostBytes/linkRates[source.Name])
+	}
+	bound, startTime := time.Duration(max(seconds, totalBytes/totalRate)*float64(time.Second)), time.Now()
+	for _, source := range sources {
+		c.RequireNoError(source.Revoke(bound*5/4 + evacuation.StopMargin))
+	}
+	waitUntilEmpty(c, 2*bound, sources...)
+	t.Logf("the evacuation took %.2f times the bound of %v", time.Since(startTime).Seconds()/bound.Seconds(), bound)
+	time.Sleep(2 * time.Second)
+	for name := range workloads {
+		requireBootCount(c, name, 1)
+	}
+}
+
+func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 2 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		names, source := createVMs(c, 4), c.ListHosts()[3]
+		c.RequireNoError(source.Revoke(testNotice))
+		waitUntilReleased(c, testNotice, source)
+		source.Terminate()
+		c.AddHost()
+		time.Sleep(5 * time.Minute)
+		c.WaitUntilConverged()
+		epochSum := 0
+		for _, host := range c.ListHosts() {
+			instances := host.GetNode().Supervisor.ListInstances()
+			if len(instances) != 1 {
+				t.Fatalf("%s has %d VMs, expected 1", host.Name, len(instances))
+			}
+			epochSum += int(instances[0].Key.Epoch)
+		}
+		if moveCount := epochSum - len(names); moveCount != 2 {
+			t.Errorf("VMs moved %d times, expected 2", moveCount)
+		}
+	})
+}
