@@ -1,0 +1,45 @@
+# Decisions that were made on an outdated view of a host
+
+## Problem
+
+The [random simulation](simulation-removals.md) evicted healthy owners, once 176 times in 0.54 s, and left groups without a
+quorum after a single crash. Most of these failures share a cause. After a partition, calls work again at once, but the
+next heartbeat comes up to 500 ms later. For that time a host accepts VMs and votes while its status is still `Failed`.
+
+## Evictions
+
+| Option | Verdict |
+|---|---|
+| Count silence only from the start of the ownership | Not built. It misses an old owner whose group regains its leader at the end of the partition, and a voter that learns of the owner late would delay a real failover by up to 4 s. |
+| Count any successful call as contact | Not built. A host that stops its heartbeats on purpose must stay failed, and every call would take the monitor's mutex. |
+| A veto for any voter that hears the owner | Not built. An owner that reaches one voter and nothing else would keep its VMs. |
+| Each voter sends a heartbeat and waits 100 ms before it confirms a failure | Chosen. |
+
+The eviction comes 100 ms later. The boot does not, if the address was suspended, because it waits for the route leases.
+The probe does nothing for a round trip above 100 ms, so placement also avoids the host of the latest eviction.
+
+That delay exposed another bug: a test with a limit of 15 s began to fail in a third of its runs. Its VMs booted 3.15 s after
+their eviction instead of 0.5 s. A new voter had counted the start of its watch as contact, and had resumed the address.
+Resuming now takes a round trip within the current watch.
+
+## Other bugs
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 117403 | A group shrank to two voters and lost one. | The successor had answered a call, but was dropped as `Failed`. | Only current voters are dropped that way. |
+| 195 | An acknowledged VM was gone. | It was created with two voters while the catalog's third was cut off. The first guess, the replacement in the episode before, was wrong. | Any leaving host can be the third. If none answers, the creation waits and then fails. |
+| 121021 | A deleted VM kept its name for good. | A restarted leader restored its entry in a recovered catalog, and then applied the destruction from its log. | A linearizable read precedes the restoration. |
+| 15359, 100988 | The clock stopped (4 of 7,200 seeds). | The stale-instance failpoint repeated an accepted write without a delay. The first guess, probes of a lost disk, was wrong. | Once per tick: 970 blocks per second became at most 60. |
+| Scripted | A leaving host kept a removed replica for ten minutes. | It missed all three notices while heartbeats still passed. | A leaving host audits its replicas every 20 s. Acknowledged notices would need state per removal. |
+| Scripted | Returning voters learned of a recovery 1 s late. | They asked one random host, which had just crashed. | Another is asked every 100 ms, up to four. |
+
+Each has a scripted test, because a seed seldom repeats its failure: three that had stopped the clock passed 49 further runs.
+The scripted failures came from running the whole package repeatedly, which found more per CPU hour than new seeds did.
+
+## Errors in the tests
+
+| Error | Correction |
+|---|---|
+| Seed 25287 lost three of five voters. The budget had ignored one that an earlier episode erased. | It counts. |
+| A path that dropped packets above 1,400 bytes was repaired by smaller segments, at about the time of the expected abort. | The limit is 500 bytes. |
+| After an erasure, removals needed only one other copy for at least 40 s. That allowance was meant for latent damage. | It ends at the next convergence, as does that for a failed deletion. |
