@@ -228,7 +228,8 @@ func (e *Engine) getUsedBytesLocked() int64 {
 		usedBytes += replica.GetSizeBytes()
 	}
 	for _, orphan := range e.orphans {
-		usedBytes += orphan.StoredBytes
+		// An orphan's disk once fit. Its size is unknown, and its files include metadata, which no replica is charged.
+		usedBytes += min(orphan.StoredBytes, max(e.config.CapacityBytes-usedBytes, 0))
 	}
 	return usedBytes
 }

@@ -61,6 +61,11 @@ func TestOpenKeepsReplicaFileThatFailsValidation(t *testing.T) {
 			if len(orphans) != 1 || orphans[0].Disk != 1 || engine.GetUsedBytes() < testSizeBytes {
 				t.Fatalf("orphans are %v and %d bytes are used, expected the files of disk 1", orphans, engine.GetUsedBytes())
 			}
+			engine.config.CapacityBytes = testSizeBytes
+			_, err = engine.ReserveSpace(1)
+			if requireError(t, err, ErrNoCapacity); engine.GetUsedBytes() != testSizeBytes {
+				t.Fatalf("%d bytes are used on a host that had room for the disk, expected %d", engine.GetUsedBytes(), testSizeBytes)
+			}
 			requireError(t, engine.RemoveOrphan(orphans[0], removal.Permit{}), removal.ErrNoEvidence)
 			permit, err := removal.Gate{}.Authorize(removal.NewQuarantinedSubject(1, 1), removal.Deletion{Group: ids.VMID(1).GetGroup(ids.KindDisk)})
 			requireNoError(t, err)
