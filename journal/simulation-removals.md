@@ -60,15 +60,12 @@ of the VM ID 4, no block checksum 5, no check of volumes 1, removal without evid
 ## Open failures
 
 With the fixes up to bug 29, 41 of about 11,100 seeds failed, at 3.8 CPU seconds each. About 15 were false reports of the new
-checks, which are corrected. These remain:
+checks, which are corrected. [Former copies](former-copies.md) has the disk failures. These remain:
 
 | Seeds | Symptom | Cause |
 |---|---|---|
-| 14144, 17176, 18125, 23132 | Blocks are lost. | One holder is damaged, and both others are removed as slow or cut off. The rebuild accepts the corrupt blocks, and the intact copies are then deleted or overwritten. |
-| 11455, 12529 | A VM restarts with `disk is lost`, and has its disk a second later. | Not traced. |
 | 11302, 12745, 13029, 25464 | A healthy owner is evicted after a network fault, once 176 times in a row. | In 11302 the silence preceded the ownership. |
-| 19399, 29147 | A host counts more disk space than it has. | Probably files that a rolled-back manifest does not name. |
-| 11075, 15359, 23201, 25287 | No convergence. | Not traced. |
+| 15359, 23201, 25287 | No convergence. | Not traced. |
 
 ## Repeating a failure
 

@@ -59,6 +59,8 @@ type clusterOptions struct {
 	linkRate int64
 	// directory, if set, stores the replicas in real files, which can be large and sparse.
 	directory string
+	// hasWitness records the progress beside the groups. Without it, a rollback is that of a whole data directory.
+	hasWitness bool
 }
 
 type testCluster struct {
@@ -196,6 +198,9 @@ func (c *testCluster) startHost(number hostNumber) {
 	if c.options.directory != "" {
 		config.FS, config.Directory = vfs.Default, filepath.Join(c.options.directory, id.String())
 		config.CapacityBytes, config.JournalSegmentBytes = replicastore.MaxSizeBytes, 0
+	}
+	if c.options.hasWitness {
+		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"
 	}
 	store, err := Open(config)
 	requireNoError(t, err)

@@ -171,8 +171,7 @@ func (s survey) excludeDamagedHosts(record diskrecord.Record, hosts ...ids.HostI
 	statuses := make(map[ids.HostID]replicastore.Status)
 	for host, status := range s.statuses {
 		if !slices.Contains(hosts, host) {
-			witnessed := status.Witness.Progress
-			status.Verified = status.Verified || slices.Contains(s.current, host) && !witnessed.IsZero() && !status.Progress.IsBefore(witnessed)
+			status.Verified = status.Verified || slices.Contains(s.current, host) && hasReachedWitness(status, status.Witness)
 			statuses[host] = status
 		}
 		if slices.Contains(record.ListCompleteHosts(), host) && !slices.Contains(s.current, host) {

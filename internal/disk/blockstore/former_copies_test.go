@@ -53,6 +53,10 @@ func damageHost1AndIsolateOthers(c *testCluster) *Device {
 	c.isolateHosts(2, 3)
 	requireError(c.t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(1), 0), context.DeadlineExceeded)
 	c.loseTable(1)
+	// Damage to a running host leaves it verified.
+	status, err := c.getTestReplica(1).GetStatus()
+	requireNoError(c.t, err)
+	requireNoError(c.t, c.getTestReplica(1).MarkVerified(c.t.Context(), status.Generation, status.Fence))
 	return device
 }
 
@@ -88,7 +92,9 @@ func TestLaterReplicasInheritTheBoundsOfCorruptBlocks(t *testing.T) {
 		c.writeBlock(device, 0, 1)
 		c.waitUntilReplicasAre(1, 4)
 		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), blockSize), ErrCorrupt)
-		c.writeBlock(device, 0, 1)
+		for range 3 {
+			c.writeBlock(device, 0, 1)
+		}
 		c.startHost(5)
 		c.startHost(6)
 		c.setLeaving(1, true)
@@ -101,11 +107,8 @@ func TestLaterReplicasInheritTheBoundsOfCorruptBlocks(t *testing.T) {
 }
 
 func TestTakeoverWaitsForReplicasThatACorruptBatchWouldOverwrite(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
 		damageHost1AndIsolateOthers(c).Close()
-		status, err := c.getTestReplica(1).GetStatus()
-		requireNoError(t, err)
-		requireNoError(t, c.getTestReplica(1).MarkVerified(t.Context(), status.Generation, status.Fence))
 		c.startHost(4)
 		time.AfterFunc(15*time.Second, c.network.Heal)
 		c.requireBlock(c.attachDisk(4, 2), 1, 1)
@@ -148,24 +151,6 @@ func TestFormerCopyIsKeptButNotServedUnlessProvenCurrent(t *testing.T) {
 		c.fillDisk(device, 1)
 		c.requireIntactDisk()
 		c.waitUntil("no copy is quarantined", func() bool { return len(c.hosts[3].store.GetUsage().Quarantined) == 0 })
-	})
-}
-
-// The damage is unknown when the resync of host 2 begins, and host 3 never returns.
-func TestResyncKeepsBlockThatItsSourceHasLost(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
-		device := c.attachDisk(1, 1)
-		c.fillDisk(device, 1)
-		c.crashHost(2)
-		for range 3 {
-			c.writeBlock(device, 0, 2)
-		}
-		c.corruptBlock(1, 6)
-		c.crashHost(3)
-		c.startHost(2)
-		c.writeBlock(device, 0, 3)
-		c.waitUntilReplicasAre(1, 2)
-		c.requireBlock(device, 6, 1)
 	})
 }
 

@@ -88,11 +88,15 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 // that the rebuilding replica on target has.
 func (s survey) listOutdatedSources(record diskrecord.Record, target ids.HostID) []ids.HostID {
 	status, hasAnswered := s.statuses[target]
-	if !hasAnswered || !s.hasAllAnswers || status.Progress != s.latest || status.Progress.IsBefore(s.committed) {
+	if !hasAnswered || len(s.statuses)+len(s.missing) < len(record.Replicas) || status.Progress != s.latest ||
+		status.Progress.IsBefore(s.committed) || isBehindWitness(record, s.statuses, target) {
 		return nil
 	}
 	return filterHosts(subtractHosts(record.ListCompleteHosts(), s.missing...), func(host ids.HostID) bool {
-		return !s.statuses[host].Rebuilding && hasBatchesAfter(status, s.statuses[host].Progress)
+		// If the sources are known to be outdated, target must prove that it is not.
+		isCurrent := s.hasAllAnswers || status.Verified && !status.Progress.IsZero() ||
+			isBehindWitness(record, s.statuses, host) && hasReachedWitness(status, s.statuses[host].Witness)
+		return isCurrent && !s.statuses[host].Rebuilding && hasBatchesAfter(status, s.statuses[host].Progress)
 	})
 }
 

@@ -79,7 +79,7 @@ func (t replicaTail) canMergeWith(source replicastore.Status) bool {
 	// A takeover may have discarded the source's last batches, unless a batch of the same writer
 	// that is on the surviving chain follows them.
 	return replicastore.IsSameWriter(source.Progress, local.Progress) ||
-		slices.ContainsFunc([]diskrecord.Stamp{local.Base, local.First, acknowledged}, func(survivor diskrecord.Stamp) bool {
+		slices.ContainsFunc(append(local.WriterEnds[:], local.Base, local.First, acknowledged), func(survivor diskrecord.Stamp) bool {
 			return replicastore.IsSameWriter(source.Progress, survivor) && !survivor.IsBefore(source.Progress)
 		})
 }
@@ -220,8 +220,12 @@ func (s *Store) salvageRecordedDisk(ctx context.Context, disk ids.VMID, record d
 // forceMerge reports whether a rebuilding replica can be completed from an older whole copy.
 func (s *Store) forceMerge(ctx context.Context, disk ids.VMID, record diskrecord.Record, result survey) bool {
 	for _, host := range subtractHosts(record.ListHosts(), record.ListCompleteHosts()...) {
-		if len(result.listOutdatedSources(record, host)) > 0 {
-			return true
+		if status, hasAnswered := result.statuses[host]; hasAnswered {
+			status.Verified = true
+			if result.statuses[host] = status; len(result.listOutdatedSources(record, host)) > 0 {
+				_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: disk, Generation: status.Generation})
+				return err == nil
+			}
 		}
 		// The host itself waits for one read and for former hosts that do not answer.
 		callCtx, cancel := context.WithTimeout(ctx, groupTimeout+2*callTimeout)

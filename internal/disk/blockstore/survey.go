@@ -93,6 +93,11 @@ func isBehindWitness(record diskrecord.Record, statuses map[ids.HostID]replicast
 	return !status.Verified && !record.IsAcknowledgedFinal() && status.Progress.IsBefore(expected)
 }
 
+// hasReachedWitness is false if witness has recorded nothing.
+func hasReachedWitness(status replicastore.Status, witness replicastore.Witness) bool {
+	return !witness.Progress.IsZero() && !status.Progress.IsBefore(witness.Progress)
+}
+
 // compareReplicas decides which replicas have every acknowledged write, assuming that at most
 // one of those that answered has been rolled back without evidence.
 func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicastore.Status, missing []ids.HostID) survey {

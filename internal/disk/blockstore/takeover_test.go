@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/disk/replicastore"
 )
 
 // prepareDegradedDisk returns a device whose record has host 1 complete and host 4 rebuilding.
@@ -29,14 +31,18 @@ func TestTakeoverKeepsBatchesThatOnlyRebuildingReplicaHas(t *testing.T) {
 	for _, test := range []struct {
 		batchCount uint64
 		// downtime is that of both hosts. If it is zero, host 4 stays up.
-		downtime time.Duration
-	}{{1, 0}, {2, 0}, {20, 15 * time.Second}} {
+		downtime   time.Duration
+		hasWitness bool
+	}{{1, 0, false}, {2, 0, false}, {20, 15 * time.Second, false}, {1, 0, true}, {20, 15 * time.Second, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: 128 << 10}, func(t *testing.T, c *testCluster) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: 128 << 10, hasWitness: test.hasWitness}, func(t *testing.T, c *testCluster) {
 				device := prepareDegradedDisk(c)
 				snapshot := c.hosts[1].diskFS.CrashClone(vfs.CrashCloneCfg{})
 				for index := range test.batchCount {
 					c.writeBlock(device, 0, 3+index)
+				}
+				if test.hasWitness {
+					time.Sleep(2 * witnessInterval)
 				}
 				if c.crashHost(1); test.downtime > 0 {
 					c.crashHost(4)
@@ -112,5 +118,54 @@ func TestWriteDoesNotWaitForTheBatchBeforeIt(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		writes.Wait()
+	})
+}
+
+// The batches stand for rebuilds from a replica that had missed the survey and was ahead.
+func TestTakeoverChoosesAnotherHeadIfEveryReplicaHasAdvancedSinceItsSurvey(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		const latency = 100 * time.Millisecond
+		device := c.attachDisk(1, 1)
+		c.writeBlock(device, 0, 1)
+		_, head := device.getState()
+		c.network.SetLatency(latency, latency)
+		device = c.getObserver().Attach(testDisk, testSizeBytes, 2)
+		stamp := replicastore.GetNextStamp(head)
+		for number := range hostNumber(3) {
+			replica := c.getTestReplica(number + 1)
+			c.waitUntil("the survey has sealed the replica", func() bool {
+				status, _ := replica.GetStatus()
+				return status.Fence.Epoch == 2
+			})
+			batch := replicastore.Batch{Stamp: stamp, Previous: head, IsMerged: true, Blocks: []replicastore.Block{{Stamp: stamp, Data: makeBlock(2)}}}
+			requireNoError(t, replica.CatchUp(t.Context(), batch))
+		}
+		c.requireBlock(device, 0, 2)
+		if record := c.readRecord(); record.AttachCount != 2 || record.SetVersion != 1 {
+			t.Fatalf("record is %+v, expected two attachments and no change of the replica set", record)
+		}
+	})
+}
+
+// The takeover removes hosts 2 and 3 with two batches that no record names as acknowledged.
+func TestRemovedReplicaIsMergedAfterSeveralTakeovers(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		c.setBlocked(3, controlHosts[1], true)
+		for index := range int64(2) {
+			requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(1), index*blockSize), context.DeadlineExceeded)
+		}
+		device.Close()
+		c.crashHosts(2, 3)
+		c.writeBlock(c.attachDisk(1, 2), 0, 2)
+		c.writeBlock(c.attachDisk(1, 3), 0, 3)
+		if c.crashHost(1); len(c.readRecord().ListTailHolders()) != 1 {
+			t.Fatalf("record is %+v, expected one tail holder", c.readRecord())
+		}
+		c.startHost(2)
+		device = c.attachDisk(4, 4)
+		c.requireBlock(device, 0, 3)
+		c.requireBlock(device, testBlockCount-1, 1)
 	})
 }

@@ -1,14 +1,45 @@
 package blockstore
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
+
+const witnessDirectory = "/groups"
+
+// witnessFS passes the operations of the witness file to another file system.
+type witnessFS struct {
+	vfs.FS
+	other vfs.FS
+}
+
+func (f witnessFS) selectFS(path string) vfs.FS {
+	if strings.HasPrefix(path, witnessDirectory) {
+		return f.other
+	}
+	return f.FS
+}
+
+func (f witnessFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.selectFS(path).OpenReadWrite(path, category, options...)
+}
+
+func (f witnessFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.selectFS(path).Open(path, options...)
+}
+
+func (f witnessFS) OpenDir(path string) (vfs.File, error) { return f.selectFS(path).OpenDir(path) }
+func (f witnessFS) Rename(from, to string) error          { return f.selectFS(to).Rename(from, to) }
 
 func newWitness(sequence uint64) replicastore.Witness {
 	return replicastore.Witness{Progress: diskrecord.Stamp{Epoch: 1, Sequence: sequence}, Acknowledged: diskrecord.Stamp{Epoch: 1, Sequence: sequence - 1}}
@@ -55,4 +86,53 @@ func FuzzDamagedWitnessFileIsRejected(f *testing.F) {
 			t.Errorf("%x decodes to %v with error %v", data, table, err)
 		}
 	})
+}
+
+func TestSnapshotsOfCompleteAndRebuildingReplicaAreMergedOnlyByOperator(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4, hasWitness: true}, func(t *testing.T, c *testCluster) {
+		device, snapshots := prepareDegradedDisk(c), map[hostNumber]*vfs.MemFS{}
+		for _, host := range []hostNumber{1, 4} {
+			snapshots[host] = c.copyDiskFiles(host)
+			for range 3 {
+				c.writeBlock(device, 0, 10+uint64(host))
+			}
+		}
+		time.Sleep(2 * witnessInterval)
+		c.crashHosts(1, 4)
+		for host, files := range snapshots {
+			c.hosts[host].diskFS = files
+			c.startHost(host)
+		}
+		c.requireUnavailableDisk(4)
+		requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		c.requireBlock(c.attachDisk(4, 3), 0, 11)
+	})
+}
+
+// Host 2 has restarted, and the only replica to compare it with is damaged and one batch ahead.
+func TestWitnessConfirmsReplicaBehindDamagedOneUnlessItIsOld(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
+			device := c.attachDisk(1, 1)
+			c.writeBlock(device, 0, 1)
+			oldFiles := c.copyDiskFiles(2)
+			if time.Sleep(2 * witnessInterval); isRolledBack {
+				c.writeBlock(device, 0, 2)
+				time.Sleep(witnessInterval)
+			}
+			c.crashHost(2)
+			if !isRolledBack {
+				requireError(t, device.WriteAt(c.newContext(time.Second), makeBlock(2), 0), context.DeadlineExceeded)
+			}
+			c.loseTable(1)
+			c.hosts[2].diskFS = oldFiles
+			c.startHost(2)
+			if device = c.attachDisk(2, 2); isRolledBack {
+				requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
+			} else {
+				c.requireBlock(device, 0, 1)
+			}
+		})
+	}
 }

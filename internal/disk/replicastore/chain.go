@@ -186,6 +186,10 @@ func (r *Replica) prepareAppend(status *Status, batch Batch) (needsRecord bool, 
 		return false, nil
 	case batch.Previous == status.Progress, batch.IsMerged && batch.Continues(status.Progress):
 		status.Acknowledged = GetLaterStamp(status.Acknowledged, batch.Acknowledged)
+		if ends := &status.WriterEnds; status.Rebuilding && !IsSameWriter(status.Progress, batch.Stamp) {
+			copy(ends[1:], ends[:])
+			ends[0] = status.Progress
+		}
 	case batch.IsPipelined && status.Progress.IsBefore(batch.Previous):
 		err = ErrOutOfOrder
 	case !status.Rebuilding:
@@ -198,6 +202,7 @@ func (r *Replica) prepareAppend(status *Status, batch Batch) (needsRecord bool, 
 			status.First.Sequence &^= 1<<WriterShift - 1
 		}
 		status.Acknowledged = batch.Acknowledged
+		clear(status.WriterEnds[:])
 	}
 	if err != nil {
 		return false, fmt.Errorf("disk %s: batch %s follows %s, replica is at %s: %w", r.GetDisk(), batch.Stamp, batch.Previous, status.Progress, err)

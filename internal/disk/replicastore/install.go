@@ -65,7 +65,6 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		}
 		switch {
 		case local.IsIntact() && (!isOffered || !isInGap && (!block.IsIntact() || !isWithinBound || !local.Stamp.IsBefore(block.Stamp))):
-		case local.IsIntact() && isCurrent && block.Corrupt && block.Stamp == local.Stamp: // It is the value that the source has lost.
 		case isCurrent && isWithinBound && block.IsIntact():
 			accepted, dataBlockCount = append(accepted, block), dataBlockCount+len(block.Data)/BlockSize
 			if !isInGap {

@@ -98,6 +98,7 @@ func (r *Replica) FinishRebuild(ctx context.Context, generation uint64) error {
 			return false, fmt.Errorf("disk %s: %d extents are not rebuilt: %w", r.GetDisk(), missingCount, ErrIncomplete)
 		}
 		status.Rebuilding, status.HasLostRecords, status.First, status.Base = false, false, diskrecord.Stamp{}, diskrecord.Stamp{}
+		clear(status.WriterEnds[:])
 		return true, nil
 	})
 	if err == nil {

@@ -106,6 +106,9 @@ type State struct {
 	Base  diskrecord.Stamp `cbor:"6,keyasint,omitzero"`
 	// HasLostRecords reports that damage to the journal has set Rebuilding, and that no resync has begun.
 	HasLostRecords bool `cbor:"7,keyasint,omitempty"`
+	// WriterEnds has the last batches of the writers that were replaced during the rebuild and since its last gap,
+	// latest first.
+	WriterEnds [4]diskrecord.Stamp `cbor:"8,keyasint,omitzero"`
 }
 
 // HasAncestor reports whether stamp is known to be on the chain that ends at s.Progress.

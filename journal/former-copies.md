@@ -1,0 +1,54 @@
+# Repair from replicas that have left the set
+
+## Problem
+
+Four of 11,100 [random seeds](simulation-removals.md) lost acknowledged blocks. One holder was damaged, and the two others were
+slow, cut off or restarting. A removed replica already offered a repair before its deletion, so the first guess, a missing
+offer, was wrong. The offers ran and repaired nothing.
+
+A replica that loses an entry page or a table chunk also loses its stamps. It keeps only an upper bound, which is usually its last
+batch. A source must have reached that bound, or it might serve an old value. The intact replicas lacked exactly the batch that
+was in flight when they failed. The tail holder, which got that batch from the writer, could have proven them current. But rebuilds and
+takeovers first fetched it from the damaged replica, where it appears to have written every lost block. That gave all
+replicas the same useless bound, and an offer that repaired nothing then counted as evidence for a deletion.
+
+## Options
+
+The rejected ones were not built.
+
+| Option | Verdict |
+|---|---|
+| Only keep former copies while there is damage | The bytes survive, but nothing can ever serve them. |
+| Take any intact value from a former copy | Serves old data whenever the missed batch did write the block. |
+| Catch up only to the source's acknowledged batch | A new replica could then have progress without every acknowledged batch. Merges and the rollback check rely on the opposite. |
+| Keep the lowest bound alive | Chosen. |
+
+## Rules
+
+- A batch with corrupt blocks is a last resort. A rebuild tries the other sources, the writer and a merge. A takeover waits for a
+  silent replica or a tail holder.
+- A rebuild asks the former hosts before it gives up a block, and a tail holder gives up first. The record keeps those hosts until
+  they have answered or are gone, and a read waits for them.
+- A block that is copied as corrupt keeps the lowest bound, so a former copy still repairs it after all holders were replaced.
+- A former copy with an unproven value is not deleted. Only a second copy may overwrite it, because without one the guest cannot even
+  overwrite the damage.
+- If the most advanced replica is damaged, the lagging ones are trusted without it, and it is replaced. That a single one has reached
+  its [witness](volume-snapshots.md) is enough, because the comparison tolerates one storage fault and has found it.
+
+Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild stops sooner if the deadline of its sources requires it.
+
+## Found on the way
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A VM restarted with `disk is lost` two seconds before a merge. | A missing last replica counted at once, a silent one after 30 s. | A rebuilding replica gets the same time. |
+| A disk was lost beside two intact former copies and their tail. | After a takeover nothing showed that their last batches had survived it. | A rebuilding replica records the last batch of four earlier writers. A field in the record would cost each takeover a commit. |
+| A snapshot of the only complete replica was never merged with its tail, even by an operator. | The witness marked the survey as incomplete. The package's tests ran without a witness. | The tail holder counts if it is verified or has reached that witness. |
+| A full host reported more than its capacity. | Orphans were charged their metadata, and replicas are not. | Orphans take at most the remaining capacity. Admission is unchanged. |
+
+## Limits
+
+Both cases need damage, an interrupted write and the absence of both other holders. The blocks fail to read, and the former copy is kept.
+
+- The writer is gone too, and the absence lasts more than 30 s.
+- On the former copy, the block was overwritten by a batch that a takeover has discarded.
