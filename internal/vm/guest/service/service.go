@@ -36,8 +36,11 @@ import (
 const Port = 6379
 
 const (
-	// sendBacklogBytes is the amount of unacknowledged replies at which a connection's commands wait.
-	sendBacklogBytes = 32 << 10
+	// A connection's commands wait while its unacknowledged replies exceed one of sendShareCount shares
+	// of the free send memory, within these bounds.
+	sendShareCount          = 64
+	minimumSendBacklogBytes = 32 << 10
+	maximumSendBacklogBytes = 256 << 10
 	// replyOverheadBytes bounds a reply, apart from the data that it echoes or reads.
 	replyOverheadBytes       = tcp.ReplyOverheadBytes
 	verificationPollInterval = 5 * time.Millisecond
@@ -164,7 +167,7 @@ func (s *Service) serveConnection(id tcp.ConnectionID) {
 	}
 	maximumBytes := s.stack.GetMaximumMessageBytes()
 	var input []byte // A copy of a prefix of the readable bytes.
-	for s.sessions[id].wait == waitNone && s.stack.GetUnacknowledgedBytes(id) < sendBacklogBytes {
+	for s.sessions[id].wait == waitNone && s.stack.GetUnacknowledgedBytes(id) < s.getSendBacklogLimit() {
 		readableBytes, requiredBytes := s.stack.GetReadableBytes(id), s.stack.GetRequiredBytes(id)
 		if readableBytes < max(requiredBytes, 1) {
 			if s.stack.HasReceivedFIN(id) {
@@ -192,6 +195,10 @@ func (s *Service) serveConnection(id tcp.ConnectionID) {
 			input = input[size:]
 		}
 	}
+}
+
+func (s *Service) getSendBacklogLimit() int {
+	return min(max(s.stack.GetFreeSendBytes()/sendShareCount, minimumSendBacklogBytes), maximumSendBacklogBytes)
 }
 
 // reserveReply reports whether the send pool has room for a reply with dataBytes of data.

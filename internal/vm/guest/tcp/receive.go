@@ -114,7 +114,8 @@ func (s *Stack) getReceiveShare() int {
 // getReceiveWindow returns the window to advertise. It never retracts the right edge, except by
 // the rounding of the window scale.
 func (s *Stack) getReceiveWindow(c *connection) uint32 {
-	limit := s.getReceiveShare()
+	freeShare := (s.receiveQuotaBytes - s.receivePool.GetUsedBytes()) / minimumShareCount
+	limit := max(s.getReceiveShare(), min(freeShare, maximumReceiveWindow))
 	if c.grant == grantHeld {
 		limit = max(limit, int(c.requiredBytes)+minimumReceiveShare)
 	}

@@ -10,7 +10,8 @@
 //   - An idle connection has no timer and no buffer, and nothing reads or writes its control block.
 //   - No method allocates Go memory in steady state. A Stack is used by one goroutine.
 //
-// Receive memory is shared. Each connection is offered an equal share of a quota. A message that
+// Receive memory is shared. Each connection is offered an equal share of a quota, and more while
+// most of the quota is free, because few connections are busy at once. A message that
 // exceeds the share, or that arrives when the quota is exhausted, waits for one of a few grants,
 // each of which guarantees memory for a message of the maximum size. Partial messages therefore
 // cannot deadlock the pool.
@@ -33,6 +34,7 @@ const (
 	maximumConnectionCount = 1 << 17
 	minimumReceiveShare    = 8 << 10
 	maximumReceiveShare    = 64 << 10
+	maximumReceiveWindow   = 256 << 10
 	// minimumShareCount keeps the first connections from being offered the whole quota.
 	minimumShareCount = 64
 	// ReplyOverheadBytes is the amount by which the send pool exceeds the maximum message size.
