@@ -36,7 +36,11 @@ import (
 	"evac/internal/vm/guest/workload"
 )
 
-const maximumMemoryBytes = 1 << 40
+const (
+	maximumMemoryBytes = 1 << 40
+	// socketBufferBytes bounds what the agent and the guest exchange per scheduling delay of either.
+	socketBufferBytes = 4 << 20
+)
 
 // guestEnvironment gives the network loop and the workload a P each. It disables garbage
 // collection, short of a limit that only invalid commands can reach, and the preemption signal,
@@ -122,6 +126,9 @@ func createSocketPair() (*net.UnixConn, *os.File, error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("create socket pair: %w", err)
+	}
+	for _, descriptor := range descriptors {
+		driver.SetSendBuffer(descriptor, socketBufferBytes)
 	}
 	local, remote := os.NewFile(uintptr(descriptors[0]), "guest"), os.NewFile(uintptr(descriptors[1]), "driver")
 	defer local.Close()

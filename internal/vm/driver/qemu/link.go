@@ -75,10 +75,7 @@ func newLink(config driver.Config, connection *net.UnixConn, remote *os.File) (*
 	if err := connection.SetWriteBuffer(inputBufferBytes); err != nil {
 		return nil, err
 	}
-	if unix.SetsockoptInt(int(remote.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, outputBufferBytes) != nil {
-		// Without CAP_NET_ADMIN, net.core.wmem_max limits the size.
-		_ = unix.SetsockoptInt(int(remote.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUF, outputBufferBytes)
-	}
+	driver.SetSendBuffer(int(remote.Fd()), outputBufferBytes)
 	remoteSocket, err := remote.SyscallConn()
 	return &link{
 		router: newRouter(config.Name, config.Address), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,
