@@ -110,9 +110,9 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 	}
 	r.mu.Unlock()
 	for _, page := range holes {
-		err = errors.Join(err, r.backend.mapHole(page, true))
+		err = errors.Join(err, r.backend.mapHoles(page, 1, true))
 	}
-	return errors.Join(err, r.mapPages(mappable))
+	return errors.Join(err, mapCleanRuns(mappable, r.backend.mapRun))
 }
 
 func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uint64) error {
@@ -160,10 +160,13 @@ func (r *Region) finishIfCompleteLocked() {
 	if r.incoming.isActive && r.incoming.missing.GetCount() == 0 && !r.isClosed {
 		r.incoming.installing = nil
 		r.workers.Go(r.backend.finishWrites)
+		if r.incoming.mapped != nil {
+			r.workers.Go(r.mapRemainingHoles)
+		}
 	}
 }
 
-// claimMappingLocked reports whether the caller must pass page to mapPages.
+// claimMappingLocked reports whether the caller must map page.
 func (r *Region) claimMappingLocked(page uint32) bool {
 	mapped := r.incoming.mapped
 	if mapped == nil || mapped.Contains(page) || !r.populated.Contains(page) || r.isMissingLocked(page) {
@@ -173,9 +176,9 @@ func (r *Region) claimMappingLocked(page uint32) bool {
 	return true
 }
 
-func (r *Region) mapPages(pages []uint32) error {
+func mapCleanRuns(pages []uint32, mapRun func(first, count uint32, clean bool) error) error {
 	for start, length := range iterateRuns(pages) {
-		if err := r.backend.mapRun(pages[start], uint32(length), true); err != nil {
+		if err := mapRun(pages[start], uint32(length), true); err != nil {
 			return fmt.Errorf("map %d pages at page %d: %w", length, pages[start], err)
 		}
 	}
@@ -232,6 +235,10 @@ func (r *Region) Activate() {
 }
 
 func (r *Region) mapPresentPages(first, end uint32) error {
+	return r.claimAndMapPages(first, end, r.claimMappingLocked, r.backend.mapRun)
+}
+
+func (r *Region) claimAndMapPages(first, end uint32, claimLocked func(page uint32) bool, mapRun func(first, count uint32, clean bool) error) error {
 	var buffer [MaxBatchPages]uint32
 	pages := buffer[:0]
 	r.incoming.claimantCount.Add(1)
@@ -242,12 +249,12 @@ func (r *Region) mapPresentPages(first, end uint32) error {
 		return ErrClosed
 	}
 	for page := first; page < end; page++ {
-		if r.claimMappingLocked(page) {
+		if claimLocked(page) {
 			pages = append(pages, page)
 		}
 	}
 	r.mu.Unlock()
-	return r.mapPages(pages)
+	return mapCleanRuns(pages, mapRun)
 }
 
 // handleFault resolves a guest fault. A signal makes the kernel report a pending fault again, so
@@ -270,7 +277,7 @@ func (r *Region) handleFault(fault Fault) {
 	// If the kernel unmapped a page to swap it out, its written bit must not be reset.
 	switch {
 	case !isPopulated:
-		_ = r.backend.mapHole(fault.Page, !wasMapped)
+		_ = r.backend.mapHoles(fault.Page, 1, !wasMapped)
 	case wasMapped:
 		_ = r.backend.mapRun(fault.Page, 1, false)
 	default:

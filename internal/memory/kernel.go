@@ -168,13 +168,13 @@ func (k *kernelBackend) finishWrites() {
 	_ = k.userfaultfd.Close()
 }
 
-func (k *kernelBackend) scanWritten(written *Bitmap) error {
+func (k *kernelBackend) scanWritten(written *Bitmap, shouldProtect bool) error {
 	guest := k.guest.Load()
 	if guest == nil {
 		return errNotAttached
 	}
 	err := processInParallel(written.pageCount, scanThreadCount, func(first, end uint32) error {
-		return guest.scanRange(first, end, written)
+		return guest.scanRange(first, end, written, shouldProtect)
 	})
 	written.updateCount()
 	if err != nil {
@@ -191,8 +191,8 @@ func (k *kernelBackend) armFaults(handleFault func(Fault)) error {
 	if err := registerRange(guest.userfaultfd, guest.extent, registerModeMissing|registerModeMinor|registerModeWriteProtect); err != nil {
 		return err
 	}
-	// The kernel cannot drop these modes without losing the written bits, so faults on holes are
-	// served for as long as the guest runs.
+	// The kernel cannot drop these modes without losing the written bits, so faults on pages that it
+	// has swapped out are served for as long as the guest runs.
 	k.faultLoop.Go(func() { guest.readFaults(handleFault) })
 	return nil
 }
@@ -201,14 +201,17 @@ func (k *kernelBackend) mapRun(first, count uint32, clean bool) error {
 	return k.guest.Load().continueRun(first, count, clean)
 }
 
-func (k *kernelBackend) mapHole(page uint32, clean bool) error {
+func (k *kernelBackend) mapHoles(first, count uint32, clean bool) error {
 	guest := k.guest.Load()
-	_, err := copyIntoHoles(guest.userfaultfd, guest.getRange(page, 1).start, zeroPage[:], getInstallMode(clean))
-	if errors.Is(err, unix.EEXIST) {
-		return guest.continueRun(page, 1, clean)
-	}
-	if err != nil {
-		return fmt.Errorf("map zero page %d: %w", page, err)
+	for end := first + count; first < end; {
+		copiedBytes, err := copyIntoHoles(guest.userfaultfd, guest.getRange(first, 1).start, zeroPages[:(end-first)*PageSize], getInstallMode(clean))
+		if first += uint32(copiedBytes / PageSize); errors.Is(err, unix.EEXIST) {
+			err = guest.continueRun(first, 1, clean)
+			first++
+		}
+		if err != nil {
+			return fmt.Errorf("map zero pages before page %d: %w", end, err)
+		}
 	}
 	return nil
 }

@@ -46,8 +46,59 @@ func listMultiples(count, stride int) []uint32 {
 }
 
 func TestTrackersReportExactlyTheWrittenPages(t *testing.T) {
-	// The region is large enough for a parallel scan, with more ranges than one scan vector holds.
-	guest := memorytest.StartGuest(t, 2<<30+3*memory.PageSize)
+	for _, hasSecondaryMMU := range []bool{false, true} {
+		// The region is large enough for a parallel scan, with more ranges than one scan vector holds.
+		checkTrackers(t, memorytest.StartGuestWithMMU(t, 2<<30+3*memory.PageSize, hasSecondaryMMU))
+	}
+}
+
+func TestSeparateProtectionLosesNoConcurrentWrite(t *testing.T) {
+	const pageCount = 2048
+	source, target := memorytest.StartGuestWithMMU(t, pageCount*memory.PageSize, true), memorytest.StartGuest(t, pageCount*memory.PageSize)
+	tracker, contents := source.Region.NewTracker(), make([]byte, memory.MaxBatchPages*memory.PageSize)
+	copyWrittenPages := func() {
+		for pages := range slices.Chunk(collectPages(t, source.Region, tracker), memory.MaxBatchPages) {
+			requireSuccess(t, source.Region.ReadPages(t.Context(), pages, contents, 0))
+			requireSuccess(t, target.Region.InstallPages(pages, contents[:len(pages)*memory.PageSize]))
+		}
+	}
+	var writeCount uint64
+	for range 10 {
+		source.Run(memorytest.Workload{ThreadCount: 2, PageCount: pageCount / 2, Stride: 2, PagesPerSecond: 100_000})
+		for range 5 {
+			copyWrittenPages()
+		}
+		writeCount += source.Pause()
+		copyWrittenPages()
+		target.Verify(writeCount)
+	}
+}
+
+func TestZeroPagesNeedNoFaultHandlerAfterPostcopy(t *testing.T) {
+	const pageCount = 200
+	guest := memorytest.StartGuest(t, pageCount*memory.PageSize)
+	guest.Region.SetMissing(memory.NewBitmap(pageCount))
+	requireSuccess(t, guest.Region.ArmFaults(func(memory.Fault) {}))
+	tracker := guest.Region.NewTracker()
+	writeCount := guest.Fill(3, 50)
+	guest.Region.Activate()
+	for deadline := time.Now().Add(30 * time.Second); countStoredBytes(t, guest.Region) < guest.Region.GetSize(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d bytes have storage", countStoredBytes(t, guest.Region))
+		}
+	}
+	guest.Verify(writeCount + guest.Fill(2, 7))
+	// The guest may have faulted on the last page while that was being mapped.
+	requirePages(t, slices.DeleteFunc(collectPages(t, guest.Region, tracker), func(page uint32) bool { return page == pageCount-1 }), 0, 7, 50, 100)
+}
+
+func countStoredBytes(t *testing.T, region *memory.Region) int64 {
+	info, err := region.GetFile().Stat()
+	requireSuccess(t, err)
+	return info.Sys().(*syscall.Stat_t).Blocks * 512
+}
+
+func checkTrackers(t *testing.T, guest *memorytest.Guest) {
 	region := guest.Region
 	first := region.NewTracker()
 	requirePages(t, collectPages(t, region, first))
@@ -59,16 +110,27 @@ func TestTrackersReportExactlyTheWrittenPages(t *testing.T) {
 	requirePages(t, collectPages(t, region, first), 0, 5, 10)
 	requirePages(t, collectPages(t, region, first))
 	requirePages(t, collectPages(t, region, second), 0, 5, 10)
+	// A write after an aborted pause must be reported although it raises no fault.
+	guest.Fill(2, 9)
+	requireSuccess(t, region.ScanPaused())
+	dirty := memory.NewBitmap(region.GetPageCount())
+	first.Collect(dirty)
+	requirePages(t, slices.Collect(dirty.IterateAll()), 0, 9)
+	guest.Fill(2, 9)
+	requirePages(t, collectPages(t, region, first), 0, 9)
 }
 
 func TestReadPagesDoesNotAllocateHoles(t *testing.T) {
 	region := memorytest.StartGuest(t, 1<<20).Region
 	requireSuccess(t, region.ReadPages(t.Context(), listMultiples(256, 1), make([]byte, 1<<20), 0))
 	requireSuccess(t, region.InstallPages(listMultiples(64, 1), nil))
-	info, err := region.GetFile().Stat()
-	requireSuccess(t, err)
-	if blockCount := info.Sys().(*syscall.Stat_t).Blocks; blockCount != 0 {
-		t.Fatalf("memfd has %d blocks, expected 0", blockCount)
+	requireSuccess(t, region.VisitPages(listMultiples(64, 1), func(index int, content []byte) {
+		if content[0] != 0 {
+			t.Errorf("page %d is not zero", index)
+		}
+	}))
+	if storedBytes := countStoredBytes(t, region); storedBytes != 0 {
+		t.Fatalf("memfd has %d bytes, expected 0", storedBytes)
 	}
 }
 
@@ -125,12 +187,20 @@ func TestFaultsReplaceStalePagesAndKeepTrackingExact(t *testing.T) {
 
 // BenchmarkScan measures a scan of 16 GiB with 1,000 written pages.
 func BenchmarkScan(b *testing.B) {
-	guest := memorytest.StartGuest(b, 16<<30)
-	guest.Region.NewTracker()
-	for b.Loop() {
-		b.StopTimer()
-		guest.Fill(1000, 4001)
-		b.StartTimer()
-		requireSuccess(b, guest.Region.Scan())
+	for _, name := range []string{"process", "secondary-mmu", "paused"} {
+		b.Run(name, func(b *testing.B) {
+			guest := memorytest.StartGuestWithMMU(b, 16<<30, name == "secondary-mmu")
+			guest.Region.NewTracker()
+			scan := guest.Region.Scan
+			if name == "paused" {
+				scan = guest.Region.ScanPaused
+			}
+			for b.Loop() {
+				b.StopTimer()
+				guest.Fill(1000, 4001)
+				b.StartTimer()
+				requireSuccess(b, scan())
+			}
+		})
 	}
 }

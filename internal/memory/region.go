@@ -61,15 +61,15 @@ type backend interface {
 	// finishWrites releases the resources of writeRun, which is not called again.
 	finishWrites()
 	// scanWritten adds to the empty bitmap written the pages that the guest wrote since the
-	// previous call.
-	scanWritten(written *Bitmap) error
-	// armFaults makes the guest block on every page until mapRun or mapHole is called for it.
+	// previous call with shouldProtect.
+	scanWritten(written *Bitmap, shouldProtect bool) error
+	// armFaults makes the guest block on every page until mapRun or mapHoles is called for it.
 	armFaults(handleFault func(Fault)) error
 	// mapRun maps stored pages into the guest, and wakes the threads that wait for them. The
 	// pages count as written unless clean is set.
 	mapRun(first, count uint32, clean bool) error
-	// mapHole is mapRun for one zero page that may have no storage.
-	mapHole(page uint32, clean bool) error
+	// mapHoles is mapRun for up to MaxBatchPages zero pages that may have no storage.
+	mapHoles(first, count uint32, clean bool) error
 	// close calls released, possibly later, when it has dropped its references to the memory.
 	close(released func())
 }

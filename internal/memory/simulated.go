@@ -141,14 +141,16 @@ func (s *simulatedBackend) reopen() (backend, error) {
 	return &simulatedBackend{pages: s.pages, written: NewBitmap(s.written.pageCount)}, nil
 }
 
-func (s *simulatedBackend) scanWritten(written *Bitmap) error {
+func (s *simulatedBackend) scanWritten(written *Bitmap, shouldProtect bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isClosed {
 		return ErrClosed
 	}
 	written.AddAll(s.written)
-	s.written.Clear()
+	if shouldProtect {
+		s.written.Clear()
+	}
 	return nil
 }
 
@@ -161,10 +163,10 @@ func (s *simulatedBackend) close(released func()) {
 
 // A simulated guest has no page tables: it waits on the missing set directly.
 
-func (*simulatedBackend) attach(driver.Mapping) error       { return nil }
-func (*simulatedBackend) prepareRewrites()                  {}
-func (*simulatedBackend) dropPageTables()                   {}
-func (*simulatedBackend) finishWrites()                     {}
-func (*simulatedBackend) armFaults(func(Fault)) error       { return nil }
-func (*simulatedBackend) mapRun(uint32, uint32, bool) error { return nil }
-func (*simulatedBackend) mapHole(uint32, bool) error        { return nil }
+func (*simulatedBackend) attach(driver.Mapping) error         { return nil }
+func (*simulatedBackend) prepareRewrites()                    {}
+func (*simulatedBackend) dropPageTables()                     {}
+func (*simulatedBackend) finishWrites()                       {}
+func (*simulatedBackend) armFaults(func(Fault)) error         { return nil }
+func (*simulatedBackend) mapRun(uint32, uint32, bool) error   { return nil }
+func (*simulatedBackend) mapHoles(uint32, uint32, bool) error { return nil }

@@ -61,14 +61,20 @@ func (t *Tracker) Close() {
 }
 
 // Scan adds every guest write that completed before the call to the trackers and the history.
-func (r *Region) Scan() error {
+func (r *Region) Scan() error { return r.scanPages(true) }
+
+// ScanPaused is a faster Scan for a guest that will probably not run again. It leaves the written
+// pages unprotected, so the next scan reports them too.
+func (r *Region) ScanPaused() error { return r.scanPages(false) }
+
+func (r *Region) scanPages(shouldProtect bool) error {
 	r.scanMu.Lock()
 	defer r.scanMu.Unlock()
 	if r.scanErr != nil {
 		return r.scanErr
 	}
 	r.written.Clear()
-	if err := r.backend.scanWritten(r.written); err != nil {
+	if err := r.backend.scanWritten(r.written, shouldProtect); err != nil {
 		r.scanErr = fmt.Errorf("scan for written pages: %w", err)
 		return r.scanErr
 	}

@@ -38,8 +38,9 @@ const (
 	faultMessageBytes = 32
 
 	// PM_SCAN_WP_MATCHING and PM_SCAN_CHECK_WPASYNC.
-	scanFlags       = 1 | 2
-	categoryWritten = 2
+	scanFlagProtect    = 1
+	scanFlagCheckAsync = 2
+	categoryWritten    = 2
 	// scanVectorLength equals the kernel's internal buffer. With a longer vector, walk_end can
 	// lie before the last returned range.
 	scanVectorLength = 512
@@ -59,9 +60,10 @@ type scannedRange struct{ start, end, _ uint64 }
 
 // guestMapping operates on the page tables of a guest process.
 type guestMapping struct {
-	userfaultfd *os.File
-	pagemap     *os.File
-	extent      addressRange
+	userfaultfd     *os.File
+	pagemap         *os.File
+	extent          addressRange
+	hasSecondaryMMU bool
 }
 
 // openGuestMapping write-protects the whole mapping, so that the first scan does not report
@@ -80,7 +82,7 @@ func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, e
 	if err != nil {
 		return nil, errors.Join(err, userfaultfd.Close())
 	}
-	g := &guestMapping{userfaultfd, pagemap, addressRange{uint64(mapping.Address), uint64(sizeBytes)}}
+	g := &guestMapping{userfaultfd, pagemap, addressRange{uint64(mapping.Address), uint64(sizeBytes)}, mapping.HasSecondaryMMU}
 	if err := g.enableTracking(); err != nil {
 		g.close()
 		return nil, err
@@ -93,13 +95,17 @@ func (g *guestMapping) enableTracking() error {
 		return err
 	}
 	return processInParallel(uint32(g.extent.length/PageSize), scanThreadCount, func(first, end uint32) error {
-		arguments := struct {
-			extent addressRange
-			mode   uint64
-		}{g.getRange(first, end-first), writeProtectModeProtect}
-		_, err := callIoctl(g.userfaultfd, ioctlWriteProtect, unsafe.Pointer(&arguments))
-		return os.NewSyscallError("UFFDIO_WRITEPROTECT", err)
+		return g.protectRange(g.getRange(first, end-first))
 	})
+}
+
+func (g *guestMapping) protectRange(extent addressRange) error {
+	arguments := struct {
+		extent addressRange
+		mode   uint64
+	}{extent, writeProtectModeProtect}
+	_, err := callIoctl(g.userfaultfd, ioctlWriteProtect, unsafe.Pointer(&arguments))
+	return os.NewSyscallError("UFFDIO_WRITEPROTECT", err)
 }
 
 func duplicateNonblocking(file *os.File) (*os.File, error) {
@@ -155,18 +161,22 @@ func registerRange(userfaultfd *os.File, extent addressRange, mode uint64) error
 	return os.NewSyscallError("UFFDIO_REGISTER", err)
 }
 
-// scanRange sets the bits of the written pages in [first, end) and protects them again.
-func (g *guestMapping) scanRange(first, end uint32, written *Bitmap) error {
+// scanRange sets the bits of the written pages in [first, end). With scanFlagProtect, the kernel
+// would invalidate the whole range in a secondary MMU, once for each filled vector.
+func (g *guestMapping) scanRange(first, end uint32, written *Bitmap, shouldProtect bool) error {
 	extent := g.getRange(first, end-first)
 	arguments := &scanArguments{
 		size:         uint64(unsafe.Sizeof(scanArguments{})),
-		flags:        scanFlags,
+		flags:        scanFlagCheckAsync,
 		start:        extent.start,
 		end:          extent.start + extent.length,
 		vector:       new([scanVectorLength]scannedRange),
 		vectorLength: scanVectorLength,
 		categoryMask: categoryWritten,
 		returnMask:   categoryWritten,
+	}
+	if shouldProtect && !g.hasSecondaryMMU {
+		arguments.flags |= scanFlagProtect
 	}
 	for arguments.start < arguments.end {
 		count, err := callIoctl(g.pagemap, ioctlPagemapScan, unsafe.Pointer(arguments))
@@ -175,6 +185,11 @@ func (g *guestMapping) scanRange(first, end uint32, written *Bitmap) error {
 		}
 		for _, scanned := range arguments.vector[:count] {
 			written.setRange(g.getPage(scanned.start), g.getPage(scanned.end))
+			if shouldProtect && g.hasSecondaryMMU {
+				if err := g.protectRange(addressRange{scanned.start, scanned.end - scanned.start}); err != nil {
+					return err
+				}
+			}
 		}
 		arguments.start = arguments.walkEnd
 	}

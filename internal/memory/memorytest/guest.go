@@ -54,6 +54,12 @@ type Guest struct {
 // must call RunIfGuest. The guest and the region end with the test.
 func StartGuest(test testing.TB, sizeBytes int64) *Guest {
 	test.Helper()
+	return StartGuestWithMMU(test, sizeBytes, false)
+}
+
+// StartGuestWithMMU is StartGuest with a value for driver.Mapping.HasSecondaryMMU.
+func StartGuestWithMMU(test testing.TB, sizeBytes int64, hasSecondaryMMU bool) *Guest {
+	test.Helper()
 	requireSuccess := func(err error) {
 		test.Helper()
 		if err != nil {
@@ -90,7 +96,7 @@ func StartGuest(test testing.TB, sizeBytes int64) *Guest {
 	userfaultfd := os.NewFile(uintptr(descriptors[0]), "userfaultfd")
 	defer userfaultfd.Close()
 	address := uintptr(guest.callCommand("address", Workload{}))
-	requireSuccess(region.Attach(driver.Mapping{PID: process.Process.Pid, Address: address, Userfaultfd: userfaultfd}))
+	requireSuccess(region.Attach(driver.Mapping{PID: process.Process.Pid, Address: address, Userfaultfd: userfaultfd, HasSecondaryMMU: hasSecondaryMMU}))
 	return guest
 }
 

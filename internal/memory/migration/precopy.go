@@ -114,7 +114,11 @@ func (s *Sender) setThrottle(fraction float64) {
 
 // collectDirty scans the region and defers the dirty pages. An error is permanent.
 func (s *Sender) collectDirty(isFinal bool) (dirtyCount, invalidatedCount int, err error) {
-	if err := s.region.Scan(); err != nil {
+	scan := s.region.Scan
+	if isFinal {
+		scan = s.region.ScanPaused
+	}
+	if err := scan(); err != nil {
 		s.cancel(err)
 		return 0, 0, err
 	}

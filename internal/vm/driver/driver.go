@@ -73,6 +73,9 @@ type Mapping struct {
 	// Userfaultfd was created by the guest process, which keeps its own reference. No
 	// UFFDIO_API call has been made on it. The instance owns the file.
 	Userfaultfd *os.File
+	// HasSecondaryMMU is set if a hypervisor such as KVM may map the memory too. It loses its entries
+	// for every range that is write-protected, so only written pages must be protected again.
+	HasSecondaryMMU bool
 }
 
 // Instance is one guest process.

@@ -59,7 +59,8 @@ func startInstance(ctx context.Context, config driver.Config, isStreamed bool, q
 		i.closeResources()
 		return nil, err
 	}
-	i.mapping = driver.Mapping{PID: qemu.Process.Pid, Userfaultfd: i.process.userfaultfd}
+	// Emulated guests are tracked like those under KVM, so that both run the same code.
+	i.mapping = driver.Mapping{PID: qemu.Process.Pid, Userfaultfd: i.process.userfaultfd, HasSecondaryMMU: true}
 	i.throttle = &throttle{process: i.process, started: make(chan struct{}, 1)}
 	i.ctx, i.cancel = context.WithCancelCause(context.Background())
 	i.workers.Go(func() { i.failInstance(i.monitor.readMessages()) })
