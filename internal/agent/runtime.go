@@ -10,13 +10,16 @@ const (
 	minProcessorCount = 4
 	// bytesPerProcessor is the link rate, per second, for which one more processor is added.
 	bytesPerProcessor = 100_000_000
+	// maxOversubscribedCount covers the bulk flows of one migration.
+	maxOversubscribedCount = 16
 )
 
-// LimitProcessors lowers GOMAXPROCS to what a link of the given rate needs, unless the environment
+// LimitProcessors sets GOMAXPROCS to what a link of the given rate needs, unless the environment
 // sets it. Idle processors are not free: the scheduler searches them at every wake-up, and each
-// garbage collection starts a worker on each.
+// garbage collection starts a worker on each. The result may exceed the cores, because a bulk flow
+// keeps its processor while its thread yields the core.
 func LimitProcessors(linkBytesPerSecond int64) {
 	if os.Getenv("GOMAXPROCS") == "" && linkBytesPerSecond > 0 {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), minProcessorCount+int(linkBytesPerSecond/bytesPerProcessor)))
+		runtime.GOMAXPROCS(minProcessorCount + min(int(linkBytesPerSecond/bytesPerProcessor), max(runtime.GOMAXPROCS(0), maxOversubscribedCount)))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -75,7 +76,16 @@ func StartGuestWithMMU(test testing.TB, sizeBytes int64, hasSecondaryMMU bool) *
 	process.Env = append(os.Environ(), sizeVariable+"="+strconv.FormatInt(sizeBytes, 10))
 	process.ExtraFiles, process.Stderr = []*os.File{region.GetFile(), remote}, os.Stderr
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireSuccess(process.Start())
+	started, closed := make(chan error), make(chan struct{})
+	test.Cleanup(func() { close(closed) })
+	go func() {
+		// Pdeathsig refers to this thread, which another goroutine could otherwise end.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		started <- process.Start()
+		<-closed
+	}()
+	requireSuccess(<-started)
 	requireSuccess(remote.Close())
 	guest := &Guest{region, test, process, json.NewEncoder(local), json.NewDecoder(local)}
 	test.Cleanup(func() {

@@ -10,11 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"evac/internal/base/runtimetune"
 	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
+	"evac/internal/vm/driver"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 	maxReconnectDelay = 200 * time.Millisecond
 	// receiverTimeout is how long a new sender waits for the target to call Receive.
 	receiverTimeout = 5 * time.Second
+	// From minBatchFlowCount bulk flows on, they need whole cores, and yield those to packets. With the
+	// weight of a guest's thread each keeps half a core beside it, which suffices near a deadline too.
+	minBatchFlowCount = 4
 )
 
 // sendSession is one set of connections. Its mutable fields are guarded by Sender.mu.
@@ -125,7 +130,12 @@ func (s *Sender) runSession(generation uint64) error {
 	group.Go(func() error { return s.readControl(session) })
 	group.Go(func() error { return s.writeControl(ctx, session) })
 	for index, flow := range session.flows[controlIndex+1:] {
-		group.Go(func() error { return s.writeFlow(ctx, session, flow, index == 0) })
+		writeFrames := func() error { return s.writeFlow(ctx, session, flow, index == 0) }
+		if flow.isBulk && session.tuning.bulkFlowCount >= minBatchFlowCount {
+			group.Go(func() error { return runtimetune.RunOnBatchThread(driver.GuestNiceOffset, writeFrames) })
+		} else {
+			group.Go(writeFrames)
+		}
 	}
 	<-ctx.Done()
 	session.closeStreams()

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// guestNiceOffset gives each thread of a guest about a third of the CPU weight of one of the agent.
-	guestNiceOffset = 5
+	// GuestNiceOffset gives each thread of a guest about a third of the CPU weight of one of the agent.
+	GuestNiceOffset = 5
 	// guestIOPriority is the lowest level of the best-effort class; see ioprio_set(2).
 	guestIOPriority  = 2<<13 | 7
 	ioPriorityThread = 1
@@ -35,7 +35,7 @@ func LowerPriority(pid int) error {
 		for _, entry := range threads {
 			if thread, err := strconv.Atoi(entry.Name()); err == nil && !isLowered[thread] {
 				isLowered[thread], hasNewThread = true, true
-				errs = append(errs, unix.Setpriority(unix.PRIO_PROCESS, thread, 20-agentPriority+guestNiceOffset))
+				errs = append(errs, unix.Setpriority(unix.PRIO_PROCESS, thread, 20-agentPriority+GuestNiceOffset))
 				if _, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityThread, uintptr(thread), guestIOPriority); errno != 0 {
 					errs = append(errs, errno)
 				}

@@ -20,7 +20,7 @@ func TestGuestRanksBelowAgent(t *testing.T) {
 		t.Fatal(err)
 	}
 	agentPriority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	if actual, _ := unix.Getpriority(unix.PRIO_PROCESS, pid); actual != max(agentPriority-guestNiceOffset, 1) {
+	if actual, _ := unix.Getpriority(unix.PRIO_PROCESS, pid); actual != max(agentPriority-GuestNiceOffset, 1) {
 		t.Errorf("the CPU priority is %d, and that of the agent %d", actual, agentPriority)
 	}
 	if actual, _, _ := unix.Syscall(unix.SYS_IOPRIO_GET, ioPriorityThread, uintptr(pid), 0); actual != guestIOPriority {
