@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -349,7 +350,11 @@ func (r *Region) ReadPages(ctx context.Context, pages []uint32, data []byte, thr
 	if err := r.waitUntilPresent(ctx, pages, thread); err != nil {
 		return err
 	}
+	copied := r.readMappedPages(pages, data)
 	for start, length := range iterateRuns(pages) {
+		if bits.TrailingZeros64(^(copied >> start)) >= length {
+			continue
+		}
 		if err := r.backend.readRun(pages[start], data[start*PageSize:(start+length)*PageSize]); err != nil {
 			return fmt.Errorf("read %d pages at page %d: %w", length, pages[start], err)
 		}

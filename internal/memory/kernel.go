@@ -36,6 +36,8 @@ type kernelBackend struct {
 	// which is 1.5 times as fast as a page fault.
 	userfaultfd *os.File
 	pageTables  *pageTableSet
+
+	readMapping readMapping
 }
 
 func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
@@ -223,6 +225,7 @@ func (k *kernelBackend) close(released func()) {
 	k.faultLoop.Wait()
 	go func() {
 		k.finishWrites()
+		k.readMapping.removals.Wait()
 		_ = k.file.Close()
 		released()
 	}()

@@ -26,14 +26,7 @@ func (r *Region) VisitPages(pages []uint32, visit func(index int, content []byte
 	if err := r.validateBatch(pages); err != nil {
 		return err
 	}
-	var populated uint64
-	r.mu.Lock()
-	for index, page := range pages {
-		if r.populated.Contains(page) {
-			populated |= 1 << index
-		}
-	}
-	r.mu.Unlock()
+	populated := r.getPopulatedMask(pages)
 	r.backend.viewPages(func(getContent func(page uint32) []byte) {
 		for index, page := range pages {
 			content := zeroPage[:]
@@ -44,6 +37,12 @@ func (r *Region) VisitPages(pages []uint32, visit func(index int, content []byte
 		}
 	})
 	return nil
+}
+
+func (r *Region) getPopulatedMask(pages []uint32) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.populated.GetMask(pages)
 }
 
 // DropPageTables frees the page tables that InstallPages has created, 2 MiB per GiB.

@@ -34,6 +34,8 @@ func BenchmarkMigrateProcess(b *testing.B) {
 		{"2GiB/copy/whole", 2 << 30, 5000, 0.15, memory.PageSize, Options{}},
 		{"2GiB/copy/partial", 2 << 30, 5000, 0.6, 288, Options{}},
 		{"2GiB/copy/unpatched", 2 << 30, 5000, 0.6, 288, Options{DisablePatches: true}},
+		{"2GiB/pread/whole", 2 << 30, 5000, 0.15, memory.PageSize, Options{DisableReadMapping: true}},
+		{"2GiB/pread/partial", 2 << 30, 5000, 0.6, 288, Options{DisableReadMapping: true}},
 		{"16GiB/calm", 16 << 30, 38_400, 0, 0, Options{}},
 		{"16GiB/hot", 16 << 30, 1_000_000, 0, 0, Options{}},
 		{"16GiB/copy", 16 << 30, 38_400, 0.15, memory.PageSize, Options{}},

@@ -79,6 +79,8 @@ type Options struct {
 	DisableCompression bool
 	// DisablePatches sends changed pages whole; journal/page-deltas.md has the gain of patches.
 	DisablePatches bool
+	// DisableReadMapping uses system calls to read pages also when most of them are only verified.
+	DisableReadMapping bool
 	// DisableEagerPages starts post-copy without the most recently written pages.
 	DisableEagerPages bool
 	// DisableFaultFairness answers page faults in arrival order, without a rate limit.

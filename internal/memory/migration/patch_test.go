@@ -20,7 +20,10 @@ func copyRegion(t testing.TB, source, target *memory.Region) (getCurrentPages fu
 	tracker.Collect(copied)
 	contents := make([]byte, memory.MaxBatchPages*memory.PageSize)
 	for pages := range slices.Chunk(slices.Collect(copied.IterateAll()), memory.MaxBatchPages) {
-		requireSuccess(t, source.ReadPages(t.Context(), pages, contents, 0))
+		// As in a standby upload, the second read moves the pages to the active list.
+		for range 2 {
+			requireSuccess(t, source.ReadPages(t.Context(), pages, contents, 0))
+		}
 		requireSuccess(t, target.InstallPages(pages, contents[:len(pages)*memory.PageSize]))
 	}
 	target.DropPageTables()

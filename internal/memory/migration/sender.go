@@ -77,6 +77,8 @@ type Sender struct {
 	// changed wakes Precopy or Finalize.
 	changed chan struct{}
 	precopy precopyState
+	// releaseMapping belongs to runSessions.
+	releaseMapping func()
 
 	// throttleMu serializes the calls of SenderOptions.Throttle.
 	throttleMu sync.Mutex
@@ -124,6 +126,7 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 		engine:           e,
 		key:              key,
 		path:             Path{Target: target},
+		releaseMapping:   func() {},
 		cancelSession:    func() {},
 		region:           region,
 		tracker:          region.NewTracker(),

@@ -52,7 +52,7 @@ func (s *Sender) getPatchEstimateLocked(flow *sendFlow) *patchEstimate {
 
 // shouldQueryLocked reports whether patches would save more time on frame than they cost.
 func (s *Sender) shouldQueryLocked(session *sendSession, flow *sendFlow, frame *sentFrame) bool {
-	if s.engine.options.DisablePatches || s.findPatchableLocked(frame) == 0 {
+	if s.engine.options.DisablePatches || s.pages.patchable.GetMask(frame.pages) == 0 {
 		return false
 	}
 	estimate, linkRate := s.getPatchEstimateLocked(flow), float64(s.engine.getLinkRate())
@@ -71,18 +71,9 @@ func (s *Sender) shouldQueryLocked(session *sendSession, flow *sendFlow, frame *
 	return true
 }
 
-func (s *Sender) findPatchableLocked(frame *sentFrame) (mask uint64) {
-	for index, page := range frame.pages {
-		if s.pages.patchable.Contains(page) {
-			mask |= 1 << index
-		}
-	}
-	return mask
-}
-
 // chargePatchesLocked sets the expected size of a frame that will be queried.
 func (s *Sender) chargePatchesLocked(flow *sendFlow, frame *sentFrame) {
-	frame.patchable, frame.chargedPageCount = s.findPatchableLocked(frame), len(frame.pages)
+	frame.patchable, frame.chargedPageCount = s.pages.patchable.GetMask(frame.pages), len(frame.pages)
 	if estimate := s.getPatchEstimateLocked(flow); estimate.ratio != 0 {
 		frame.chargedPageCount -= int(float64(bits.OnesCount64(frame.patchable)) * (1 - estimate.getRatio()))
 	}
@@ -126,6 +117,9 @@ func (s *Sender) acceptSignaturesLocked(session *sendSession, payload []byte) er
 func (s *Sender) adoptStoredLocked(stored *memory.Bitmap) {
 	pages := &s.pages
 	pages.patchable.AddAll(stored)
+	if 2*stored.GetCount() > int(s.region.GetPageCount()) && !s.engine.options.DisableReadMapping {
+		s.releaseMapping = s.region.MapForReading()
+	}
 	if s.handoff != nil {
 		// The target clears the stored pages that are not missing.
 		return

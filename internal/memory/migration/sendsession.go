@@ -71,6 +71,7 @@ func (session *sendSession) setRank(rank int) {
 // runSessions reconnects until the context of the sender ends.
 func (s *Sender) runSessions() {
 	defer close(s.stopped)
+	defer func() { s.releaseMapping() }()
 	start, delay := time.Now(), minReconnectDelay
 	for generation := uint64(1); s.ctx.Err() == nil; generation++ {
 		sessionStart := time.Now()
