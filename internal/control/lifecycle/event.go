@@ -80,6 +80,8 @@ type Event struct {
 	IsPostcopy bool
 	// IsCommitted is set in AbortDecided if the commit came first.
 	IsCommitted bool
+	// HasSpareTime is set in LeaderFound if the pause may be postponed.
+	HasSpareTime bool
 	// TransferTime belongs to GuestPaused. It is how long the link needs for the device state.
 	TransferTime time.Duration
 	// Observation belongs to Tick.

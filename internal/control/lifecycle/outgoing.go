@@ -10,6 +10,10 @@ import (
 const (
 	maxPrecopyAge   = 20 * time.Millisecond
 	maxPrecopyCount = 3
+	// A pause takes about four round trips to the group. From congestedRoundTripTime on, a migration
+	// with spare time gets maxCongestedPrecopyCount attempts to find the queues drained.
+	congestedRoundTripTime   = 40 * time.Millisecond
+	maxCongestedPrecopyCount = 12
 )
 
 // outgoingOperations omits the steps that only wait.
@@ -172,12 +176,16 @@ func (t *transition) startFindingLeader() {
 
 func (t *transition) pauseOrContinuePrecopy() {
 	outgoing, now := &t.Outgoing, t.event.Time
-	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount == maxPrecopyCount {
+	roundTripTime, attemptLimit := now.Sub(outgoing.leaderStartTime), maxPrecopyCount
+	if roundTripTime >= congestedRoundTripTime && t.event.HasSpareTime {
+		attemptLimit = maxCongestedPrecopyCount
+	}
+	if now.Sub(outgoing.precopyEndTime) < maxPrecopyAge || outgoing.precopyCount >= attemptLimit {
 		t.enterOutgoingStep(OutgoingPausing)
 		return
 	}
 	// The pause would take that slow round trip to the VM's group several times.
-	if now.Sub(outgoing.leaderStartTime) >= maxPrecopyAge && !outgoing.isPreempting {
+	if roundTripTime >= maxPrecopyAge && !outgoing.isPreempting {
 		outgoing.isPreempting = true
 		t.addEffect(PreemptLinks, nil)
 	}

@@ -17,6 +17,10 @@ import (
 const (
 	// pauseTimeout is how long a guest may take to park.
 	pauseTimeout = 10 * time.Second
+	// A pause waits for congestion to end for at most maxPauseDelay, and at most the time until the
+	// deadline divided by pauseDelayDivisor.
+	maxPauseDelay     = 1500 * time.Millisecond
+	pauseDelayDivisor = 20
 	// withdrawalTimeout bounds an abort that is only bookkeeping.
 	withdrawalTimeout = 300 * time.Millisecond
 )
@@ -39,10 +43,11 @@ type outgoingMigration struct {
 	err    error
 
 	// Each step, which overlaps no other, sets these for later steps.
-	pauseTime     time.Time
-	deviceState   []byte
-	closeSender   func()
-	endPreemption context.CancelFunc
+	firstLeaderTime time.Time
+	pauseTime       time.Time
+	deviceState     []byte
+	closeSender     func()
+	endPreemption   context.CancelFunc
 
 	// The instance's mutex guards the rest. Later steps may read sender without it.
 	sender  memorySender
@@ -144,10 +149,20 @@ func (o *outgoingMigration) runPrecopy(*lifecycle.Event) error {
 	return o.sender.Precopy(o.handoffCtx)
 }
 
-func (o *outgoingMigration) findLeader(*lifecycle.Event) error {
+func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {
+	if o.firstLeaderTime.IsZero() {
+		o.firstLeaderTime = time.Now()
+	}
 	_, err := retryUntilDecided(o.handoffCtx, func(ctx context.Context) (struct{}, error) {
 		return findLeaderMethod.Call(ctx, o.Transport, o.request.Target.Host, o.key.VM)
 	})
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maxDelay := maxPauseDelay
+	if !o.options.Deadline.IsZero() {
+		maxDelay = min(maxDelay, time.Until(o.options.Deadline)/pauseDelayDivisor)
+	}
+	result.HasSpareTime = time.Since(o.firstLeaderTime) < maxDelay
 	return err
 }
 
