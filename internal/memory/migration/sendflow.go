@@ -17,8 +17,17 @@ const (
 	urgentReaderThread
 )
 
-// writeBufferBytes joins queries and frames of hashes, which are short, into fewer records.
-const writeBufferBytes = 8 << 10
+const (
+	// writeBufferBytes joins queries and frames of hashes, which are short, into fewer records.
+	writeBufferBytes = 8 << 10
+	// The link scheduler paces neither signatures nor hashes, so each gets this fraction of a flow's window.
+	unpacedWindowDivisor = 8
+	verifiedFrameBytes   = maxFramePages * (4 + pagedelta.HeaderBytes)
+)
+
+func (t tuning) getUnpacedWindowBytes() int {
+	return t.windowFrames * t.framePages * memory.PageSize / unpacedWindowDivisor
+}
 
 type frameKind uint8
 
@@ -131,10 +140,12 @@ func (s *Sender) selectFrame(session *sendSession, flow *sendFlow) (frame *sentF
 	switch {
 	case frame != nil && frame.kind == framePatched:
 		flow.queried = append(flow.queried, frame)
+		flow.queriedPageCount += len(frame.pages)
 		return frame, true, true
 	case frame != nil:
 	case flow.answeredCount > 0:
 		frame, flow.queried, flow.answeredCount = flow.queried[0], flow.queried[1:], flow.answeredCount-1
+		flow.queriedPageCount -= len(frame.pages)
 	default:
 		return nil, false, hasWork
 	}
@@ -142,9 +153,8 @@ func (s *Sender) selectFrame(session *sendSession, flow *sendFlow) (frame *sentF
 	return frame, false, true
 }
 
-// hasWindowSpaceLocked also bounds the signatures in flight, which the link scheduler does not pace.
 func (s *Sender) hasWindowSpaceLocked(tuning tuning, flow *sendFlow) bool {
-	if len(flow.queried) >= tuning.windowFrames {
+	if flow.queriedPageCount*pagedelta.SignatureBytes >= tuning.getUnpacedWindowBytes() {
 		return false
 	}
 	frameCount := min(len(flow.queried)+len(flow.unacknowledged), (flow.chargedPageCount+tuning.framePages-1)/tuning.framePages)
@@ -164,7 +174,7 @@ func (s *Sender) claimFrameLocked(session *sendSession, flow *sendFlow) (frame *
 	case s.handoff == nil && !s.isPrecopying:
 	case queue.pages.GetCount() > 0:
 		frame, hasWork = s.takeFrameLocked(session, flow, queue), true
-	case !flow.isBulk && s.pages.unverified.pages.GetCount() > 0 && len(flow.unacknowledged) < 2*session.tuning.windowFrames:
+	case !flow.isBulk && s.pages.unverified.pages.GetCount() > 0 && len(flow.unacknowledged)*verifiedFrameBytes < session.tuning.getUnpacedWindowBytes():
 		frame, hasWork = &sentFrame{kind: frameVerified, pages: s.pages.unverified.takePages(s.region, make([]uint32, 0, maxFramePages))}, true
 	}
 	if frame == nil || len(frame.pages) == 0 {

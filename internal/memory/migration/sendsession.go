@@ -57,6 +57,7 @@ type sendFlow struct {
 	// The frames in flight, oldest first. The first answeredCount of queried have their signatures.
 	queried, unacknowledged []*sentFrame
 	answeredCount           int
+	queriedPageCount        int
 	chargedPageCount        int
 }
 
