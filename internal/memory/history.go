@@ -1,8 +1,11 @@
 package memory
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"time"
 
@@ -20,7 +23,7 @@ const (
 	// workingSetScore is the score of a page that was written once, about a minute ago.
 	workingSetScore = 96
 
-	historyVersion     = 1
+	historyVersion     = 2
 	historyHeaderBytes = 9
 	// dirtyRateTimeConstant is the averaging period of the dirty rate.
 	dirtyRateTimeConstant = 4 * time.Second
@@ -153,14 +156,19 @@ func (r *Region) SelectMostWritten(candidates *Bitmap, limit int) *Bitmap {
 }
 
 // ExportHistory returns the write history: a version byte, the dirty rate in pages per second as
-// a little-endian float64, and the s2-compressed scores.
+// a little-endian float64, and the scores as an s2 stream. Compressing a block cannot be preempted
+// and delays a garbage collection that has stopped all other goroutines, so the blocks are short.
 func (r *Region) ExportHistory() []byte {
-	r.mu.Lock()
-	scores := append([]uint8(nil), r.history.scores...)
-	rate := r.history.dirtyPagesPerSecond
-	r.mu.Unlock()
-	header := binary.LittleEndian.AppendUint64([]byte{historyVersion}, math.Float64bits(rate))
-	return append(header, s2.Encode(nil, scores)...) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	rate := r.GetProfile().DirtyBytesPerSecond / PageSize
+	output := bytes.NewBuffer(binary.LittleEndian.AppendUint64([]byte{historyVersion}, math.Float64bits(rate)))
+	writer := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(selectionRangePages)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	scores := make([]uint8, min(selectionRangePages, r.pageCount))
+	for first := uint32(0); first < r.pageCount; first += selectionRangePages {
+		r.CopyScores(first, scores)
+		_, _ = writer.Write(scores[:min(selectionRangePages, r.pageCount-first)]) // A bytes.Buffer does not fail.
+	}
+	_ = writer.Close()
+	return output.Bytes()
 }
 
 // ImportHistory replaces the write history with the ExportHistory of a region of the same size.
@@ -172,12 +180,13 @@ func (r *Region) ImportHistory(data []byte) error {
 	if math.IsNaN(rate) || rate < 0 || rate > MaxSizeBytes {
 		return fmt.Errorf("write history has the invalid dirty rate %g", rate)
 	}
-	if length, err := s2.DecodedLen(data[historyHeaderBytes:]); err != nil || length != int(r.pageCount) {
-		return fmt.Errorf("write history has %d pages, expected %d", length, r.pageCount)
+	reader := s2.NewReader(bytes.NewReader(data[historyHeaderBytes:]), s2.ReaderMaxBlockSize(selectionRangePages)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	scores := make([]uint8, r.pageCount)
+	if length, err := io.ReadFull(reader, scores); err != nil {
+		return fmt.Errorf("write history has %d pages, expected %d: %w", length, r.pageCount, err)
 	}
-	scores, err := s2.Decode(nil, data[historyHeaderBytes:])
-	if err != nil {
-		return fmt.Errorf("decompress write history: %w", err)
+	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("write history continues after %d pages", r.pageCount)
 	}
 	workingSetPageCount := 0
 	for _, score := range scores {
