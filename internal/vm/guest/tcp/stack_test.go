@@ -307,3 +307,15 @@ func FuzzConnection(f *testing.F) {
 		p.expectNoResources()
 	})
 }
+
+func TestWindowFollowsFreeMemoryInsteadOfIdleConnections(t *testing.T) {
+	stack := New(arena.NewLayout(make([]byte, 64<<20)), Config{MTU: 1380})
+	stack.state.connectionCount = 4000
+	if window, expected := stack.getReceiveWindow(&connection{}), stack.receiveQuotaBytes/minimumShareCount; int(window) != expected {
+		t.Errorf("window beside idle connections is %d, expected %d", window, expected)
+	}
+	stack.receivePool.Append(new(arena.Queue), make([]byte, stack.receiveQuotaBytes))
+	if window := stack.getReceiveWindow(&connection{}); window != minimumReceiveShare {
+		t.Errorf("window with an exhausted quota is %d, expected %d", window, minimumReceiveShare)
+	}
+}
