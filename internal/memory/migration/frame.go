@@ -43,8 +43,6 @@ type frameEncoder struct {
 	options                      Options
 	codec                        pagedelta.Codec
 	message, patches, compressed pooledBuffer
-	// savedBytes is the size of the patched pages of the last message minus that of their patches.
-	savedBytes int
 	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
 	gainSeconds       float64
 	skippedFrameCount int
@@ -100,7 +98,7 @@ func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 		}
 		binary.LittleEndian.PutUint32(message[getContentsOffset(index):], page)
 	}
-	f.savedBytes = patchCount*memory.PageSize - len(patches)
+	frame.savedBytes = patchCount*memory.PageSize - len(patches)
 	return append(message[:end], patches...)
 }
 

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -118,6 +119,12 @@ func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
 	payload := m.buffer.resize(length)
 	_, err := io.ReadFull(m.reader, payload)
 	return kind, payload, err
+}
+
+// hasCompleteMessage reports whether a message can be read from buffered without blocking.
+func hasCompleteMessage(buffered *bufio.Reader) bool {
+	data, _ := buffered.Peek(buffered.Buffered())
+	return len(data) >= messageHeaderBytes && len(data)-messageHeaderBytes >= int(binary.LittleEndian.Uint32(data[1:]))
 }
 
 // readValue reads a CBOR message of the expected type.

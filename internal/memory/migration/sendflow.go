@@ -18,6 +18,7 @@ const (
 )
 
 const (
+	maxBatchFrames = 16
 	// writeBufferBytes joins queries and frames of hashes, which are short, into fewer records.
 	writeBufferBytes = 8 << 10
 	// The link scheduler paces neither signatures nor hashes, so each gets this fraction of a flow's window.
@@ -49,7 +50,12 @@ type sentFrame struct {
 	// Bit i of patchable is set if pages[i] may travel as a patch.
 	patchable  uint64
 	signatures pooledBuffer
+	// These are known after the encoding. savedBytes is the size of the patched pages minus that of their patches.
+	sentBytes, savedBytes int
 }
+
+// flowBatch is the work of a flow between two acquisitions of the sender's mutex.
+type flowBatch struct{ queries, frames []*sentFrame }
 
 // writeFlow sends frames from the queue of flow until ctx ends or a write fails.
 func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *sendFlow, sendsHistory bool) (err error) {
@@ -58,13 +64,11 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 	}
 	flow.encoder = frameEncoder{options: s.engine.options, codec: pagedelta.Codec{Seed: s.id}}
 	flow.writer = bufio.NewWriterSize(flow.stream, writeBufferBytes)
+	var batch flowBatch
 	for err == nil {
-		switch frame, isQuery, hasWork := s.selectFrame(session, flow); {
-		case isQuery:
-			err = writeMessage(flow.writer, messageQuery, encodeQuery(frame.pages))
-		case frame != nil:
-			err = s.writeFrame(ctx, session, flow, frame)
+		switch hasWork := s.advanceBatch(session, flow, &batch); {
 		case hasWork:
+			err = s.writeBatch(ctx, session, flow, &batch)
 		case flow.writer.Buffered() > 0:
 			err = flow.writer.Flush()
 		default:
@@ -78,28 +82,38 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 	return err
 }
 
-func (s *Sender) writeFrame(ctx context.Context, session *sendSession, flow *sendFlow, frame *sentFrame) error {
+func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sendFlow, batch *flowBatch) error {
 	thread, flowCount := uint32(urgentReaderThread), session.tuning.urgentFlowCount
 	if flow.isBulk {
 		thread, flowCount = bulkReaderThread, session.tuning.bulkFlowCount
 	}
-	if err := s.readPages(ctx, &flow.encoder, frame.pages, thread); err != nil {
-		return err
+	for _, frame := range batch.queries {
+		if err := writeMessage(flow.writer, messageQuery, encodeQuery(frame.pages)); err != nil {
+			return err
+		}
 	}
-	message := flow.encoder.encodeMessage(frame, max(1, s.engine.getLinkRate()/int64(flowCount)))
-	_, err := flow.writer.Write(message)
-	if err == nil && (frame.isFinal || frame.kind == frameWhole) {
-		err = flow.writer.Flush()
+	for _, frame := range batch.frames {
+		if err := s.readPages(ctx, &flow.encoder, frame.pages, thread); err != nil {
+			return err
+		}
+		message := flow.encoder.encodeMessage(frame, max(1, flow.linkRate/int64(flowCount)))
+		frame.sentBytes = len(message)
+		_, err := flow.writer.Write(message)
+		if err == nil && (frame.isFinal || frame.kind == frameWhole) {
+			err = flow.writer.Flush()
+		}
+		if flow.encoder.releaseBuffers(); err != nil {
+			return err
+		}
 	}
-	if flow.encoder.releaseBuffers(); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.progress.SentBytes += int64(len(message))
-	s.progress.SavedBytes += int64(flow.encoder.savedBytes)
+	return nil
+}
+
+func (s *Sender) recordWriteLocked(session *sendSession, flow *sendFlow, frame *sentFrame) {
+	s.progress.SentBytes += int64(frame.sentBytes)
+	s.progress.SavedBytes += int64(frame.savedBytes)
 	if frame.kind == framePatched {
-		s.recordPatchesLocked(flow, frame, flow.encoder.savedBytes)
+		s.recordPatchesLocked(flow, frame)
 	}
 	if !flow.isBulk {
 		session.urgentWriterCount--
@@ -107,7 +121,6 @@ func (s *Sender) writeFrame(ctx context.Context, session *sendSession, flow *sen
 			workqueue.Notify(s.changed)
 		}
 	}
-	return nil
 }
 
 func (s *Sender) isHistoryUseful() bool {
@@ -125,32 +138,46 @@ func (s *Sender) readPages(ctx context.Context, encoder *frameEncoder, pages []u
 	return err
 }
 
-// selectFrame returns the frame that flow must query or send next. It does a bounded amount of work,
-// so it can return nil with hasWork set.
-func (s *Sender) selectFrame(session *sendSession, flow *sendFlow) (frame *sentFrame, isQuery, hasWork bool) {
+// advanceBatch records that batch was written, and replaces it by the next one. It does a bounded
+// amount of work, so the batch can be empty although hasWork is set.
+func (s *Sender) advanceBatch(session *sendSession, flow *sendFlow, batch *flowBatch) (hasWork bool) {
+	flow.linkRate = s.engine.getLinkRate()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, frame := range batch.frames {
+		s.recordWriteLocked(session, flow, frame)
+	}
+	batch.queries, batch.frames = batch.queries[:0], batch.frames[:0]
 	// The required pages have the link and the target's CPUs to themselves.
 	if flow.isBulk && s.handoff != nil && (s.isHeld || s.pages.urgent.pages.GetCount()+session.urgentFrameCount > 0 || !session.isHandoffWritten) {
-		return nil, false, false
+		return false
 	}
-	if s.hasWindowSpaceLocked(session.tuning, flow) {
-		frame, hasWork = s.claimFrameLocked(session, flow)
-	}
-	switch {
-	case frame != nil && frame.kind == framePatched:
-		flow.queried = append(flow.queried, frame)
-		flow.queriedPageCount += len(frame.pages)
-		return frame, true, true
-	case frame != nil:
-	case flow.answeredCount > 0:
-		frame, flow.queried, flow.answeredCount = flow.queried[0], flow.queried[1:], flow.answeredCount-1
+	hasWork = s.claimBatchLocked(session, flow, batch)
+	for pageCount := 0; flow.answeredCount > 0 && pageCount < session.tuning.framePages; flow.answeredCount-- {
+		frame := flow.queried[0]
+		flow.queried, batch.frames = flow.queried[1:], append(batch.frames, frame)
 		flow.queriedPageCount -= len(frame.pages)
-	default:
-		return nil, false, hasWork
+		pageCount += frame.chargedPageCount
 	}
-	flow.unacknowledged = append(flow.unacknowledged, frame)
-	return frame, false, true
+	flow.unacknowledged = append(flow.unacknowledged, batch.frames...)
+	return hasWork || len(batch.queries)+len(batch.frames) > 0
+}
+
+// claimBatchLocked claims about as many bytes as one frame of whole pages has.
+func (s *Sender) claimBatchLocked(session *sendSession, flow *sendFlow, batch *flowBatch) (hasWork bool) {
+	for frameCount, pageCount := 0, 0; frameCount < maxBatchFrames && pageCount < session.tuning.framePages && s.hasWindowSpaceLocked(session.tuning, flow); frameCount++ {
+		frame, hasWork := s.claimFrameLocked(session, flow)
+		if frame == nil {
+			return hasWork
+		}
+		if pageCount += frame.chargedPageCount; frame.kind == framePatched {
+			batch.queries, flow.queried = append(batch.queries, frame), append(flow.queried, frame)
+			flow.queriedPageCount += len(frame.pages)
+		} else {
+			batch.frames = append(batch.frames, frame)
+		}
+	}
+	return false
 }
 
 func (s *Sender) hasWindowSpaceLocked(tuning tuning, flow *sendFlow) bool {

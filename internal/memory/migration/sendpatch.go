@@ -55,7 +55,7 @@ func (s *Sender) shouldQueryLocked(session *sendSession, flow *sendFlow, frame *
 	if s.engine.options.DisablePatches || s.pages.patchable.GetMask(frame.pages) == 0 {
 		return false
 	}
-	estimate, linkRate := s.getPatchEstimateLocked(flow), float64(s.engine.getLinkRate())
+	estimate, linkRate := s.getPatchEstimateLocked(flow), float64(flow.linkRate)
 	savedBytes := (1 - estimate.getRatio()) * memory.PageSize
 	// No other frames fill the round trip of an urgent query.
 	roundPageCount := s.pages.urgent.pages.GetCount() + s.pages.inFlight.GetCount() + len(frame.pages)
@@ -79,9 +79,9 @@ func (s *Sender) chargePatchesLocked(flow *sendFlow, frame *sentFrame) {
 	}
 }
 
-func (s *Sender) recordPatchesLocked(flow *sendFlow, frame *sentFrame, savedBytes int) {
+func (s *Sender) recordPatchesLocked(flow *sendFlow, frame *sentFrame) {
 	estimate := s.getPatchEstimateLocked(flow)
-	estimate.recordFrame(1 - float64(savedBytes)/float64(bits.OnesCount64(frame.patchable)*memory.PageSize))
+	estimate.recordFrame(1 - float64(frame.savedBytes)/float64(bits.OnesCount64(frame.patchable)*memory.PageSize))
 	s.latestPatchRatio = estimate.getRatio()
 }
 

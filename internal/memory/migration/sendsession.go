@@ -23,7 +23,8 @@ const (
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 200 * time.Millisecond
 	// receiverTimeout is how long a new sender waits for the target to call Receive.
-	receiverTimeout = 5 * time.Second
+	receiverTimeout    = 5 * time.Second
+	controlBufferBytes = 64 << 10
 	// From minBatchFlowCount bulk flows on, they need whole cores, and yield those to packets. With the
 	// weight of a guest's thread each keeps half a core beside it, which suffices near a deadline too.
 	minBatchFlowCount = 4
@@ -51,9 +52,10 @@ type sendFlow struct {
 	reader messageReader
 	wake   chan struct{}
 	isBulk bool
-	// writer and encoder belong to writeFlow.
-	writer  *bufio.Writer
-	encoder frameEncoder
+	// linkRate, writer and encoder belong to writeFlow.
+	linkRate int64
+	writer   *bufio.Writer
+	encoder  frameEncoder
 	// The frames in flight, oldest first. The first answeredCount of queried have their signatures.
 	queried, unacknowledged []*sentFrame
 	answeredCount           int
@@ -259,6 +261,8 @@ func (s *Sender) acceptCompletionLocked() error {
 
 func (s *Sender) readControl(session *sendSession) error {
 	control := session.flows[controlIndex]
+	buffered := bufio.NewReaderSize(control.stream, controlBufferBytes)
+	control.reader.reader = buffered
 	var deadlineTime time.Time
 	for {
 		if now := time.Now(); now.Sub(deadlineTime) > heartbeatInterval/2 {
@@ -271,15 +275,26 @@ func (s *Sender) readControl(session *sendSession) error {
 		if err != nil {
 			return err
 		}
-		if err := s.handleControlMessage(session, kind, payload); err != nil {
+		if err := s.handleControlMessages(session, buffered, kind, payload); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Sender) handleControlMessage(session *sendSession, kind messageType, payload []byte) error {
+// handleControlMessages also handles the messages that are complete in buffered.
+func (s *Sender) handleControlMessages(session *sendSession, buffered *bufio.Reader, kind messageType, payload []byte) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for err == nil {
+		if err = s.handleControlMessageLocked(session, kind, payload); err != nil || !hasCompleteMessage(buffered) {
+			break
+		}
+		kind, payload, err = session.flows[controlIndex].reader.readMessage(maxSignaturesBytes)
+	}
+	return err
+}
+
+func (s *Sender) handleControlMessageLocked(session *sendSession, kind messageType, payload []byte) error {
 	switch kind {
 	case messageAck:
 		index, rejected, ok := decodeAck(payload)
