@@ -78,6 +78,8 @@ func TestPatchesShortenThePauseOnASlowLink(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			attempt := simulation.startAttempt(2, SenderOptions{})
 			requireSuccess(t, attempt.sender.Precopy(simulation.ctx))
+			// The guest runs on while the target contacts the VM's group.
+			time.Sleep(2 * requestInterval)
 			sentBytes := attempt.receiver.GetProgress().SentBytes
 			attempt.cutOver()
 			attempt.waitUntilComplete()
