@@ -52,3 +52,5 @@ checksums. The kernel and TLS alone exceed the target of 3.
 A rebuild of 10 GiB reached only 0.9 to 1.2 GB/s, against 2.6 to 4.2 for 1 to 3 GiB, with 3.4 s per GB in `pwrite`. The likely cause is the first
 use of the virtual machine's memory: fio's tmpfs writes also fell from 10 to 3.4 GB/s beyond 21 GiB, and a 1 GiB rebuild beside 28 GiB
 of other files reached 0.9 GB/s. The control without those files reached only 1.2 GB/s at load 38, so this is not proved.
+
+[disk-speed.md](disk-speed.md) continues these measurements.
