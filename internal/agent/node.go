@@ -69,6 +69,8 @@ type NodeConfig struct {
 	Drivers      map[string]driver.Driver
 	NewRegion    func(name string, sizeBytes int64) (*memory.Region, error)
 	StartNetwork func(*multiraft.Node) (Network, error)
+	// OnGuestMemory is supervisor.Config.OnGuestMemory, for drivers whose guests map no file.
+	OnGuestMemory func(*memory.Region)
 	// Announce, unless it is nil, makes the host known to others. It is the last step of the start that can fail.
 	Announce func() error
 	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
@@ -217,7 +219,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
-		Transport: t, Members: config.Members, Ledger: ledger, Disks: n.Disks, Logger: logger,
+		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -231,7 +233,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 			return n.Disks.Attach(vm, sizeBytes, epoch)
 		},
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
-		Drivers:    config.Drivers, NewRegion: config.NewRegion, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
+		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart,
 	})

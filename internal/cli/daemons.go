@@ -185,6 +185,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
 	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for updating standby pages that were written again")
+	flags.BoolVar(&config.StandbyOptions.FilesOnly, "standby-files-only", false, "keep no standby copies in the part of --memory that guests leave idle")
 	flags.BoolVar(&config.StandbyOptions.SameZone, "standby-same-zone", false, "keep standby pages in this host's zone, where traffic is free but a wave may take the holder too")
 	flags.BoolVar(&config.EnableFailpoints, "enable-failpoints", false, "let drills hold migrations; never use in production")
 	for _, name := range []string{"listen", "memory", "disk", "link"} {

@@ -112,6 +112,7 @@ func printHostDetail(table io.Writer, host *evacv1.Host, detail *evacv1.HostDeta
 	printRow(table, "Raft replicas:", fmt.Sprintf("%d, of which %d lead", host.RaftReplicaCount, host.RaftLeaderCount))
 	printRow(table, "Disk replicas:", formatCountedNames(detail.GetDiskReplicas()))
 	printRow(table, "Standby copies:", formatCountedNames(detail.GetStandbyCopies()))
+	printRow(table, "Standby memory:", units.FormatBytes(host.MemoryStandbyBytes))
 	for _, instance := range detail.GetInstances() {
 		state := "paused or arriving"
 		if instance.Running {

@@ -841,6 +841,8 @@ type Host struct {
 	// Running and arriving VMs.
 	MemoryUsedBytes    int64 `protobuf:"varint,9,opt,name=memory_used_bytes,json=memoryUsedBytes,proto3" json:"memory_used_bytes,omitempty"`
 	MemoryReserveBytes int64 `protobuf:"varint,10,opt,name=memory_reserve_bytes,json=memoryReserveBytes,proto3" json:"memory_reserve_bytes,omitempty"`
+	// Resident standby copies. They are no part of memory_used_bytes, and are evicted for any VM.
+	MemoryStandbyBytes int64 `protobuf:"varint,100,opt,name=memory_standby_bytes,json=memoryStandbyBytes,proto3" json:"memory_standby_bytes,omitempty"`
 	DiskBytes          int64 `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Replicas at their full size, and standby files.
 	DiskUsedBytes      int64 `protobuf:"varint,12,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
@@ -971,6 +973,13 @@ func (x *Host) GetMemoryUsedBytes() int64 {
 func (x *Host) GetMemoryReserveBytes() int64 {
 	if x != nil {
 		return x.MemoryReserveBytes
+	}
+	return 0
+}
+
+func (x *Host) GetMemoryStandbyBytes() int64 {
+	if x != nil {
+		return x.MemoryStandbyBytes
 	}
 	return 0
 }
@@ -4964,7 +4973,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xc0\t\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xf2\t\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4976,7 +4985,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\b \x01(\x03R\vmemoryBytes\x12*\n" +
 	"\x11memory_used_bytes\x18\t \x01(\x03R\x0fmemoryUsedBytes\x120\n" +
 	"\x14memory_reserve_bytes\x18\n" +
-	" \x01(\x03R\x12memoryReserveBytes\x12\x1d\n" +
+	" \x01(\x03R\x12memoryReserveBytes\x120\n" +
+	"\x14memory_standby_bytes\x18d \x01(\x03R\x12memoryStandbyBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\v \x01(\x03R\tdiskBytes\x12&\n" +
 	"\x0fdisk_used_bytes\x18\f \x01(\x03R\rdiskUsedBytes\x121\n" +

@@ -53,8 +53,8 @@ type reservation struct {
 	expiry time.Time
 }
 
-// Ledger is the only authority on one host's memory. The sum of its reservations and allocations
-// never exceeds its capacity.
+// Ledger is the only authority on one host's memory. The sum of its reservations, allocations and
+// caches never exceeds its capacity.
 type Ledger struct {
 	capacityBytes int64
 	reserveBytes  int64
@@ -63,6 +63,7 @@ type Ledger struct {
 	closedReason string
 	reservations map[ids.VMID]reservation
 	allocations  map[*Demand]struct{}
+	caches       []*Cache
 	// awaited is the demand of AwaitDemand, unless it has expired.
 	awaited reservation
 	// startFailures holds the expiry of each RecordStartFailure.
@@ -112,6 +113,7 @@ func (l *Ledger) reserveUnlessFuller(demand Demand, seenUsedBytes *int64) (*Memo
 	if demand.AllowsPreemption {
 		l.preemptReservationsLocked()
 	}
+	l.evictCachesLocked()
 	return nil, nil
 }
 
@@ -150,6 +152,7 @@ func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
 	}
 	delete(l.reservations, demand.VM)
 	l.allocations[&demand] = struct{}{}
+	l.evictCachesLocked()
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -234,6 +237,9 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 		}
 		load.addDemand(l.subtractReplacedLocked(reservation.demand))
 		load.Reservations = append(load.Reservations, reservation.demand)
+	}
+	for _, cache := range l.listEvictableLocked() {
+		load.CachedBytes += cache.sizeBytes
 	}
 	if now.Before(l.awaited.expiry) {
 		load.Awaited = new(l.awaited.demand)

@@ -27,6 +27,8 @@ type MemoryLoad struct {
 	AllocationSizes []int64 `cbor:"1,keyasint,omitempty"`
 	// Awaited, unless it is nil, is the VM for which the host is making room.
 	Awaited *Demand `cbor:"2,keyasint,omitempty"`
+	// CachedBytes is the memory outside UsedBytes that resident standby copies occupy until a VM needs it.
+	CachedBytes int64 `cbor:"10,keyasint,omitempty"`
 }
 
 func (l *MemoryLoad) addDemand(demand Demand) {

@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/disk/blockstore"
+	"evac/internal/memory/standby"
 	"evac/internal/vm/driver"
 )
 
@@ -37,8 +38,12 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 	if !ok {
 		return fmt.Errorf("host %s has no driver %q", i.Local.Name, record.Spec.Driver)
 	}
-	if i.region, err = i.NewRegion(i.name, record.Spec.MemoryBytes); err != nil {
+	request := standby.MemoryRequest{VM: i.key.VM, Name: i.name, SizeBytes: record.Spec.MemoryBytes, CanAdopt: i.incoming != nil && i.incoming.canAdopt}
+	if i.guestMemory, err = i.Standby.ProvideMemory(ctx, request); err != nil {
 		return err
+	}
+	if i.region = i.guestMemory.Region; i.OnGuestMemory != nil {
+		i.OnGuestMemory(i.region)
 	}
 	i.port = i.OpenPort(i.key.VM, record.Address, i.key.Epoch)
 	guest, err := guestDriver.Start(ctx, driver.Config{

@@ -83,15 +83,15 @@ func (f *fixture) startHost(network *simnet.Network, members *membership.Static,
 	ledger := placement.NewLedger(8<<20, 0)
 	copies, err := standby.Start(standby.Config{
 		Options: standby.Options{Disabled: true}, FS: files, Directory: "standby", Transport: peers, Members: directory, Ledger: ledger, Logger: logger,
+		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {
+			return memory.NewSimulatedRegion(sizeBytes), nil
+		},
 	})
 	f.requireNoError(err)
 	f.t.Cleanup(copies.Close)
 	s := Start(Config{
 		Local: local, Transport: peers, Groups: groups, Members: directory, Liveness: monitor, Ledger: ledger, Standby: copies, Logger: logger,
 		Migrations: migration.NewEngine(migration.Config{Transport: peers}), Drivers: map[string]driver.Driver{"fake": f}, OnChange: func() {},
-		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {
-			return memory.NewSimulatedRegion(sizeBytes), nil
-		},
 		AttachDisk: func(ids.VMID, int64, ids.Epoch) Disk { return fakeDisk{} },
 		OpenPort:   func(ids.VMID, netip.Addr, ids.Epoch) Port { return fakePort{} },
 	})

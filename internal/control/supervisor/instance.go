@@ -50,10 +50,11 @@ type instance struct {
 	sentPacketCount atomic.Int64
 
 	// createGuest sets these before the guest runs.
-	region *memory.Region
-	port   Port
-	disk   *lazyDisk
-	guest  driver.Instance
+	guestMemory *standby.GuestMemory
+	region      *memory.Region
+	port        Port
+	disk        *lazyDisk
+	guest       driver.Instance
 
 	mu     sync.Mutex
 	state  lifecycle.State
@@ -76,7 +77,7 @@ type instance struct {
 	standbyCopy *standby.Copy
 }
 
-func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, isMigrationTarget bool) *instance {
+func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arrival *prepareRequest) *instance {
 	i := &instance{
 		Supervisor: s, key: key, name: record.Spec.Name, record: record, state: lifecycle.State{Guest: lifecycle.GuestStarting},
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
@@ -84,8 +85,9 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, isMig
 	}
 	i.disk = newLazyDisk(&i.requests)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
-	if isMigrationTarget {
+	if arrival != nil {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)
+		i.incoming.canAdopt = arrival.CanAdopt
 	}
 	return i
 }
@@ -118,9 +120,8 @@ func (i *instance) run(releaseMemory func()) {
 	}
 	var freeing sync.WaitGroup
 	freeing.Go(func() {
-		if i.region != nil {
-			_ = i.region.Close()
-			<-i.region.Released()
+		if i.guestMemory != nil {
+			i.guestMemory.Release()
 		}
 		releaseMemory()
 	})

@@ -15,6 +15,13 @@ type prepareRequest struct {
 	// Record has the migration.
 	Record vmrecord.Record
 	Voters []ids.HostID
+	// CanAdopt is set if the migration engine moves the memory, and thus verifies what the target has already.
+	CanAdopt bool `cbor:"1,keyasint,omitempty"`
+}
+
+type prepareReply struct {
+	// IsAdopted is set if the target's memory is the VM's resident standby copy.
+	IsAdopted bool `cbor:"1,keyasint,omitempty"`
 }
 
 type abandonRequest struct {
@@ -25,24 +32,27 @@ type abandonRequest struct {
 
 // The source calls the first four on the target; the target calls the last on the source.
 var (
-	prepareMethod     = transport.Method[prepareRequest, struct{}]{Name: "supervisor.prepare", Class: linksched.ClassControl}
+	prepareMethod     = transport.Method[prepareRequest, prepareReply]{Name: "supervisor.prepare", Class: linksched.ClassControl}
 	awaitCommitMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.await-commit", Class: linksched.ClassControl}
 	findLeaderMethod  = transport.Method[ids.VMID, struct{}]{Name: "supervisor.find-leader", Class: linksched.ClassControl}
 	abandonMethod     = transport.Method[abandonRequest, struct{}]{Name: "supervisor.abandon", Class: linksched.ClassControl}
 	probeSourceMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.probe-source", Class: linksched.ClassControl}
 )
 
-func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (struct{}, error) {
+func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request prepareRequest) (prepareReply, error) {
 	record := request.Record
 	if record.Migration == nil || record.Migration.Target != s.Local {
-		return struct{}{}, fmt.Errorf("host %s is not the target: %w", s.Local.Name, ErrOtherIncarnation)
+		return prepareReply{}, fmt.Errorf("host %s is not the target: %w", s.Local.Name, ErrOtherIncarnation)
 	}
 	s.Groups.AddHints(record.ID.GetGroup(ids.KindVM), request.Voters)
-	i, err := s.addInstance(record, record.Migration.Epoch, true)
-	if err != nil {
-		return struct{}{}, err
+	i, err := s.addInstance(record, record.Migration.Epoch, &request)
+	if err == nil {
+		err = i.waitForSignal(ctx, i.incoming.prepared)
 	}
-	return struct{}{}, i.waitForSignal(ctx, i.incoming.prepared)
+	if err != nil {
+		return prepareReply{}, err
+	}
+	return prepareReply{IsAdopted: i.guestMemory.IsAdopted}, nil
 }
 
 func (s *Supervisor) handleAwaitCommit(ctx context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {

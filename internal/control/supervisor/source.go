@@ -111,11 +111,12 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	}
 	o.updateRecord(record)
 	record.Events = nil
-	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM))}
-	if _, err := prepareMethod.Call(ctx, o.Transport, target.Host, request); err != nil {
+	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM)), CanAdopt: !o.isStreamed()}
+	reply, err := prepareMethod.Call(ctx, o.Transport, target.Host, request)
+	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)
 	}
-	sender, closeSender := o.openSender(o.targetKey, target.Host)
+	sender, closeSender := o.openSender(o.targetKey, target.Host, reply.IsAdopted)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.sender, o.closeSender, o.progressTime = sender, closeSender, sender.GetProgress().LastProgress

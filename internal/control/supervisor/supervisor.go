@@ -68,7 +68,6 @@ type Config struct {
 	Migrations *migration.Engine
 	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
-	NewRegion  func(name string, sizeBytes int64) (*memory.Region, error)
 	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) Disk
 	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
 	// TakeoverDelay is how long route leases can outlast a commit in the address group.
@@ -76,6 +75,8 @@ type Config struct {
 	Failpoints    *failpoint.Set
 	// OnChange is called when an instance appears, becomes movable, gets another spec or ends. It must not block.
 	OnChange func()
+	// OnGuestMemory, unless it is nil, receives the region of each driver.Driver.Start before that call.
+	OnGuestMemory func(*memory.Region)
 	// OnGuestStart, unless it is nil, receives the result of each driver.Driver.Start that was not canceled.
 	OnGuestStart func(driverName string, vm ids.VMID, err error)
 	// OnMigrationEnd, unless it is nil, receives the outcome of each outgoing migration.
@@ -124,8 +125,8 @@ func (s *Supervisor) Close() {
 }
 
 // addInstance registers an instance for epoch and runs it in the background. If the host has no
-// room, it returns an error and registers nothing.
-func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, isMigrationTarget bool) (*instance, error) {
+// room, it returns an error and registers nothing. arrival is nil for an instance that boots.
+func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, arrival *prepareRequest) (*instance, error) {
 	key := migration.Key{VM: record.ID, Epoch: epoch}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -135,11 +136,11 @@ func (s *Supervisor) addInstance(record vmrecord.Record, epoch ids.Epoch, isMigr
 	if existing, ok := s.instances[key]; ok {
 		return existing, nil
 	}
-	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, record.BootID != 0 && (isMigrationTarget || record.RestartCause != "")))
+	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, record.BootID != 0 && (arrival != nil || record.RestartCause != "")))
 	if err != nil {
 		return nil, err
 	}
-	added := newInstance(s, key, record, isMigrationTarget)
+	added := newInstance(s, key, record, arrival)
 	s.instances[key] = added
 	s.group.Go(func() { added.run(releaseMemory) })
 	s.OnChange()

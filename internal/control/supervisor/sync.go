@@ -72,7 +72,7 @@ func (s *Supervisor) repairDrift(ctx context.Context, record vmrecord.Record) er
 	case record.Intent != vmrecord.IntentRunning:
 		command = vmrecord.Decline(record.Epoch)
 	default:
-		if _, err = s.addInstance(record, record.Epoch, false); err == nil || errors.Is(err, errShutdown) {
+		if _, err = s.addInstance(record, record.Epoch, nil); err == nil || errors.Is(err, errShutdown) {
 			return err
 		}
 		command = vmrecord.Decline(record.Epoch)

@@ -17,7 +17,8 @@ import (
 )
 
 type incomingMigration struct {
-	source vmrecord.Owner
+	source   vmrecord.Owner
+	canAdopt bool
 	// ctx ends when no more pages will come from the source.
 	ctx                 context.Context
 	cancel              context.CancelCauseFunc
@@ -94,6 +95,7 @@ func (i *instance) resumeTarget(*lifecycle.Event) error {
 	i.attachDisk()
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	i.updateRecord(i.incoming.committedRecord)
+	i.Standby.KeepMemory(i.guestMemory)
 	i.startStandby(i.incoming.load)
 	return nil
 }

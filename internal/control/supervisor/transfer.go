@@ -39,7 +39,7 @@ func (i *instance) isStreamed() bool {
 }
 
 // openSender returns the sender, and an idempotent function that closes it with what it depends on.
-func (i *instance) openSender(key migration.Key, target ids.HostID) (memorySender, func()) {
+func (i *instance) openSender(key migration.Key, target ids.HostID, isAdopted bool) (memorySender, func()) {
 	options := migration.SenderOptions{Throttle: i.setThrottle}
 	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
 		sender := i.streams.NewSender(key, target, migrator, i.region.GetProfile().NonZeroBytes, options)
@@ -48,7 +48,7 @@ func (i *instance) openSender(key migration.Key, target ids.HostID) (memorySende
 	delegation := i.standbyCopy.DelegatePages()
 	options.DelegatedPages = delegation.GetPages()
 	sender := i.Migrations.NewSender(key, target, i.region, options)
-	delegation.StartLoad(key, target, sender)
+	delegation.StartLoad(key, target, sender, isAdopted)
 	return sender, sync.OnceFunc(func() {
 		sender.Close()
 		delegation.Close()

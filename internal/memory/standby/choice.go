@@ -46,7 +46,12 @@ func (m *Manager) isInPreferredZone(host ids.HostID) bool {
 // isHolderAvailable reports whether gossip shows that host can still serve its copies.
 func (m *Manager) isHolderAvailable(host ids.HostID) bool {
 	member, ok := m.config.Members.GetMember(host)
-	return ok && member.Alive && !member.Leaving
+	return ok && member.Alive
+}
+
+func (m *Manager) isHolderLeaving(host ids.HostID) bool {
+	member, _ := m.config.Members.GetMember(host)
+	return member.Leaving
 }
 
 // computeScore returns a weighted transfer time in seconds; the lowest is the best holder. It

@@ -39,6 +39,12 @@ type Status struct {
 	LoadBytesPerSecond int64
 	// IsHolderIneligible is set if the holder could not be the target at the last renewal.
 	IsHolderIneligible bool
+	// IsResident is set if the holder had the copy in memory at the last renewal. As the target it then
+	// adopts the copy, and LoadBytesPerSecond is the rate of the verification.
+	IsResident bool
+	// IsHolderLeaving is set if the holder supplies pages only with the link time that its own VMs leave.
+	// CurrentBytes is then zero, because no plan may depend on it.
+	IsHolderLeaving bool
 }
 
 // Copy is the owner's side of one guest's standby copy. It is safe for concurrent use.
@@ -61,6 +67,7 @@ type Copy struct {
 	grant                  refreshGrant
 	loadBytesPerSecond     int64
 	isHolderIneligible     bool
+	isResident             bool
 	// delegationCount is positive during a migration, which suspends uploads.
 	delegationCount int
 	// wasDelegated is set if the latest migration told its target of the copy.
@@ -116,11 +123,14 @@ func (c *Copy) GetStatus() Status {
 	c.mu.Lock()
 	status := Status{
 		Holder: c.location.Holder, CurrentBytes: int64(c.current.GetCount()) * memory.PageSize,
-		LoadBytesPerSecond: c.loadBytesPerSecond, IsHolderIneligible: c.isHolderIneligible,
+		LoadBytesPerSecond: c.loadBytesPerSecond, IsHolderIneligible: c.isHolderIneligible, IsResident: c.isResident,
 	}
 	c.mu.Unlock()
 	if status.Holder == 0 || !c.manager.isHolderAvailable(status.Holder) {
 		return Status{}
+	}
+	if c.manager.isHolderLeaving(status.Holder) {
+		return Status{Holder: status.Holder, IsHolderIneligible: true, IsHolderLeaving: true}
 	}
 	return status
 }
@@ -202,12 +212,20 @@ func (c *Copy) renewCopy(state *holderState) {
 	if held.Holder == 0 {
 		return
 	}
+	// An owner that cannot upload keeps the copy, which may still supply pages to its migration.
+	if c.manager.isHolderLeaving(held.Holder) && !c.isSuspended() {
+		c.setLocation(state, location{})
+		return
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
-	reply, err := renewMethod.Call(ctx, c.manager.config.Transport, held.Holder, held.ID)
+	reply, err := renewMethod.Call(ctx, c.manager.config.Transport, held.Holder, renewRequest{ID: held.ID, Share: c.computeShare()})
 	if err == nil || c.ctx.Err() != nil {
 		state.renewTime = time.Now()
 		c.updateLoadRate(held.Holder, reply)
+		if reply.HasLostPages {
+			_ = c.fetchLosses(held) // After a failure the next renewal repeats it.
+		}
 		return
 	}
 	if errors.Is(err, errUnknownCopy) || time.Since(state.renewTime) > leaseDuration || !c.manager.isHolderAvailable(held.Holder) {
@@ -223,6 +241,9 @@ func (c *Copy) renewCopy(state *holderState) {
 // updateLoadRate limits the rate to the holder's link if the holder cannot be the target.
 func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
 	rate := reply.ReadBytesPerSecond
+	if reply.IsResident {
+		rate = VerifiedBytesPerSecond
+	}
 	member, _ := c.manager.config.Members.GetMember(holder)
 	isHolderIneligible := reply.FreeMemoryBytes < c.guest.Region.GetSize() || member.Cordoned || member.LastResort
 	if isHolderIneligible {
@@ -231,7 +252,7 @@ func (c *Copy) updateLoadRate(holder ids.HostID, reply renewal) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loadBytesPerSecond, c.isHolderIneligible = rate, isHolderIneligible
+	c.loadBytesPerSecond, c.isHolderIneligible, c.isResident = rate, isHolderIneligible, reply.IsResident
 }
 
 // replaceHolder creates a copy if there is none, or if it has been in the wrong zone for long.
@@ -240,7 +261,7 @@ func (c *Copy) replaceHolder(state *holderState) {
 	if c.isSuspended() || holder != 0 && (time.Now().Before(state.relocationTime) || c.manager.isInPreferredZone(holder)) {
 		return
 	}
-	request := copyRequest{VM: c.guest.VM, Name: c.guest.Name, PageCount: c.guest.Region.GetPageCount()}
+	request := copyRequest{VM: c.guest.VM, Name: c.guest.Name, PageCount: c.guest.Region.GetPageCount(), Share: c.computeShare()}
 	created, err := c.manager.createCopy(c.ctx, request, state.failedHolder, holder == 0)
 	state.failedHolder, state.relocationTime = 0, time.Now().Add(relocationDelay)
 	if err != nil {
@@ -248,6 +269,7 @@ func (c *Copy) replaceHolder(state *holderState) {
 		return
 	}
 	c.setLocation(state, created)
+	c.renewCopy(state)
 }
 
 // setLocation replaces the copy by an empty one, or by none.
@@ -255,7 +277,7 @@ func (c *Copy) setLocation(state *holderState, next location) {
 	state.stopUploader()
 	c.mu.Lock()
 	previous := c.location
-	c.location, c.wasDelegated, c.isHolderIneligible = next, false, false
+	c.location, c.wasDelegated, c.isHolderIneligible, c.isResident = next, false, false, false
 	c.collectWritesLocked()
 	for _, uploaded := range [...]*memory.Bitmap{c.current, c.stale} {
 		c.unsent.AddAll(uploaded)

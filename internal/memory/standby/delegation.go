@@ -41,7 +41,7 @@ type Delegation struct {
 func (c *Copy) DelegatePages() *Delegation {
 	d := &Delegation{copy: c}
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
-	isUseful := c.GetStatus().CurrentBytes > 0 && c.guest.Region.Scan() == nil
+	isUseful := c.GetStatus().Holder != 0 && c.guest.Region.Scan() == nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.delegationCount++
@@ -57,21 +57,26 @@ func (c *Copy) DelegatePages() *Delegation {
 // GetPages returns the value for migration.SenderOptions.DelegatedPages.
 func (d *Delegation) GetPages() *memory.Bitmap { return d.pages }
 
-// StartLoad makes target load the pages in the background, and reports the outcome to sender.
-func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *migration.Sender) {
+// StartLoad makes target load the pages in the background, and reports the outcome to sender. If
+// target has adopted the copy, nothing is loaded, and the migration engine verifies the pages.
+func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *migration.Sender, isAdopted bool) {
 	if d.pages == nil {
 		return
 	}
 	d.tasks.Go(func() {
 		start := time.Now()
-		installedCount, err := d.runLoad(key, target, sender)
+		var installedCount int
+		var err error
+		if !isAdopted {
+			installedCount, err = d.runLoad(key, target, sender)
+		}
 		for block := range d.pages.GetWordCount() {
 			// The sender ignores the pages that are resolved already.
 			if mask := d.pages.GetWord(block); mask != 0 && sender.HasDelegatedPages() {
 				sender.ResolveDelegated(selection{block: block, mask: mask}.appendPages(make([]uint32, 0, blockPages)), false)
 			}
 		}
-		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", target == d.location.Holder,
+		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", target == d.location.Holder, "adopted", isAdopted,
 			"duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
 	})
 }

@@ -2,10 +2,12 @@ package standby
 
 import (
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -29,14 +31,18 @@ const (
 	truncationInterval  = 100 * time.Millisecond
 )
 
-// pageFile is the file of one copy. Its methods are safe for concurrent use. Concurrent writes to
-// one block may undo each other, which the hashes of a load detect.
+// pageFile is the encrypted file of one copy. Calls of writePages must not overlap; all others may. A read of
+// a page that is being written returns arbitrary bytes, which the hashes of a load detect.
 type pageFile struct {
 	fs        vfs.FS
 	path      string
 	pageCount uint32
 	// isDropped makes reads and writes fail while the file waits for its removal.
 	isDropped atomic.Bool
+	key       cipher.Block
+
+	versionMu sync.Mutex
+	versions  []blockVersion
 
 	// mu is held for reading during I/O, and for writing to set file to nil.
 	mu   sync.RWMutex
@@ -51,6 +57,10 @@ func resetDirectory(files vfs.FS, directory string) error {
 }
 
 func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
+	key, err := newFileCipher()
+	if err != nil {
+		return nil, err
+	}
 	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -63,7 +73,20 @@ func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, err
 		// of disk replicas. A file system without direct I/O refuses the flag and still works.
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
-	return &pageFile{fs: files, path: path, pageCount: pageCount, file: file}, nil
+	versions := make([]blockVersion, (pageCount+blockPages-1)/blockPages)
+	return &pageFile{fs: files, path: path, pageCount: pageCount, key: key, versions: versions, file: file}, nil
+}
+
+func (f *pageFile) getVersion(block uint32) blockVersion {
+	f.versionMu.Lock()
+	defer f.versionMu.Unlock()
+	return f.versions[block]
+}
+
+// getWrittenMask returns the pages of block that were ever written.
+func (f *pageFile) getWrittenMask(block uint32) uint64 {
+	version := f.getVersion(block)
+	return ^version.selectPages(0)
 }
 
 // newBlockBuffer returns blockBytes that are aligned for direct I/O.
@@ -89,18 +112,27 @@ func (f *pageFile) removeFile(ctx context.Context) error {
 	return errors.Join(file.Close(), removal.StandbyFiles.RemoveFile(f.fs, f.path))
 }
 
-// readRangeLocked reads zeros beyond the end of the file.
-func (f *pageFile) readRangeLocked(data []byte, offset int64) error {
-	length, err := f.file.ReadAt(data, offset)
+// getSpan returns the byte offsets in the block of the first page and of the end of the last page.
+func (s selection) getSpan() (start, end int) {
+	return bits.TrailingZeros64(s.mask) * memory.PageSize, bits.Len64(s.mask) * memory.PageSize
+}
+
+// readSpanLocked reads the ciphertext of pages to their offsets in buffer, and zeros beyond the end of the
+// file. It reads the pages in between too, because one request is faster than several.
+func (f *pageFile) readSpanLocked(pages selection, buffer []byte) error {
+	if pages.mask == 0 {
+		return nil
+	}
+	start, end := pages.getSpan()
+	length, err := f.file.ReadAt(buffer[start:end], int64(pages.block)*blockBytes+int64(start))
 	if errors.Is(err, io.EOF) {
-		clear(data[length:])
+		clear(buffer[start+length : end])
 		return nil
 	}
 	return err
 }
 
-// readPages returns the contents of pages in a part of buffer, which is from newBlockBuffer. It
-// reads the pages in between too, because one request is faster than several.
+// readPages returns the contents of pages in a part of buffer, which is from newBlockBuffer.
 func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -110,11 +142,13 @@ func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
 	if pages.mask == 0 {
 		return nil, nil
 	}
-	start, end := bits.TrailingZeros64(pages.mask)*memory.PageSize, bits.Len64(pages.mask)*memory.PageSize
-	if err := f.readRangeLocked(buffer[start:end], int64(pages.block)*blockBytes+int64(start)); err != nil {
+	version := f.getVersion(pages.block)
+	if err := f.readSpanLocked(selection{block: pages.block, mask: pages.mask &^ version.selectPages(0)}, buffer); err != nil {
 		return nil, err
 	}
-	end = start
+	version.applyKeystream(f.key, pages, buffer)
+	start, _ := pages.getSpan()
+	end := start
 	for offset, length := range pages.iterateRuns() {
 		if offset != end {
 			copy(buffer[end:], buffer[offset:offset+length])
@@ -134,24 +168,40 @@ func (f *pageFile) writePages(pages selection, contents, buffer []byte) error {
 	}
 	blockOffset := int64(pages.block) * blockBytes
 	buffer = buffer[:min(blockBytes, int64(f.pageCount)*memory.PageSize-blockOffset)]
-	runCount := bits.OnesCount64(pages.mask &^ (pages.mask << 1))
-	isWhole := runCount > maxSeparateRuns || pages.countPages() > blockPages/2
+	version := f.getVersion(pages.block)
+	kept := selection{block: pages.block, mask: ^version.selectPages(0) &^ pages.mask}
+	isExhausted := version.selectPages(maxPageVersion)&pages.mask != 0
+	isWhole := isExhausted || bits.OnesCount64(pages.mask&^(pages.mask<<1)) > maxSeparateRuns || pages.countPages() > blockPages/2
 	if isWhole {
-		if err := f.readRangeLocked(buffer, blockOffset); err != nil {
+		// The buffer may hold plaintext, which must not reach the file in place of an unwritten page.
+		clear(buffer)
+		if err := f.readSpanLocked(kept, buffer); err != nil {
 			return err
 		}
 	}
 	for offset, length := range pages.iterateRuns() {
 		contents = contents[copy(buffer[offset:offset+length], contents):]
-		if !isWhole {
-			if _, err := f.file.WriteAt(buffer[offset:offset+length], blockOffset+int64(offset)); err != nil {
-				return err
-			}
+	}
+	if isExhausted {
+		if version.generation == math.MaxUint32 {
+			return fmt.Errorf("write %s: block %d has used all %d generations", f.path, pages.block, version.generation)
+		}
+		version.applyKeystream(f.key, kept, buffer)
+		version, pages.mask = blockVersion{generation: version.generation + 1}, pages.mask|kept.mask
+	}
+	version.advancePages(pages.mask)
+	version.applyKeystream(f.key, pages, buffer)
+	f.versionMu.Lock()
+	f.versions[pages.block] = version
+	f.versionMu.Unlock()
+	if isWhole {
+		_, err := f.file.WriteAt(buffer, blockOffset)
+		return err
+	}
+	for offset, length := range pages.iterateRuns() {
+		if _, err := f.file.WriteAt(buffer[offset:offset+length], blockOffset+int64(offset)); err != nil {
+			return err
 		}
 	}
-	if !isWhole {
-		return nil
-	}
-	_, err := f.file.WriteAt(buffer, blockOffset)
-	return err
+	return nil
 }

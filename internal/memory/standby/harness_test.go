@@ -79,7 +79,13 @@ type testCluster struct {
 	guestCount uint64
 }
 
+// runCluster keeps every copy in its file.
 func runCluster(t *testing.T, hostCount ids.HostID, options Options, test func(*testing.T, *testCluster)) {
+	options.FilesOnly = true
+	runResidentCluster(t, hostCount, options, test)
+}
+
+func runResidentCluster(t *testing.T, hostCount ids.HostID, options Options, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, options: options, network: simnet.New(1), members: membership.NewStatic(), hosts: map[ids.HostID]*testHost{}}
@@ -107,6 +113,9 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 		Options: c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
 		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: testLinkRate}),
 		Ledger:  placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
+		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {
+			return memory.NewSimulatedRegion(sizeBytes), nil
+		},
 	})
 	requireSuccess(c.t, err)
 	c.t.Cleanup(host.Close)
@@ -124,6 +133,25 @@ func (c *testCluster) selectOtherHost(excluded ...*testHost) *testHost {
 			return c.hosts[id]
 		}
 	}
+}
+
+func (h *testHost) startLeaving() {
+	h.config.Members.UpdateLocal(func(member *membership.Member) { member.Leaving = true })
+	h.SetLeaving(true)
+}
+
+// provideMemory allocates the memory of a guest as the supervisor does. release is idempotent.
+func (h *testHost) provideMemory(t *testing.T, vm ids.VMID, canAdopt bool) (guestMemory *GuestMemory, release func()) {
+	releaseAllocation, err := h.config.Ledger.Acquire(placement.Demand{VM: vm, MemoryBytes: testSizeBytes})
+	requireSuccess(t, err)
+	guestMemory, err = h.ProvideMemory(t.Context(), MemoryRequest{VM: vm, SizeBytes: testSizeBytes, CanAdopt: canAdopt})
+	requireSuccess(t, err)
+	release = sync.OnceFunc(func() {
+		guestMemory.Release()
+		releaseAllocation()
+	})
+	t.Cleanup(release)
+	return guestMemory, release
 }
 
 func (h *testHost) listFiles(t *testing.T) []string {
@@ -144,6 +172,8 @@ type testGuest struct {
 	random    *rand.Rand
 	stop      context.CancelFunc
 	writer    sync.WaitGroup
+	// releaseMemory is nil until the first move.
+	releaseMemory func()
 }
 
 func (c *testCluster) bootGuest(host ids.HostID) *testGuest {
@@ -230,22 +260,26 @@ func (g *testGuest) waitUntilFilled() *testHost {
 // testAttempt is one migration attempt whose load has begun.
 type testAttempt struct {
 	*testGuest
-	target       *testHost
-	targetRegion *memory.Region
-	receiver     *migration.Receiver
-	load         *Load
-	delegation   *Delegation
-	sender       *migration.Sender
+	target        *testHost
+	memory        *GuestMemory
+	releaseTarget func()
+	targetRegion  *memory.Region
+	receiver      *migration.Receiver
+	load          *Load
+	delegation    *Delegation
+	sender        *migration.Sender
 }
 
 func (g *testGuest) startAttempt(target *testHost) *testAttempt {
 	g.epoch++
 	key := migration.Key{VM: g.vm, Epoch: g.epoch}
-	a := &testAttempt{testGuest: g, target: target, targetRegion: g.createRegion(), delegation: g.copy.DelegatePages()}
+	a := &testAttempt{testGuest: g, target: target, delegation: g.copy.DelegatePages()}
+	a.memory, a.releaseTarget = target.provideMemory(g.t, g.vm, true)
+	a.targetRegion = a.memory.Region
 	a.receiver = target.engine.Receive(key, a.targetRegion)
 	a.load = target.AcceptLoad(key, a.targetRegion, a.receiver)
 	a.sender = g.host.engine.NewSender(key, target.id, g.region, migration.SenderOptions{DelegatedPages: a.delegation.GetPages()})
-	a.delegation.StartLoad(key, target.id, a.sender)
+	a.delegation.StartLoad(key, target.id, a.sender, a.memory.IsAdopted)
 	return a
 }
 
@@ -254,6 +288,9 @@ func (a *testAttempt) closeAttempt() {
 	a.delegation.Close()
 	a.load.Close()
 	a.receiver.Close()
+	if a.host != a.target {
+		a.releaseTarget()
+	}
 }
 
 func (a *testAttempt) waitUntilLoaded() {
@@ -275,6 +312,7 @@ func (a *testAttempt) finishAttempt() float64 {
 	a.receiver.Activate()
 	sourceCopy, sourceRegion := a.copy, a.region
 	a.host, a.region = a.target, a.targetRegion
+	a.target.KeepMemory(a.memory)
 	a.trackMemory(a.load)
 	trackedCopy := a.copy
 	a.t.Cleanup(func() { trackedCopy.Close(false) })
@@ -283,6 +321,10 @@ func (a *testAttempt) finishAttempt() float64 {
 	a.closeAttempt()
 	sourceCopy.Close(true)
 	requireSuccess(a.t, sourceRegion.Close())
+	if a.releaseMemory != nil {
+		a.releaseMemory()
+	}
+	a.releaseMemory = a.releaseTarget
 	a.verifyMemory()
 	return float64(a.sender.GetProgress().SentBytes) / testSizeBytes
 }

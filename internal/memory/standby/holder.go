@@ -3,11 +3,11 @@ package standby
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"evac/internal/base/ids"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/placement"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
@@ -32,6 +32,14 @@ type copyRequest struct {
 	VM        ids.VMID
 	Name      string
 	PageCount uint32
+	// Share is the result of computeShare, and the copy's priority for memory.
+	Share float64 `cbor:"1,keyasint"`
+}
+
+// renewRequest extends the lease of a copy and updates its copyRequest.Share.
+type renewRequest struct {
+	ID    copyID  `cbor:"1,keyasint"`
+	Share float64 `cbor:"2,keyasint"`
 }
 
 func (r copyRequest) getSizeBytes() int64 { return int64(r.PageCount) * memory.PageSize }
@@ -42,6 +50,8 @@ type offer struct {
 	// caller's zone, and CallerBytes those that the caller owns.
 	HeldBytes, ZoneBytes, CallerBytes int64
 	FreeMemoryBytes                   int64
+	// CanBeResident is set if the host has idle memory for the copy.
+	CanBeResident bool `cbor:"1,keyasint,omitempty"`
 }
 
 // renewal describes the holder as a target.
@@ -49,22 +59,28 @@ type renewal struct {
 	// ReadBytesPerSecond is zero if it is unknown.
 	ReadBytesPerSecond int64
 	FreeMemoryBytes    int64
+	IsResident         bool `cbor:"1,keyasint,omitempty"`
+	// HasLostPages asks the owner to open a lossStream.
+	HasLostPages bool `cbor:"2,keyasint,omitempty"`
 }
 
 var (
 	offerMethod  = transport.Method[copyRequest, offer]{Name: "standby.offer", Class: linksched.ClassControl}
 	createMethod = transport.Method[copyRequest, struct{}]{Name: "standby.create", Class: linksched.ClassControl}
-	renewMethod  = transport.Method[copyID, renewal]{Name: "standby.renew", Class: linksched.ClassControl}
+	renewMethod  = transport.Method[renewRequest, renewal]{Name: "standby.renew", Class: linksched.ClassControl}
 	removeMethod = transport.Method[copyID, struct{}]{Name: "standby.remove", Class: linksched.ClassControl}
 )
 
 type heldCopy struct {
 	copyRequest
-	file         *pageFile
+	pageStore
 	releaseSpace func()
+	// rewriteTime belongs to runWriteback, and is when it last saved every page.
+	rewriteTime time.Time
 	// Manager.mu guards the rest.
 	owner     ids.HostID
 	renewTime time.Time
+	share     float64
 	// sampleBlocks is only appended to.
 	sampleBlocks []selection
 }
@@ -99,6 +115,7 @@ func (m *Manager) handleOffer(_ context.Context, from ids.HostID, request copyRe
 		return offer{}, err
 	}
 	reply := offer{FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true)}
+	reply.CanBeResident = !m.config.FilesOnly && m.config.Ledger.CanAcquireCache(request.VM, request.getSizeBytes(), request.Share)
 	zone := m.getZone(from)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -133,7 +150,11 @@ func (m *Manager) handleCreate(_ context.Context, from ids.HostID, request copyR
 		releaseSpace()
 		return struct{}{}, err
 	}
-	created := &heldCopy{copyRequest: request, file: file, releaseSpace: releaseSpace, owner: from, renewTime: time.Now()}
+	created := &heldCopy{
+		copyRequest: request, pageStore: pageStore{file: file, inFile: memory.NewBitmap(request.PageCount)},
+		releaseSpace: releaseSpace, rewriteTime: time.Now(), owner: from, renewTime: time.Now(), share: request.Share,
+	}
+	defer m.requestMemory(created)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.isLeaving || m.ctx.Err() != nil {
@@ -149,16 +170,23 @@ func (m *Manager) handleCreate(_ context.Context, from ids.HostID, request copyR
 	return struct{}{}, nil
 }
 
-func (m *Manager) handleRenew(_ context.Context, from ids.HostID, id copyID) (renewal, error) {
-	reply := renewal{ReadBytesPerSecond: m.probe.bytesPerSecond.Load(), FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true)}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	held, ok := m.held[id]
-	if !ok {
-		return renewal{}, fmt.Errorf("copy %016x: %w", uint64(id), errUnknownCopy)
+func (m *Manager) handleRenew(_ context.Context, from ids.HostID, request renewRequest) (renewal, error) {
+	held, err := m.getHeldCopy(request.ID)
+	if err != nil {
+		return renewal{}, err
 	}
-	held.owner, held.renewTime = from, time.Now()
-	return reply, nil
+	m.mu.Lock()
+	held.owner, held.renewTime, held.share = from, time.Now(), request.Share
+	m.mu.Unlock()
+	m.startTask(held.dropPageTables)
+	// Memory that is idle during an evacuation may be needed at any moment.
+	if !m.isYielding() {
+		m.requestMemory(held)
+	}
+	return renewal{
+		ReadBytesPerSecond: m.probe.bytesPerSecond.Load(), FreeMemoryBytes: m.config.Ledger.GetMemoryLoad().GetAvailableBytes(true),
+		IsResident: held.isResident(), HasLostPages: held.hasLostPages(),
+	}, nil
 }
 
 func (m *Manager) handleRemove(_ context.Context, _ ids.HostID, id copyID) (struct{}, error) {
@@ -223,39 +251,23 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 	}
 }
 
-// storePages drops the copy if the disk fails or is full.
-func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer []byte) error {
-	for m.isYielding() {
-		if err := workqueue.Sleep(m.ctx, quietDelay/4); err != nil {
-			return err
-		}
-	}
-	if err := m.storeThrottle.delayBlock(m.ctx, m.computeStoreDelay); err != nil {
-		return err
-	}
-	m.writeSlots <- struct{}{}
-	err := held.file.writePages(pages, contents, buffer)
-	<-m.writeSlots
-	if err != nil {
-		m.dropCopy(held.ID, err.Error())
-		return err
-	}
-	m.recordUpload(held, pages)
-	return nil
-}
-
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
 	defer m.yieldToMigration()()
 	held, err := m.getHeldCopy(header.Location.ID)
 	if err != nil {
 		return err
 	}
+	held.waitUntilReturned(m.ctx)
 	stream.pageCount = held.PageCount
 	buffer := newBlockBuffer()
 	for {
 		pages, _, err := stream.readMessage()
 		if err != nil {
 			return err
+		}
+		if connection, ok := stream.connection.(*transport.Stream); ok && m.isHostLeaving() {
+			// This host's own VMs have no other link, whereas the owner can send these pages itself.
+			connection.SetRank(math.MaxInt32)
 		}
 		contents, err := m.loadPages(m.ctx, held, pages, buffer)
 		if err == nil {

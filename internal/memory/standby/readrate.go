@@ -19,7 +19,7 @@ const (
 type readProbe struct {
 	// bytesPerSecond is zero until the first measurement.
 	bytesPerSecond atomic.Int64
-	// uploadedBytes counts the pages stored since the last maintenance.
+	// uploadedBytes counts the pages written to files since the last maintenance.
 	uploadedBytes atomic.Int64
 	nextTime      time.Time
 }
@@ -62,8 +62,8 @@ func (m *Manager) updateReadRate() {
 	m.probe.nextTime = time.Now().Add(probeInterval)
 }
 
-// recordUpload remembers the first dense blocks of held for a probe.
-func (m *Manager) recordUpload(held *heldCopy, pages selection) {
+// recordFileWrite remembers the first dense blocks of held for a probe.
+func (m *Manager) recordFileWrite(held *heldCopy, pages selection) {
 	m.probe.uploadedBytes.Add(int64(pages.getSizeBytes()))
 	m.mu.Lock()
 	defer m.mu.Unlock()

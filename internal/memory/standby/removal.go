@@ -19,7 +19,7 @@ type pendingRemoval struct {
 func (m *Manager) dropCopyLocked(held *heldCopy, reason string) {
 	m.config.Logger.Debug("standby copy dropped", "vm", held.Name, "reason", reason)
 	delete(m.held, held.ID)
-	held.file.isDropped.Store(true)
+	held.discardPages()
 	m.removingBytes += held.getSizeBytes()
 	m.removals = append(m.removals, pendingRemoval{held: held, deadline: time.Now().Add(maxRemovalDelay)})
 	if !m.isRemoverRunning {

@@ -42,6 +42,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
+	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
 )
@@ -73,6 +74,10 @@ type Options struct {
 	// revocations come in waves per zone, which then take holders along with owners. Turn it on
 	// where notices are independent or long enough for a full copy; see journal/standby-memory.md.
 	SameZone bool
+	// FilesOnly keeps the held copies out of memory. It is off because a load from a file takes several times
+	// as long as an adoption. Turn it on where other programs use the memory that guests leave idle; see
+	// journal/resident-standby.md.
+	FilesOnly bool
 }
 
 // Disk is the disk that copies share with disk replicas; see blockstore.Store.
@@ -90,6 +95,7 @@ type Config struct {
 	Transport *transport.Transport
 	Members   membership.Directory
 	Ledger    *placement.Ledger
+	NewRegion func(name string, sizeBytes int64) (*memory.Region, error)
 	Disks     Disk
 	Logger    *slog.Logger
 }
@@ -110,7 +116,7 @@ type Manager struct {
 	choiceSlot chan struct{}
 	probe      readProbe
 
-	sendThrottle, storeThrottle throttle
+	sendThrottle, memoryThrottle, storeThrottle throttle
 
 	mu        sync.Mutex
 	isLeaving bool
@@ -144,7 +150,7 @@ func Start(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
-		sendThrottle: newThrottle(), storeThrottle: newThrottle(),
+		sendThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -155,7 +161,9 @@ func Start(config Config) (*Manager, error) {
 	m.handleStream(uploadStream, m.serveUpload)
 	m.handleStream(fetchStream, m.serveFetch)
 	m.handleStream(verifyStream, m.serveVerification)
+	m.handleStream(lossStream, m.serveLosses)
 	if !config.Disabled {
+		m.startTask(m.runWriteback)
 		m.startTask(m.runMaintenance)
 	}
 	return m, nil
@@ -168,23 +176,21 @@ func (m *Manager) Close() {
 	held := slices.Collect(maps.Values(m.held))
 	clear(m.held)
 	m.mu.Unlock()
+	for _, removed := range held {
+		removed.discardPages()
+	}
 	m.tasks.Wait()
 	for _, removed := range held {
 		m.removeFile(removed)
 	}
 }
 
-// SetLeaving suspends uploads and gives up the held copies, because a host that is leaving needs
-// its link for its own VMs.
+// SetLeaving suspends uploads, because a host that is leaving needs its link for its own VMs. It serves the
+// held copies with the link time that those leave, until their owners give them up.
 func (m *Manager) SetLeaving(isLeaving bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isLeaving = isLeaving
-	if isLeaving {
-		for _, held := range m.held {
-			m.dropCopyLocked(held, "the host is leaving")
-		}
-	}
 }
 
 func (m *Manager) isHostLeaving() bool {

@@ -2,7 +2,9 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -90,8 +92,8 @@ var holderFaults = map[string]func(*testGuest, *testHost) func(){
 			g.startHost(holder.id, snapshot)
 		}
 	},
-	"notice": func(_ *testGuest, holder *testHost) func() {
-		return func() { holder.SetLeaving(true) }
+	"dropped copy": func(g *testGuest, holder *testHost) func() {
+		return func() { holder.dropCopy(g.copy.getLocation().ID, "injected fault") }
 	},
 	"disk failure": func(_ *testGuest, holder *testHost) func() {
 		return func() { holder.isDiskFailing.Store(true) }
@@ -105,7 +107,10 @@ var holderFaults = map[string]func(*testGuest, *testHost) func(){
 	},
 	"rolled-back file": func(g *testGuest, holder *testHost) func() {
 		g.pauseGuest()
-		previous := append([]byte(nil), g.reference...)
+		file, err := holder.fs.Open(holder.fs.PathJoin(testDirectory, holder.listFiles(g.t)[0]))
+		requireSuccess(g.t, err)
+		previous, err := io.ReadAll(file)
+		requireSuccess(g.t, errors.Join(err, file.Close()))
 		for page := testPageCount - 200; page < testPageCount; page++ {
 			requireSuccess(g.t, g.writePage(page))
 		}
@@ -247,7 +252,7 @@ func TestFileIsRemoved(t *testing.T) {
 	}{
 		"guest ends":       {func(g *testGuest, _ *testHost) { g.copy.Close(false) }, time.Second},
 		"owner crashes":    {func(g *testGuest, _ *testHost) { g.network.Crash(g.host.id) }, leaseDuration + maintenanceInterval + time.Second},
-		"holder leaves":    {func(_ *testGuest, holder *testHost) { holder.SetLeaving(true) }, time.Millisecond},
+		"holder leaves":    {func(_ *testGuest, holder *testHost) { holder.startLeaving() }, renewInterval + time.Second},
 		"disk nearly full": {func(_ *testGuest, holder *testHost) { holder.disk.usedBytes.Add(18 * testSizeBytes) }, maintenanceInterval + time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -315,7 +320,7 @@ func TestLeavingHolderRemovesFilesOnlyAfterItsGuestsHaveLeft(t *testing.T) {
 	runCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
 		holder := c.bootGuest(1).waitUntilFilled()
 		local := c.bootGuest(holder.id)
-		holder.SetLeaving(true)
+		holder.startLeaving()
 		time.Sleep(maxRemovalDelay / 2)
 		if held, names := holder.ListHeldCopies(), holder.listFiles(t); len(held) != 0 || len(names) != 1 {
 			t.Errorf("the holder has the copies %v and the files %v, expected only one file", held, names)
@@ -337,7 +342,9 @@ func TestWaitingRemovalsShareOnePollOfDiskUsage(t *testing.T) {
 			requireSuccess(t, err)
 		}
 		release := holder.yieldToMigration()
-		holder.SetLeaving(true)
+		for index := range copyCount {
+			holder.dropCopy(copyID(index), "test")
+		}
 		holder.disk.usageCallCount.Store(0)
 		time.Sleep(duration)
 		maxCallCount := int64(duration/truncationInterval) + 2

@@ -101,6 +101,7 @@ func convertHost(report clusterstate.Host) *evacv1.Host {
 		return host
 	}
 	host.MemoryUsedBytes, host.MemoryReserveBytes, host.DiskUsedBytes = status.Load.Memory.UsedBytes, status.Load.Memory.ReserveBytes, status.Load.DiskUsedBytes
+	host.MemoryStandbyBytes = status.Load.Memory.CachedBytes
 	host.VmCount, host.DiskReplicaCount = int32(status.VMCount), int32(status.DiskReplicaCount)
 	host.RaftReplicaCount, host.RaftLeaderCount = int32(status.RaftReplicaCount), int32(status.RaftLeaderCount)
 	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)

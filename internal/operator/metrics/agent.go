@@ -93,6 +93,7 @@ func (a Agent) collectHost(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_guests", "Guest processes, including paused and arriving ones.", status.VMCount)
 	sendGauge(samples, "evac_memory_capacity_bytes", "Memory for guests.", load.Memory.CapacityBytes)
 	sendGauge(samples, "evac_memory_used_bytes", "Memory of guests and reservations.", load.Memory.UsedBytes)
+	sendGauge(samples, "evac_memory_standby_bytes", "Otherwise idle memory that holds standby copies.", load.Memory.CachedBytes)
 	sendGauge(samples, "evac_memory_reserve_bytes", "Memory that only displaced VMs may use.", load.Memory.ReserveBytes)
 	sendGauge(samples, "evac_disk_capacity_bytes", "Space for disk replicas and standby files.", load.DiskBytes)
 	sendGauge(samples, "evac_disk_used_bytes", "Replicas at their full size, and standby files.", load.DiskUsedBytes)

@@ -295,8 +295,8 @@ func (s *clusterSnapshot) checkHosts() error {
 		if instanceCount := len(p.node.Supervisor.ListInstances()); instanceCount != guestCounts[p] || portCount != guestCounts[p] {
 			return fmt.Errorf("%s has %d instances and %d ports, expected %d", name, instanceCount, portCount, guestCounts[p])
 		}
-		if usedBytes, regionBytes := p.node.Controller.GetLoad().Memory.UsedBytes, p.getRegionBytes(); usedBytes != memoryBytes[p] || regionBytes != usedBytes {
-			return fmt.Errorf("%s counts %d and holds %d bytes of memory, expected %d", name, usedBytes, regionBytes, memoryBytes[p])
+		if load, regionBytes := p.node.Controller.GetLoad().Memory, p.getRegionBytes(); load.UsedBytes != memoryBytes[p] || regionBytes != load.UsedBytes+load.CachedBytes {
+			return fmt.Errorf("%s counts %d used and %d cached bytes of memory and holds %d, expected %d used", name, load.UsedBytes, load.CachedBytes, regionBytes, memoryBytes[p])
 		}
 		if replicas, expected := p.node.Disks.GetUsage().Replicas, slices.Sorted(slices.Values(s.diskReplicas[id])); !slices.Equal(replicas, expected) {
 			return fmt.Errorf("%s has replicas of disks %v, expected %v", name, replicas, expected)

@@ -65,12 +65,13 @@ type process struct {
 	storageFault atomic.Pointer[StorageFault]
 	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
 	lastStepTime, simultaneousStepCount atomic.Int64
-	// newRegions passes a region to the Driver.Start that follows its creation. Its capacity of one
+	// newRegions passes a region to the Driver.Start that follows OnGuestMemory. Its capacity of one
 	// keeps concurrent starts from exchanging their regions.
 	newRegions chan *memory.Region
 
-	mu      sync.Mutex
-	regions []*memory.Region
+	mu sync.Mutex
+	// regions holds the size of each region by its Released channel.
+	regions map[<-chan struct{}]int64
 	ports   map[*port]struct{}
 	// removedIndexes names the index files of the disk replicas whose removal has been authorized.
 	removedIndexes []string
@@ -228,7 +229,7 @@ func (h *Host) startProcessLocked() error {
 	if err != nil {
 		return err
 	}
-	p := &process{host: h, cluster: c, id: id, link: link, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}}
+	p := &process{host: h, cluster: c, id: id, link: link, newRegions: make(chan *memory.Region, 1), ports: map[*port]struct{}{}, regions: map[<-chan struct{}]int64{}}
 	p.storageFault.Store(&StorageFault{})
 	p.ctx, p.crash = context.WithCancel(context.Background())
 	c.oracle.recordStart(id)
@@ -237,6 +238,7 @@ func (h *Host) startProcessLocked() error {
 		FS: errorfs.Wrap(h.files.Load(), errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
 		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion,
+		OnGuestMemory:   func(region *memory.Region) { p.newRegions <- region },
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
 		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: journalSegmentBytes,
 		ScrubInterval: scrubInterval, Removals: removal.Gate{Observer: p.checkRemoval}, Failpoints: &p.failpoints, Logger: c.logger.With("host", h.Name),
@@ -299,12 +301,11 @@ func (p *process) waitUntilStopped() {
 func (p *process) createRegion(_ string, sizeBytes int64) (*memory.Region, error) {
 	region := memory.NewSimulatedRegion(sizeBytes)
 	p.mu.Lock()
-	p.regions = append(p.regions, region)
+	p.regions[region.Released()] = sizeBytes
 	p.mu.Unlock()
 	if usedBytes, capacity := p.getRegionBytes(), p.cluster.options.MemoryBytes; usedBytes > capacity {
-		p.cluster.reportViolation("%s holds %d bytes of guest memory, more than its capacity of %d", p.host.Name, usedBytes, capacity)
+		p.cluster.reportViolation("%s holds %d bytes of guest memory and resident copies, more than its capacity of %d", p.host.Name, usedBytes, capacity)
 	}
-	p.newRegions <- region
 	return region, nil
 }
 
@@ -312,15 +313,14 @@ func (p *process) createRegion(_ string, sizeBytes int64) (*memory.Region, error
 func (p *process) getRegionBytes() (byteCount int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	held := p.regions[:0]
-	for _, region := range p.regions {
+	for released, sizeBytes := range p.regions {
 		select {
-		case <-region.Released():
+		case <-released:
+			delete(p.regions, released)
 		default:
-			held, byteCount = append(held, region), byteCount+region.GetSize()
+			byteCount += sizeBytes
 		}
 	}
-	p.regions = held
 	return byteCount
 }
 

@@ -58,6 +58,9 @@ func (c *checker) checkHostCapacity(host *hostHistory) {
 	}
 	for _, status := range host.statuses {
 		checkLimit("the memory of running and arriving VMs", status.Time, max(status.MemoryUsedBytes, sumInstanceMemory(*status)), host.MemoryBytes)
+		if status.MemoryStandbyBytes > 0 {
+			checkLimit("the memory of VMs and resident standby copies", status.Time, status.MemoryUsedBytes+status.MemoryStandbyBytes, host.MemoryBytes)
+		}
 		checkLimit("the reserved disk space", status.Time, status.DiskUsedBytes, host.DiskBytes)
 	}
 	for _, usage := range host.usages {
@@ -66,6 +69,7 @@ func (c *checker) checkHostCapacity(host *hostHistory) {
 			memoryBytes += guest.MemoryBytes
 		}
 		checkLimit("the memory of guest processes", usage.Time, memoryBytes, host.MemoryBytes)
+		checkLimit("the allocated memory of guests and resident standby copies", usage.Time, usage.MemoryFileBytes, host.MemoryBytes)
 		checkLimit("the size of replica and standby files", usage.Time, usage.FileBytes, host.DiskBytes)
 	}
 }

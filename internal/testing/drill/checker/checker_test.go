@@ -81,6 +81,8 @@ func TestPlantedFaultViolatesItsPromise(t *testing.T) {
 
 		{PromiseCapacity, "running and arriving", func(r *testRun) { r.HostStatuses[5].MemoryUsedBytes = 1 << 30 }},
 		{PromiseCapacity, "guest processes", func(r *testRun) { r.HostUsages[5].Guests = []history.GuestProcess{{MemoryBytes: 1 << 30}} }},
+		{PromiseCapacity, "memory of VMs and resident standby copies", func(r *testRun) { r.HostStatuses[5].MemoryStandbyBytes = 1 << 30 }},
+		{PromiseCapacity, "allocated memory of guests and resident", func(r *testRun) { r.HostUsages[5].MemoryFileBytes = 1 << 30 }},
 		{PromiseCapacity, "reserved disk", func(r *testRun) { r.HostStatuses[5].DiskUsedBytes = 2 << 30 }},
 		{PromiseCapacity, "standby files", func(r *testRun) { r.HostUsages[5].FileBytes = 2 << 30 }},
 		{PromiseCapacity, "0 usage samples", func(r *testRun) { r.HostUsages = nil }},

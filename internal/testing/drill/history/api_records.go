@@ -18,6 +18,7 @@ type HostStatus struct {
 	State              string      `json:"state"`
 	MemoryBytes        int64       `json:"memory_bytes"`
 	MemoryUsedBytes    int64       `json:"memory_used_bytes"`
+	MemoryStandbyBytes int64       `json:"memory_standby_bytes,omitempty"`
 	MemoryReserveBytes int64       `json:"memory_reserve_bytes"`
 	DiskBytes          int64       `json:"disk_bytes"`
 	DiskUsedBytes      int64       `json:"disk_used_bytes"`
@@ -80,7 +81,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 	status := HostStatus{
 		Time: replyTime, Host: host.GetName(), Gateway: host.GetRole() == "gateway",
 		State:       formatEnum(host.GetState().String(), "HOST_STATE_"),
-		MemoryBytes: host.GetMemoryBytes(), MemoryUsedBytes: host.GetMemoryUsedBytes(),
+		MemoryBytes: host.GetMemoryBytes(), MemoryUsedBytes: host.GetMemoryUsedBytes(), MemoryStandbyBytes: host.GetMemoryStandbyBytes(),
 		MemoryReserveBytes: host.GetMemoryReserveBytes(),
 		DiskBytes:          host.GetDiskBytes(), DiskUsedBytes: host.GetDiskUsedBytes(),
 		RaftReplicaCount: int(host.GetRaftReplicaCount()),

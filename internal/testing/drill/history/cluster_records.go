@@ -130,6 +130,8 @@ type HostUsage struct {
 	Time   Time           `json:"time"`
 	Host   string         `json:"host"`
 	Guests []GuestProcess `json:"guests,omitempty"`
+	// MemoryFileBytes is the allocated size of the agent's RAM files: those of guests and resident standby copies.
+	MemoryFileBytes int64 `json:"memory_file_bytes,omitempty"`
 	// FileBytes is the allocated size of the host's disk replica and standby files.
 	FileBytes int64 `json:"file_bytes"`
 	// SentBytes and ReceivedBytes are the counters of the host's network interface.

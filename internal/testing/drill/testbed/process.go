@@ -209,7 +209,7 @@ func readGuestMemorySize(pid int) int64 {
 	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid)) // empty if the process is gone
 	var sizeBytes int64
 	for line := range strings.Lines(string(mappings)) {
-		if !strings.Contains(line, "/memfd:evac-ram:") {
+		if !strings.Contains(line, memoryFilePrefix) {
 			continue
 		}
 		var start, end, offset int64

@@ -21,6 +21,7 @@ func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
 	for _, guest := range guests {
 		guestsByNode[guest.Node] = append(guestsByNode[guest.Node], history.GuestProcess{PID: guest.PID, MemoryBytes: guest.MemoryBytes})
 	}
+	trees := l.getProcessTrees()
 	var usages []history.HostUsage
 	for _, name := range names {
 		files, err := l.ListFiles(name)
@@ -41,6 +42,9 @@ func (l *Local) GetUsages(names []string) ([]history.HostUsage, error) {
 			if slices.ContainsFunc(strings.Split(file.Path, "/"), func(name string) bool { return slices.Contains(capacityDirectories, name) }) {
 				usage.FileBytes += file.AllocatedBytes
 			}
+		}
+		if tree, ok := trees[name]; ok {
+			usage.MemoryFileBytes = sumMemoryFiles(tree.rootPID)
 		}
 		usages = append(usages, usage)
 	}
