@@ -49,7 +49,8 @@ func (r *Region) getPopulatedMask(pages []uint32) uint64 {
 func (r *Region) DropPageTables() { r.backend.dropPageTables() }
 
 // Detach closes r and returns a Region with the same pages, but without a guest or a missing set.
-// The guest must have exited. After an error r is closed too.
+// The guest must have exited. After an error r is closed too. A channel that Released has returned
+// before passes to the new Region with the memory.
 func (r *Region) Detach() (*Region, error) {
 	defer r.Close()
 	backend, err := r.backend.reopen()
@@ -57,6 +58,7 @@ func (r *Region) Detach() (*Region, error) {
 		return nil, fmt.Errorf("reopen memory of %d pages: %w", r.pageCount, err)
 	}
 	detached := newRegion(backend, r.GetSize())
+	detached.released, r.released = r.released, detached.released
 	r.mu.Lock()
 	detached.populated.AddAll(r.populated)
 	r.mu.Unlock()
