@@ -45,10 +45,10 @@ func (i *instance) openSender(key migration.Key, target ids.HostID, isAdopted bo
 		sender := i.streams.NewSender(key, target, migrator, i.region.GetProfile().NonZeroBytes, options)
 		return sender, sender.Close
 	}
-	delegation := i.standbyCopy.DelegatePages()
+	delegation := i.standbyCopy.DelegatePages(target, isAdopted)
 	options.DelegatedPages = delegation.GetPages()
 	sender := i.Migrations.NewSender(key, target, i.region, options)
-	delegation.StartLoad(key, target, sender, isAdopted)
+	delegation.StartLoad(key, sender)
 	return sender, sync.OnceFunc(func() {
 		sender.Close()
 		delegation.Close()

@@ -26,20 +26,24 @@ var errStalled = fmt.Errorf("the target has reported no block for %v", stallTime
 
 // Delegation is the source's side of a load. It suspends the uploads of its Copy until Close.
 type Delegation struct {
-	copy     *Copy
-	location location
-	// pages is immutable, and nil if the copy has nothing to offer.
-	pages  *memory.Bitmap
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	tasks  sync.WaitGroup
+	copy      *Copy
+	location  location
+	target    ids.HostID
+	isAdopted bool
+	// pages and its subset current are immutable, and nil if the copy has nothing to offer.
+	pages, current *memory.Bitmap
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	tasks          sync.WaitGroup
 
 	nextBlock atomic.Uint32
 }
 
-// DelegatePages prepares the load for one migration attempt.
-func (c *Copy) DelegatePages() *Delegation {
-	d := &Delegation{copy: c}
+// DelegatePages prepares the load for one migration attempt. A target that is the holder loads the stale
+// pages too, as the bases of patches, because it reads whole blocks anyway. If target has adopted the copy,
+// it loads nothing, and the migration engine verifies the current pages.
+func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
+	d := &Delegation{copy: c, target: target, isAdopted: isAdopted}
 	d.ctx, d.cancel = context.WithCancelCause(c.ctx)
 	isUseful := c.GetStatus().Holder != 0 && c.guest.Region.Scan() == nil
 	c.mu.Lock()
@@ -48,8 +52,12 @@ func (c *Copy) DelegatePages() *Delegation {
 	if isUseful {
 		c.collectWritesLocked()
 	}
-	if c.wasDelegated = isUseful && c.current.GetCount() > 0; c.wasDelegated {
-		d.location, d.pages = c.location, c.current.Clone()
+	pages := c.current.Clone()
+	if target == c.location.Holder && !isAdopted {
+		pages.AddAll(c.stale)
+	}
+	if c.wasDelegated = isUseful && pages.GetCount() > 0; c.wasDelegated {
+		d.location, d.pages, d.current = c.location, pages, c.current.Clone()
 	}
 	return d
 }
@@ -57,9 +65,8 @@ func (c *Copy) DelegatePages() *Delegation {
 // GetPages returns the value for migration.SenderOptions.DelegatedPages.
 func (d *Delegation) GetPages() *memory.Bitmap { return d.pages }
 
-// StartLoad makes target load the pages in the background, and reports the outcome to sender. If
-// target has adopted the copy, nothing is loaded, and the migration engine verifies the pages.
-func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *migration.Sender, isAdopted bool) {
+// StartLoad makes the target load the pages in the background, and reports the outcome to sender.
+func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
 	if d.pages == nil {
 		return
 	}
@@ -67,8 +74,8 @@ func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *mig
 		start := time.Now()
 		var installedCount int
 		var err error
-		if !isAdopted {
-			installedCount, err = d.runLoad(key, target, sender)
+		if !d.isAdopted {
+			installedCount, err = d.runLoad(key, sender)
 		}
 		for block := range d.pages.GetWordCount() {
 			// The sender ignores the pages that are resolved already.
@@ -76,7 +83,7 @@ func (d *Delegation) StartLoad(key migration.Key, target ids.HostID, sender *mig
 				sender.ResolveDelegated(selection{block: block, mask: mask}.appendPages(make([]uint32, 0, blockPages)), false)
 			}
 		}
-		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", target == d.location.Holder, "adopted", isAdopted,
+		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.location.Holder, "adopted", d.isAdopted,
 			"duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
 	})
 }
@@ -91,11 +98,11 @@ func (d *Delegation) Close() {
 }
 
 // runLoad returns when sender has no delegated page left, or the load has failed.
-func (d *Delegation) runLoad(key migration.Key, target ids.HostID, sender *migration.Sender) (installedCount int, err error) {
+func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender) (installedCount int, err error) {
 	m := d.copy.manager
 	group, ctx := errgroup.WithContext(d.ctx)
 	header := streamHeader{Location: d.location, Key: key, Seed: ids.New[uint64]()}
-	stream, err := m.openStream(ctx, target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
+	stream, err := m.openStream(ctx, d.target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
 	if err != nil {
 		return 0, err
 	}
@@ -191,7 +198,7 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) 
 		sender.ResolveDelegated(installed.appendPages(pages), true)
 		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {
 			sender.ResolveDelegated(rejected.appendPages(pages), false)
-			d.copy.markUnsent(rejected)
+			d.copy.markUnsent(selection{block: rejected.block, mask: rejected.mask & d.current.GetWord(rejected.block)})
 		}
 	}
 	return installedCount, errLoaded

@@ -144,8 +144,9 @@ func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-c
 		}
 		var verified selection
 		err = l.manager.runInCPUSlot(ctx, func() error {
-			verified, contents = keepVerifiedPages(request, contents, header.Seed)
-			return l.receiver.InstallDelegated(verified.appendPages(pages), contents)
+			// The source replaces or patches the pages that are not reported as verified.
+			verified = selectVerifiedPages(request, contents, header.Seed)
+			return l.receiver.InstallDelegated(request.appendPages(pages), contents)
 		})
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -162,19 +163,13 @@ func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-c
 	}
 }
 
-// keepVerifiedPages removes the pages with an unexpected hash from contents, in place.
-func keepVerifiedPages(request verification, contents []byte, seed uint64) (selection, []byte) {
-	verified, keptBytes := selection{block: request.block}, 0
+// selectVerifiedPages returns the pages of contents that have the hashes of request.
+func selectVerifiedPages(request verification, contents []byte, seed uint64) selection {
+	verified := selection{block: request.block}
 	for index, mask := 0, request.mask; mask != 0; index, mask = index+1, mask&(mask-1) {
-		content := contents[index*memory.PageSize:][:memory.PageSize]
-		if xxh3.HashSeed(content, seed) != binary.LittleEndian.Uint64(request.hashes[index*hashBytes:]) {
-			continue
+		if xxh3.HashSeed(contents[index*memory.PageSize:][:memory.PageSize], seed) == binary.LittleEndian.Uint64(request.hashes[index*hashBytes:]) {
+			verified.mask |= mask & -mask
 		}
-		if keptBytes != index*memory.PageSize {
-			copy(contents[keptBytes:], content)
-		}
-		verified.mask |= mask & -mask
-		keptBytes += memory.PageSize
 	}
-	return verified, contents[:keptBytes]
+	return verified
 }

@@ -104,6 +104,26 @@ func TestAbortedMoveReturnsPatchedCopy(t *testing.T) {
 	})
 }
 
+func TestStalePagesTravelAsPatchesToHolder(t *testing.T) {
+	for _, isFilesOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("files only=", isFilesOnly), func(t *testing.T) {
+			runResidentCluster(t, 2, Options{FilesOnly: isFilesOnly}, func(t *testing.T, c *testCluster) {
+				guest := c.bootGuest(1)
+				holder := guest.waitUntilFilled()
+				guest.pauseGuest()
+				for offset := 0; offset < testSizeBytes; offset += 2 * memory.PageSize {
+					guest.reference[offset]++
+					requireSuccess(t, guest.region.WriteAsGuest(int64(offset), guest.reference[offset:][:1]))
+				}
+				guest.resumeGuest()
+				if sentFraction := guest.migrateGuest(holder); sentFraction > maxHotFraction+0.05 {
+					t.Errorf("the source sent %.3f of the memory after small writes to half of its pages", sentFraction)
+				}
+			})
+		})
+	}
+}
+
 func TestDamagedResidentCopyCostsOnlyTime(t *testing.T) {
 	runResidentCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootGuest(1)

@@ -1,4 +1,4 @@
-// Package standby keeps the cold pages of each guest in a file on another host, so that only the
+// Package standby keeps the cold pages of each guest on another host, so that only the
 // other pages cross the owner's link after a notice.
 //
 // # Roles
@@ -7,21 +7,26 @@
 // the others in linksched.ClassStandby. The first upload of a page is limited only by idle link,
 // processor and disk time. Later uploads share the host's refresh budget, least written pages first.
 //
-// The holder stores a copy as one sparse file with page n at offset n*4096, bypassing the page
-// cache. It reserves the VM's memory size on its disk. It removes the file when the owner asks,
-// when the owner has not renewed it for leaseDuration, when the disk is nearly full, when the
-// holder itself is leaving, and when its agent starts.
+// The holder stores a copy as one sparse, encrypted file with page n at offset n*4096, bypassing the
+// page cache. It reserves the VM's memory size on its disk. It removes the file when the owner asks,
+// when the owner has not renewed it for leaseDuration, when the disk is nearly full, and when its
+// agent starts. While the ledger has room, the copy is also resident: uploads go to a memory.Region
+// without a guest, and reach the file later (writeback.go).
 //
-// In a migration the source has a Delegation and the target a Load. The source hashes each
-// current page in its own memory and sends the hash. The target reads the page from its own disk
-// or from the holder, compares the hash and installs the page. It then inherits the copy.
+// A target that has the copy resident adopts it: the guest is started on that Region, and the
+// migration engine verifies and patches it. Otherwise the source has a Delegation and the target a
+// Load. The source hashes each page in its own memory and sends the hash. The target reads the page
+// from its own disk or from the holder, installs it and compares the hash. It then inherits the copy.
 //
 // # Invariants
 //
-//   - A standby page is installed only if its hash equals that of the source's page, read after
-//     the migration's dirty tracking began. Files, holders and the set of current pages are hints:
+//   - A guest reads a standby page only if its hash equals that of the source's page, read after
+//     the migration's dirty tracking began. Regions, files, holders and page sets are hints:
 //     an error in any of them costs time only. Nothing is synced, and nothing survives a restart.
 //   - The migration engine sends every page that the target has not confirmed.
+//   - A Region owns its memfd and its page bitmaps, and has one owner at a time: a held copy or a
+//     GuestMemory. It returns to the copy only after its guest has ended without having run. A memfd
+//     never passes from one VM to another.
 //
 // The owner's state is four bits per page: 2 MiB for 16 GiB. block.go has the message formats.
 package standby

@@ -103,6 +103,8 @@ var holderFaults = map[string]func(*testGuest, *testHost) func(){
 			for offset := int64(testSizeBytes / 2); offset < testSizeBytes-3; offset += 2*memory.PageSize + 13 {
 				overwriteFile(g.t, holder, []byte{0xff, 0, 0xff}, offset)
 			}
+			// Patches repair those with too few bytes to show in the total.
+			overwriteFile(g.t, holder, make([]byte, testSizeBytes/8), testSizeBytes*7/8)
 		}
 	},
 	"rolled-back file": func(g *testGuest, holder *testHost) func() {
