@@ -43,7 +43,7 @@ type Config struct {
 	Address  netip.Addr
 	// Epoch is the epoch under which the instance runs. It is constant for one instance.
 	Epoch ids.Epoch
-	// Memory is a memfd of MemoryBytes that the caller owns.
+	// Memory is a memfd of MemoryBytes that the caller owns. That of a migration target may hold old pages.
 	Memory      *os.File
 	MemoryBytes int64
 	Disk        BlockDevice

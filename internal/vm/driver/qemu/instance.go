@@ -137,8 +137,10 @@ func (i *instance) configureMachine(ctx context.Context) (err error) {
 	if i.mapping.Address, err = i.process.findMapping(i.config.Memory, i.config.MemoryBytes); err != nil {
 		return err
 	}
-	// Dirty tracking starts after this call and would miss an earlier write.
-	if _, err := unix.Seek(int(i.config.Memory.Fd()), 0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO) {
+	// Dirty tracking starts after this call and would miss an earlier write. The migration engine, however,
+	// verifies or clears every page that a target has, such as those of an adopted standby copy.
+	isVerified := i.config.IsMigrationTarget && !i.isStreamed
+	if _, err := unix.Seek(int(i.config.Memory.Fd()), 0, unix.SEEK_DATA); !isVerified && !errors.Is(err, unix.ENXIO) {
 		return errors.New("QEMU wrote guest memory before the boot; the kernel must be a bzImage")
 	}
 	if i.config.IsMigrationTarget {
