@@ -117,6 +117,8 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 }
 
 func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uint64) error {
+	r.storeMu.RLock()
+	defer r.storeMu.RUnlock()
 	for start := 0; start < len(pages); start++ {
 		if stored&(1<<start) == 0 {
 			continue

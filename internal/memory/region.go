@@ -84,6 +84,9 @@ type Region struct {
 	// workers counts background goroutines. Add is called under mu while isClosed is false.
 	workers sync.WaitGroup
 
+	// storeMu is held for reading while pages are stored, and for writing by HoldInstalls.
+	storeMu sync.RWMutex
+
 	// scanMu serializes scans and guards written. It is acquired before mu.
 	scanMu  sync.Mutex
 	written *Bitmap

@@ -174,6 +174,7 @@ func (i *instance) bootGuest() error {
 	i.port.Deliver(i.guest.DeliverPackets)
 	i.startStandby(nil)
 	i.dispatchEvent(lifecycle.Event{Kind: lifecycle.Booted})
+	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.holdGuest) })
 	i.logger.Info("guest booted", "boot_id", bootID)
 	return nil
 }

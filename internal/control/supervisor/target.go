@@ -48,6 +48,7 @@ func (i *instance) prepareArrival(*lifecycle.Event) error {
 	if err := i.runStartStep(incoming.ctx, i.createGuest); err != nil {
 		return err
 	}
+	i.watchers.Go(func() { i.Standby.PaceAllocation(incoming.ctx, i.region.HoldInstalls) })
 	receiver, load, closeReceiver := i.openReceiver()
 	i.mu.Lock()
 	incoming.receiver, incoming.load, incoming.closeReceiver = receiver, load, closeReceiver

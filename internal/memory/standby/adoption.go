@@ -8,9 +8,13 @@ import (
 	"evac/internal/memory"
 )
 
-// maxMemoryDelay bounds a guest's wait for memory that a resident copy occupies. The kernel then frees the
-// rest while the guest starts, faster than the guest can allocate (journal/resident-standby.md).
-const maxMemoryDelay = 700 * time.Millisecond
+const (
+	// maxMemoryDelay bounds a guest's wait for memory that a resident copy occupies. The kernel frees the rest,
+	// which takes 0.4 s per GiB, while the guest runs; see PaceAllocation.
+	maxMemoryDelay = 100 * time.Millisecond
+	// maxReturnDelay bounds the wait for a copy that an aborted migration has adopted.
+	maxReturnDelay = time.Second
+)
 
 // MemoryRequest describes a guest whose memory the ledger has allocated.
 type MemoryRequest struct {
@@ -26,6 +30,7 @@ type GuestMemory struct {
 	Region *memory.Region
 	// IsAdopted is set if Region was a resident copy of the VM, and otherwise Region is zero.
 	IsAdopted bool
+	regions   *regionSet
 	// held and resident are nil unless the copy gets Region back after an aborted migration.
 	held     *heldCopy
 	resident *residency
@@ -33,8 +38,6 @@ type GuestMemory struct {
 
 // ProvideMemory returns the VM's resident copy, or a new memfd, which thus never has another VM's bytes.
 func (m *Manager) ProvideMemory(ctx context.Context, request MemoryRequest) (*GuestMemory, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxMemoryDelay)
-	defer cancel()
 	for _, held := range m.listByShare() {
 		if held.VM != request.VM {
 			continue
@@ -42,22 +45,25 @@ func (m *Manager) ProvideMemory(ctx context.Context, request MemoryRequest) (*Gu
 		if request.CanAdopt && held.getSizeBytes() == request.SizeBytes {
 			held.waitUntilReturned(ctx)
 			if adopted := held.adoptRegion(); adopted != nil {
+				adopted.regions = &m.regions
 				return adopted, nil
 			}
 		}
 		held.evictMemory()
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxMemoryDelay)
+	defer cancel()
 	_ = waitUntil(ctx, func() bool { return m.config.Ledger.GetExcessBytes() == 0 }) // See maxMemoryDelay.
-	region, err := m.config.NewRegion(request.Name, request.SizeBytes)
+	region, err := m.createRegion(request.Name, request.SizeBytes)
 	if err != nil {
 		return nil, err
 	}
-	return &GuestMemory{Region: region}, nil
+	return &GuestMemory{Region: region, regions: &m.regions}, nil
 }
 
 // waitUntilReturned gives the guest of an aborted migration the time to end.
 func (s *pageStore) waitUntilReturned(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxMemoryDelay)
+	ctx, cancel := context.WithTimeout(ctx, maxReturnDelay)
 	defer cancel()
 	// After a timeout the file serves the migration.
 	_ = waitUntil(ctx, func() bool {
@@ -91,11 +97,17 @@ func (m *Manager) KeepMemory(guestMemory *GuestMemory) {
 // Release returns when the memory is free or a resident copy again. The guest process must have ended.
 func (g *GuestMemory) Release() {
 	region := g.Region
+	defer g.regions.removeRegion(region)
 	if g.held != nil {
-		if detached, err := region.Detach(); err != nil {
+		detached, err := region.Detach()
+		if err != nil {
 			g.resident.cache.Release()
-		} else if region = detached; g.returnRegion(region) {
-			return
+		} else {
+			if g.regions.addRegion(detached); g.returnRegion(detached) {
+				return
+			}
+			region = detached
+			defer g.regions.removeRegion(detached)
 		}
 	}
 	_ = region.Close()

@@ -92,7 +92,7 @@ func (m *Manager) runResidency(held *heldCopy, resident *residency) {
 	err := waitUntil(m.ctx, func() bool { return cache.IsEvicted() || m.config.Ledger.GetExcessBytes() == 0 })
 	if err == nil && !cache.IsEvicted() {
 		held.mu.Lock()
-		resident.region, err = m.config.NewRegion(held.Name, held.getSizeBytes())
+		resident.region, err = m.createRegion(held.Name, held.getSizeBytes())
 		held.mu.Unlock()
 	}
 	if err != nil {
@@ -102,6 +102,7 @@ func (m *Manager) runResidency(held *heldCopy, resident *residency) {
 	<-cache.Evicted()
 	if region := held.endResidency(); region != nil {
 		region.Free(cache.SetRemainingBytes)
+		m.regions.removeRegion(region)
 	}
 	cache.Release()
 }

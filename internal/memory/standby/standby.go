@@ -120,6 +120,7 @@ type Manager struct {
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
 	choiceSlot chan struct{}
 	probe      readProbe
+	regions    regionSet
 
 	sendThrottle, memoryThrottle, storeThrottle throttle
 

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -86,7 +85,7 @@ func TestEvacuationSurvivesFaultOfHolder(t *testing.T) {
 				})
 				injectFault(c, holder)
 				c.WaitUntil(testNotice, func() error {
-					if hosts := c.ListGuestHosts(subjectVM); slices.Contains(hosts, source) {
+					if len(source.GetNode().Supervisor.ListInstances()) > 0 {
 						return fmt.Errorf("%s still has a guest", source.Name)
 					}
 					return nil

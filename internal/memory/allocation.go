@@ -1,6 +1,10 @@
 package memory
 
-import "golang.org/x/sys/unix"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // freeStepBytes takes the kernel about 16 ms to free. It serializes the steps of one memfd.
 const freeStepBytes = 64 << 20
@@ -17,4 +21,19 @@ func (r *Region) Free(reportRemaining func(remainingBytes int64)) {
 	}
 	_ = r.Close()
 	<-r.Released()
+}
+
+// GetAllocatedBytes returns the memory that the kernel has allocated. That is zero for a simulated region.
+func (r *Region) GetAllocatedBytes() int64 {
+	info, err := r.file.Stat()
+	if err != nil {
+		return 0 // The file is nil or closed.
+	}
+	return info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+}
+
+// HoldInstalls makes InstallPages wait until release is called.
+func (r *Region) HoldInstalls() (release func()) {
+	r.storeMu.Lock()
+	return r.storeMu.Unlock
 }
