@@ -79,6 +79,9 @@ type pendingLoad struct {
 }
 
 func (vm *VM) getPendingLoad() pendingLoad {
+	if vm.isAdoptable() {
+		return pendingLoad{}
+	}
 	pageBytes := vm.Standby.CurrentBytes
 	if outgoing := vm.Outgoing; outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
 		pageBytes = outgoing.DelegatedBytes
@@ -121,30 +124,34 @@ func addReclaimedBytes(transfers []Transfer, loads []pendingLoad, rate float64) 
 
 // estimateLoadBound returns the duration below which the loads of standby pages keep an evacuation
 // that has not started: the link waits for the first load, and for the next plan after each transfer. A VM
-// that cannot move to its holder takes as long as all of its pages need to cross one link.
+// that cannot move to its holder takes as long as all of its pages need to cross one link, and an
+// adopted copy as long as its verification.
 func (s *Snapshot) estimateLoadBound() time.Duration {
 	if slices.ContainsFunc(s.VMs, func(vm *VM) bool { return vm.Outgoing != nil }) {
 		return 0
 	}
 	var transferBytes int64
-	var remoteTime, queuedCount time.Duration
+	var longestTime, queuedCount time.Duration
 	firstWait := time.Duration(math.MaxInt64)
 	for _, vm := range s.VMs {
 		transferBytes += vm.estimateWireBytes(s.LinkRate)
-		if !hasSubstantialCopy(vm.InstanceStatus) {
+		if vm.isAdoptable() {
+			longestTime = max(longestTime, s.getSetupTime()+computeLinkTime(vm.Standby.CurrentBytes, standby.VerifiedBytesPerSecond))
+		}
+		if vm.isAdoptable() || !hasSubstantialCopy(vm.InstanceStatus) {
 			firstWait = 0
 			continue
 		}
 		queuedCount++
 		firstWait = min(firstWait, s.estimateLoadWait(vm))
 		if vm.Standby.IsHolderIneligible {
-			remoteTime = max(remoteTime, EstimateDuration(vm.estimateReceivedBytes(s.LinkRate), s.getBestRate()))
+			longestTime = max(longestTime, EstimateDuration(vm.estimateReceivedBytes(s.LinkRate), s.getBestRate()))
 		}
 	}
 	if queuedCount == 0 {
-		return 0
+		return longestTime
 	}
-	return max(remoteTime, firstWait+(queuedCount-1)*planInterval+EstimateDuration(transferBytes, s.getBestRate()))
+	return max(longestTime, firstWait+(queuedCount-1)*planInterval+EstimateDuration(transferBytes, s.getBestRate()))
 }
 
 // estimateLoadWait returns how long the link has no page of vm to send but those that it

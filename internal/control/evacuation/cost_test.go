@@ -73,3 +73,14 @@ func TestLoadBoundFollowsSizesAndRates(t *testing.T) {
 		t.Errorf("a VM whose holder is full takes %v, less than its pages need on one link", bound)
 	}
 }
+
+func TestAdoptedCopyCostsOnlyItsVerification(t *testing.T) {
+	vm := newVM(1, 0)
+	vm.Standby = standby.Status{Holder: 1, CurrentBytes: 2 * standby.VerifiedBytesPerSecond, LoadBytesPerSecond: testRate, IsResident: true}
+	vm.Profile.NonZeroBytes = vm.Standby.CurrentBytes
+	snapshot := newSnapshot(time.Hour, vm)
+	planBytes, expectedBytes := snapshot.buildPlan().Bytes, standby.EstimateHashBytes(vm.Standby.CurrentBytes)
+	if bound := snapshot.estimateLoadBound(); planBytes != expectedBytes || bound != 2*time.Second+minSetupTime {
+		t.Errorf("the plan has %d bytes and a bound of %v, expected %d bytes and 2 s after the setup", planBytes, bound, expectedBytes)
+	}
+}

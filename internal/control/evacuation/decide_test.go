@@ -63,6 +63,7 @@ func TestDecideActions(t *testing.T) {
 	setDegraded := func(vm *VM) { vm.Target.IsDegraded = true }
 	setStarved := func(vm *VM) { vm.Target.Rate, vm.Target.StarvedCount = testRate/10, safetyFactor+1 }
 	setDelayed := func(vm *VM) { vm.Target.Delay = 5 * time.Second }
+	setResident := func(vm *VM) { vm.Standby.IsResident = true }
 	setIdle := func(s *Snapshot) { s.IdleFraction = 0.2 }
 	setNotice := func(seconds time.Duration) func(*Snapshot) {
 		return func(s *Snapshot) { *s = *newSnapshot(seconds*time.Second, s.VMs...) }
@@ -113,6 +114,8 @@ func TestDecideActions(t *testing.T) {
 		"starved but not the last": {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
 
 		"load on an idle link":      {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
+		"resident on the target":    {[]*VM{newVM(2, 1, addCopy(2, 1), setResident)}, nil, "start 2"},
+		"resident elsewhere":        {[]*VM{newVM(2, 1, addCopy(3, 1), setResident)}, nil, "load 2"},
 		"load is not due":           {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, nil, ""},
 		"load is due":               {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, nil, "load 2"},
 		"backlog is stuck":          {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, setIdle, "load 2"},

@@ -77,7 +77,13 @@ func (vm *VM) canStart() bool { return vm.isWaiting() && vm.Target.Host != 0 }
 
 // needsLoad reports whether the VM begins with an ActionLoad.
 func (vm *VM) needsLoad() bool {
-	return vm.canStart() && !vm.isQueued() && hasSubstantialCopy(vm.InstanceStatus)
+	return vm.canStart() && !vm.isQueued() && hasSubstantialCopy(vm.InstanceStatus) && !vm.isAdoptable()
+}
+
+// isAdoptable reports whether the target, or the holder of a VM without one, starts the guest on its
+// resident copy. The transfer itself then verifies the copy, beside sending the other pages.
+func (vm *VM) isAdoptable() bool {
+	return vm.Standby.IsResident && (vm.Target.Host == vm.Standby.Holder || vm.Target.Host == 0 && !vm.Standby.IsHolderIneligible)
 }
 
 // getSetupTime returns how long a migration needs until its first page: a commit, a guest start and handshakes.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/agent"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/supervisor"
 	"evac/internal/network/linksched"
@@ -100,7 +101,9 @@ func TestEvacuationSurvivesFaultOfHolder(t *testing.T) {
 }
 
 func TestWithdrawnNoticeEndsQueuedMigrations(t *testing.T) {
-	runParallelCluster(t, Options{DiskBytes: 8 << 20}, func(t *testing.T, c *Cluster) {
+	// A migration that adopts a resident copy is not queued.
+	keepFilesOnly := func(_ *Host, config *agent.NodeConfig) { config.StandbyOptions.FilesOnly = true }
+	runParallelCluster(t, Options{DiskBytes: 8 << 20, ConfigureNode: keepFilesOnly}, func(t *testing.T, c *Cluster) {
 		names, source := createVMs(c, 5), c.ListHosts()[0]
 		for _, name := range names {
 			moveVM(c, name, source)
