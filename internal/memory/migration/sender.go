@@ -77,7 +77,7 @@ type Sender struct {
 	// changed wakes Precopy or Finalize.
 	changed chan struct{}
 	precopy precopyState
-	// releaseMapping belongs to runSessions.
+	// releaseMapping belongs to runSessions. It is nil unless the target had a copy of most pages.
 	releaseMapping func()
 
 	// throttleMu serializes the calls of SenderOptions.Throttle.
@@ -126,7 +126,6 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 		engine:           e,
 		key:              key,
 		path:             Path{Target: target},
-		releaseMapping:   func() {},
 		cancelSession:    func() {},
 		region:           region,
 		tracker:          region.NewTracker(),

@@ -26,7 +26,8 @@ const (
 	receiverTimeout    = 5 * time.Second
 	controlBufferBytes = 64 << 10
 	// From minBatchFlowCount bulk flows on, they need whole cores, and yield those to packets. With the
-	// weight of a guest's thread each keeps half a core beside it, which suffices near a deadline too.
+	// weight of a guest's thread each keeps half a core beside it, which fills the link.
+	// Flows that patch a copy are limited by their CPU time, and do not yield.
 	minBatchFlowCount = 4
 )
 
@@ -74,7 +75,11 @@ func (session *sendSession) setRank(rank int) {
 // runSessions reconnects until the context of the sender ends.
 func (s *Sender) runSessions() {
 	defer close(s.stopped)
-	defer func() { s.releaseMapping() }()
+	defer func() {
+		if s.releaseMapping != nil {
+			s.releaseMapping()
+		}
+	}()
 	start, delay := time.Now(), minReconnectDelay
 	for generation := uint64(1); s.ctx.Err() == nil; generation++ {
 		sessionStart := time.Now()
@@ -135,7 +140,7 @@ func (s *Sender) runSession(generation uint64) error {
 	group.Go(func() error { return s.writeControl(ctx, session) })
 	for index, flow := range session.flows[controlIndex+1:] {
 		writeFrames := func() error { return s.writeFlow(ctx, session, flow, index == 0) }
-		if flow.isBulk && session.tuning.bulkFlowCount >= minBatchFlowCount {
+		if flow.isBulk && session.tuning.bulkFlowCount >= minBatchFlowCount && s.releaseMapping == nil {
 			group.Go(func() error { return runtimetune.RunOnBatchThread(driver.GuestNiceOffset, writeFrames) })
 		} else {
 			group.Go(writeFrames)
