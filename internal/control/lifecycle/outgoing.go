@@ -14,6 +14,8 @@ const (
 	// with spare time gets maxCongestedPrecopyCount attempts to find the queues drained.
 	congestedRoundTripTime   = 40 * time.Millisecond
 	maxCongestedPrecopyCount = 12
+	// preemptionRenewalAge keeps a preemption, which expires, in effect during those attempts.
+	preemptionRenewalAge = 200 * time.Millisecond
 )
 
 // outgoingOperations omits the steps that only wait.
@@ -185,8 +187,8 @@ func (t *transition) pauseOrContinuePrecopy() {
 		return
 	}
 	// The pause would take that slow round trip to the VM's group several times.
-	if roundTripTime >= maxPrecopyAge && !outgoing.isPreempting {
-		outgoing.isPreempting = true
+	if roundTripTime >= maxPrecopyAge && (outgoing.preemptionTime.IsZero() || attemptLimit > maxPrecopyCount && now.Sub(outgoing.preemptionTime) >= preemptionRenewalAge) {
+		outgoing.preemptionTime = now
 		t.addEffect(PreemptLinks, nil)
 	}
 	t.enterOutgoingStep(OutgoingPrecopy)

@@ -106,7 +106,8 @@ type Outgoing struct {
 	// Failure is the first reason to abort.
 	Failure error
 
-	isPreempting bool
+	// preemptionTime is that of the latest PreemptLinks, or zero.
+	preemptionTime time.Time
 	// precopyCount counts the results of RunPrecopy, of which the latest came at precopyEndTime.
 	precopyCount                    int
 	precopyEndTime, leaderStartTime time.Time

@@ -12,8 +12,10 @@ import (
 // The source calls preemptMethod on the target. The preemption ends with the call at the latest.
 var preemptMethod = transport.Method[migration.Key, struct{}]{Name: "supervisor.preempt-for-source", Class: linksched.ClassControl}
 
-// preemptLinks suspends the other bulk traffic of both hosts until endPreemption. It does not block.
+// preemptLinks suspends the other bulk traffic of both hosts until endPreemption. It replaces an
+// earlier preemption, and does not block.
 func (o *outgoingMigration) preemptLinks() {
+	defer o.endPreemption()
 	var ctx context.Context
 	ctx, o.endPreemption = context.WithCancel(o.migrationCtx)
 	o.preemptForPeer(ctx, o.request.Target.Host)
