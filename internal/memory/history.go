@@ -161,7 +161,7 @@ func (r *Region) SelectMostWritten(candidates *Bitmap, limit int) *Bitmap {
 func (r *Region) ExportHistory() []byte {
 	rate := r.GetProfile().DirtyBytesPerSecond / PageSize
 	output := bytes.NewBuffer(binary.LittleEndian.AppendUint64([]byte{historyVersion}, math.Float64bits(rate)))
-	writer := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(selectionRangePages)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	writer := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(selectionRangePages))
 	scores := make([]uint8, min(selectionRangePages, r.pageCount))
 	for first := uint32(0); first < r.pageCount; first += selectionRangePages {
 		r.CopyScores(first, scores)
@@ -180,7 +180,7 @@ func (r *Region) ImportHistory(data []byte) error {
 	if math.IsNaN(rate) || rate < 0 || rate > MaxSizeBytes {
 		return fmt.Errorf("write history has the invalid dirty rate %g", rate)
 	}
-	reader := s2.NewReader(bytes.NewReader(data[historyHeaderBytes:]), s2.ReaderMaxBlockSize(selectionRangePages)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
+	reader := s2.NewReader(bytes.NewReader(data[historyHeaderBytes:]), s2.ReaderMaxBlockSize(selectionRangePages))
 	scores := make([]uint8, r.pageCount)
 	if length, err := io.ReadFull(reader, scores); err != nil {
 		return fmt.Errorf("write history has %d pages, expected %d: %w", length, r.pageCount, err)
