@@ -62,6 +62,7 @@ func TestDecideActions(t *testing.T) {
 	setEarly := func(vm *VM) { vm.IsEarly = true }
 	setDegraded := func(vm *VM) { vm.Target.IsDegraded = true }
 	setStarved := func(vm *VM) { vm.Target.Rate, vm.Target.StarvedCount = testRate/10, safetyFactor+1 }
+	setPatching := func(vm *VM) { vm.Outgoing.PatchGain, vm.Outgoing.SavedBytes = 5, 1 }
 	setDelayed := func(vm *VM) { vm.Target.Delay = 5 * time.Second }
 	setResident := func(vm *VM) { vm.Standby.IsResident = true }
 	setIdle := func(s *Snapshot) { s.IdleFraction = 0.2 }
@@ -110,6 +111,8 @@ func TestDecideActions(t *testing.T) {
 		"degraded without time":    {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
 		"starved":                  {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
 		"starved on the holder":    {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
+		"starved while patching":   {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
+		"patching without time":    {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
 		"starved briefly":          {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
 		"starved but not the last": {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
 

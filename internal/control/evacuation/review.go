@@ -23,6 +23,11 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	restartCost := computeLinkTime(sentBytes, rate) + safetyFactor*d.setupTime
 	// Another target would have to receive the standby pages too.
 	fullCopyTime := computeLinkTime(transfer.Bytes+migration.ConvertToWireBytes(vm.Profile, vm.Standby.CurrentBytes), rate)
+	if vm.Outgoing.SavedBytes > vm.Outgoing.SentBytes {
+		// Patches need more CPU time per wire byte, so a low rate may be this host's and would follow the VM.
+		wholeTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), rate)
+		fullCopyTime = max(wholeTime, min(safetyFactor*wholeTime, d.TimeToGoal))
+	}
 	slack := d.TimeToDeadline - d.Plan.Duration
 	progress := float64(sentBytes) / float64(max(sentBytes+transfer.Bytes, 1))
 	action := Action{Kind: ActionRetarget, VM: vm}
