@@ -71,9 +71,6 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 				staged.RepairedCount++
 			}
 		case isCurrent && (isInGap || local.Corrupt) && (block.Corrupt && policy >= AcceptCorruptBlocks || policy >= AcceptUnreadableBlocks):
-			if block.Corrupt && isWithinBound {
-				bound = block.Stamp // The earlier stamp lets a removed replica supply the block later.
-			}
 			if staged.LostCount++; isInGap {
 				accepted = append(accepted, lost)
 			}

@@ -160,3 +160,21 @@ func TestRemovedReplicaRepairsBlockThatRebuildStoredAsCorrupt(t *testing.T) {
 		t.Fatalf("block 3 is intact: %t, and block 4: %t; expected only the one that no later batch wrote", blocks[3].IsIntact(), blocks[4].IsIntact())
 	}
 }
+
+func TestRepairLowersBoundWithoutUndoingConcurrentRepair(t *testing.T) {
+	target, peer, former := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{})
+	lost := makeDiscard(2, 0, 1)
+	lost.Ranges[0].Corrupt = true
+	writeBatches(t, target, makeBatch(1, 0), lost)
+	writeBatches(t, peer, makeBatch(1, 0), makeBatch(2))
+	writeBatches(t, former, makeBatch(1, 0))
+	corruptBlock(t, peer, 0)
+	if staged := stageFrom(t, target, former, 0, makeStamp(0), AcceptNoLoss)[0]; !staged.HasUnprovenBlocks || len(staged.Missing) != 1 {
+		t.Fatalf("staged extent is %+v, expected one missing block with an unproven value", staged)
+	}
+	delayed := stageFrom(t, target, peer, 0, makeStamp(0), AcceptNoLoss)
+	copyAllExtents(t, target, peer, makeStamp(0), AcceptNoLoss)
+	copyAllExtents(t, target, former, makeStamp(0), AcceptNoLoss)
+	requireNoError(t, target.CommitExtents(t.Context(), delayed))
+	requireEqualReplicas(t, target, former)
+}
