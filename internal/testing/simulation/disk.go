@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -79,6 +80,16 @@ func (d *diskModel) resolveValue(block int, decoded blockValue, model blockModel
 		}
 	}
 	return resolved
+}
+
+// isContradicted reports whether a later epoch has seen block without value, which follows the current one.
+// A read of zeros does not show whether a discard has replaced earlier zeros.
+func (d *diskModel) isContradicted(block int, value blockValue) bool {
+	readsAsZeros := func(value blockValue) bool {
+		return value == blockValue{} || slices.ContainsFunc(d.discards, func(discard diskChange) bool { return discard.value == value })
+	}
+	model := d.blocks[block]
+	return !model.allowsValue(value) && (!readsAsZeros(model.current) || !readsAsZeros(value))
 }
 
 // runDiskWorkload ignores errors. They mean that the instance has lost the disk, and a stale one keeps trying.
@@ -176,7 +187,7 @@ func (g *guest) recordValueLocked(block int, value blockValue, epochBefore ids.E
 		g.reportViolation("a disk request succeeded that began after one of epoch %d had completed", epochBefore)
 	}
 	if model.current.isBefore(value) {
-		if !model.allowsValue(value) {
+		if disk.isContradicted(block, value) {
 			g.reportViolation("value %v of block %d took effect after epoch %d saw %v", value, block, model.epoch, model.current)
 		}
 		model.current = value
