@@ -140,13 +140,7 @@ func (k *kernelBackend) prepareRewrites() {
 	k.pageTables.removeLimit()
 }
 
-func (k *kernelBackend) dropPageTables() {
-	k.mappingMu.RLock()
-	defer k.mappingMu.RUnlock()
-	if k.mapping != nil {
-		k.pageTables.releaseAll()
-	}
-}
+func (k *kernelBackend) keepPageTables() { k.pageTables.removeLimit() }
 
 func (k *kernelBackend) releasePageTables(due *Bitmap) {
 	k.mappingMu.RLock()

@@ -55,7 +55,7 @@ type backend interface {
 	addStoredPages(stored *Bitmap) error
 	// prepareRewrites makes writeRun and viewPages faster on pages with storage, and slower on holes.
 	prepareRewrites()
-	dropPageTables()
+	keepPageTables()
 	// reopen returns a backend with the same pages and no guest. Only close may follow.
 	reopen() (backend, error)
 	// finishWrites releases the resources of writeRun, which is not called again.

@@ -165,7 +165,7 @@ func (s *simulatedBackend) close(released func()) {
 
 func (*simulatedBackend) attach(driver.Mapping) error         { return nil }
 func (*simulatedBackend) prepareRewrites()                    {}
-func (*simulatedBackend) dropPageTables()                     {}
+func (*simulatedBackend) keepPageTables()                     {}
 func (*simulatedBackend) finishWrites()                       {}
 func (*simulatedBackend) armFaults(func(Fault)) error         { return nil }
 func (*simulatedBackend) mapRun(uint32, uint32, bool) error   { return nil }

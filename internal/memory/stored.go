@@ -45,8 +45,9 @@ func (r *Region) getPopulatedMask(pages []uint32) uint64 {
 	return r.populated.GetMask(pages)
 }
 
-// DropPageTables frees the page tables that InstallPages has created, 2 MiB per GiB.
-func (r *Region) DropPageTables() { r.backend.dropPageTables() }
+// KeepPageTables keeps the page tables that InstallPages creates, 2 MiB per GiB, so that a later migration
+// into the region verifies and patches those pages without page faults.
+func (r *Region) KeepPageTables() { r.backend.keepPageTables() }
 
 // Detach closes r and returns a Region with the same pages, but without a guest or a missing set.
 // The guest must have exited. After an error r is closed too. A channel that Released has returned

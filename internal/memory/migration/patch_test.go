@@ -26,7 +26,7 @@ func copyRegion(t testing.TB, source, target *memory.Region) (getCurrentPages fu
 		}
 		requireSuccess(t, target.InstallPages(pages, contents[:len(pages)*memory.PageSize]))
 	}
-	target.DropPageTables()
+	target.KeepPageTables()
 	return func() *memory.Bitmap {
 		defer tracker.Close()
 		requireSuccess(t, source.Scan())

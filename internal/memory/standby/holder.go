@@ -178,7 +178,6 @@ func (m *Manager) handleRenew(_ context.Context, from ids.HostID, request renewR
 	m.mu.Lock()
 	held.owner, held.renewTime, held.share = from, time.Now(), request.Share
 	m.mu.Unlock()
-	m.startTask(held.dropPageTables)
 	// Memory that is idle during an evacuation may be needed at any moment.
 	if !m.isYielding() {
 		m.requestMemory(held)

@@ -92,7 +92,9 @@ func (m *Manager) runResidency(held *heldCopy, resident *residency) {
 	err := waitUntil(m.ctx, func() bool { return cache.IsEvicted() || m.config.Ledger.GetExcessBytes() == 0 })
 	if err == nil && !cache.IsEvicted() {
 		held.mu.Lock()
-		resident.region, err = m.createRegion(held.Name, held.getSizeBytes())
+		if resident.region, err = m.createRegion(held.Name, held.getSizeBytes()); err == nil {
+			resident.region.KeepPageTables()
+		}
 		held.mu.Unlock()
 	}
 	if err != nil {
@@ -116,16 +118,6 @@ func (s *pageStore) endResidency() *memory.Region {
 	s.addLostLocked(resident.pages)
 	s.resident = nil
 	return resident.region
-}
-
-// dropPageTables frees the tables that uploads have created. It does not delay an adoption.
-func (s *pageStore) dropPageTables() {
-	s.mu.RLock()
-	region := s.getRegionLocked()
-	s.mu.RUnlock()
-	if region != nil {
-		region.DropPageTables()
-	}
 }
 
 // discardPages makes reads and writes fail, and frees the memory in the background.
