@@ -27,8 +27,8 @@ With these changes, a 7 GiB guest moved twice on 10 cores of a shared machine, t
 
 - **Ending the fault registration** would allocate nothing. But the kernel ignores a registration with fewer modes, and
   unregistering clears the written bits, so every tracker would have to start over. Not built.
-- **Nice 10** lengthened a full-size move from 16 to 28 s* on 10 cores, and needs a rule that lifts it near a deadline. At the guest's
-  own weight a flow keeps half a core and needs a quarter.
+- **Nice 10** lengthened a full-size move from 16 to 28 s* on 10 cores. I expected that the guest's own weight needs no exception,
+  because a flow keeps half a core and needs a quarter. After the missed deadlines above, flows stop yielding once the remainder needs half of the time left.
 - **Yielding while patching a copy** was built and withdrawn. Those flows are limited by CPU time: at a load of 63, 1 GiB took 1.19 and
   1.05 s with it, and 0.63 and 0.60 s without.
 - A thread that ends kills the children that it has started with `Pdeathsig`. Test guests died that way until their starter locked its thread.

@@ -334,3 +334,21 @@ func TestDelegatedPagesSkipTheLinkAndFallBackToTheSource(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkFlowsStopYieldingOnlyNearTheDeadline(t *testing.T) {
+	for timeLeft, expected := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			simulation := startSimulation(t, 1, simulatedLinkRate, Options{FlowCount: minBatchFlowCount}, calmGuest)
+			attempt := simulation.startAttempt(2, SenderOptions{})
+			attempt.precopyFor(50 * time.Millisecond)
+			attempt.sender.SetDeadline(time.Now().Add(timeLeft))
+			requireSuccess(t, attempt.sender.Precopy(simulation.ctx))
+			attempt.cutOver()
+			attempt.waitUntilComplete()
+			simulation.guest.verifyMemory()
+			if actual := attempt.sender.isNearDeadline.Load(); actual != expected {
+				t.Errorf("with %v left, isNearDeadline is %t", timeLeft, actual)
+			}
+		})
+	}
+}

@@ -194,6 +194,9 @@ func (s *Sender) advanceRounds() action {
 	state.strategy, state.timeLeft = s.options.Strategy, 0
 	if !s.options.Deadline.IsZero() {
 		state.timeLeft = max(1, time.Until(s.options.Deadline))
+		if state.remainingCount > countPages(state.linkRate, state.timeLeft/2) {
+			s.isNearDeadline.Store(true)
+		}
 	}
 	next := decideAction(*state)
 	// The rates count a page at every scan, so a few pages can exceed a slow link. A round is finished

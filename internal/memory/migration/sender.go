@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -77,6 +78,8 @@ type Sender struct {
 	// changed wakes Precopy or Finalize.
 	changed chan struct{}
 	precopy precopyState
+	// isNearDeadline is set for good once the remaining pages need over half of the time left.
+	isNearDeadline atomic.Bool
 	// releaseMapping belongs to runSessions. It is nil unless the target had a copy of most pages.
 	releaseMapping func()
 

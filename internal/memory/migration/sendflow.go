@@ -6,9 +6,11 @@ import (
 	"math"
 	"time"
 
+	"evac/internal/base/runtimetune"
 	"evac/internal/base/workqueue"
 	"evac/internal/memory"
 	"evac/internal/memory/pagedelta"
+	"evac/internal/vm/driver"
 )
 
 // These thread identifiers label the faults that a sender raises on a region with missing pages.
@@ -65,10 +67,22 @@ func (s *Sender) writeFlow(ctx context.Context, session *sendSession, flow *send
 	flow.encoder = frameEncoder{options: s.engine.options, codec: pagedelta.Codec{Seed: s.id}}
 	flow.writer = bufio.NewWriterSize(flow.stream, writeBufferBytes)
 	var batch flowBatch
-	for err == nil {
-		switch hasWork := s.advanceBatch(session, flow, &batch); {
+	if err == nil && flow.isYielding {
+		err = runtimetune.RunOnBatchThread(driver.GuestNiceOffset, func() error { return s.writeBatches(ctx, session, flow, &batch) })
+		flow.isYielding = false
+	}
+	if err != nil {
+		return err
+	}
+	return s.writeBatches(ctx, session, flow, &batch)
+}
+
+// writeBatches returns nil when a yielding flow must stop yielding.
+func (s *Sender) writeBatches(ctx context.Context, session *sendSession, flow *sendFlow, batch *flowBatch) (err error) {
+	for err == nil && (!flow.isYielding || !s.isNearDeadline.Load()) {
+		switch hasWork := s.advanceBatch(session, flow, batch); {
 		case hasWork:
-			err = s.writeBatch(ctx, session, flow, &batch)
+			err = s.writeBatch(ctx, session, flow, batch)
 		case flow.writer.Buffered() > 0:
 			err = flow.writer.Flush()
 		default:

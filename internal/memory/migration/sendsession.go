@@ -10,13 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"evac/internal/base/runtimetune"
 	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
-	"evac/internal/vm/driver"
 )
 
 const (
@@ -25,8 +23,7 @@ const (
 	// receiverTimeout is how long a new sender waits for the target to call Receive.
 	receiverTimeout    = 5 * time.Second
 	controlBufferBytes = 64 << 10
-	// From minBatchFlowCount bulk flows on, they need whole cores, and yield those to packets. With the
-	// weight of a guest's thread each keeps half a core beside it, which fills the link.
+	// From minBatchFlowCount bulk flows on, they need whole cores, and yield those to packets.
 	// Flows that patch a copy are limited by their CPU time, and do not yield.
 	minBatchFlowCount = 4
 )
@@ -53,6 +50,8 @@ type sendFlow struct {
 	reader messageReader
 	wake   chan struct{}
 	isBulk bool
+	// isYielding is set while the flow runs on a thread with the priority of a guest.
+	isYielding bool
 	// linkRate, writer and encoder belong to writeFlow.
 	linkRate int64
 	writer   *bufio.Writer
@@ -139,12 +138,8 @@ func (s *Sender) runSession(generation uint64) error {
 	group.Go(func() error { return s.readControl(session) })
 	group.Go(func() error { return s.writeControl(ctx, session) })
 	for index, flow := range session.flows[controlIndex+1:] {
-		writeFrames := func() error { return s.writeFlow(ctx, session, flow, index == 0) }
-		if flow.isBulk && session.tuning.bulkFlowCount >= minBatchFlowCount && s.releaseMapping == nil {
-			group.Go(func() error { return runtimetune.RunOnBatchThread(driver.GuestNiceOffset, writeFrames) })
-		} else {
-			group.Go(writeFrames)
-		}
+		flow.isYielding = flow.isBulk && session.tuning.bulkFlowCount >= minBatchFlowCount && s.releaseMapping == nil
+		group.Go(func() error { return s.writeFlow(ctx, session, flow, index == 0) })
 	}
 	<-ctx.Done()
 	session.closeStreams()
