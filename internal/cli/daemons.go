@@ -177,16 +177,19 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	notices.registerFlags(command)
 	receiver.registerFlags(command)
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory and of --disk that new VMs cannot use")
-	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that limits the size of disks and against which the host reports its slack (default: that of --notice-source, or 2m)")
+	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that sets the standby refresh, limits the size of disks, and against which the host reports its slack (default: that of --notice-source, or 2m)")
 	flags.Lookup("expected-notice").DefValue = ""
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
 	addQEMUFlags(command, &config.QEMU)
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
 	flags.BoolVar(&config.StandbyOptions.Disabled, "no-standby", false, "do not copy cold pages to other hosts ahead of a notice")
-	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for updating standby pages that were written again")
+	flags.Float64Var(&config.StandbyOptions.RefreshBudget, "standby-refresh-budget", standby.DefaultRefreshBudget, "fraction of --link for refreshing standby pages beyond what --expected-notice requires")
+	config.StandbyOptions.CrossZoneBytesPerDay = standby.DefaultCrossZoneBytesPerDay
+	flags.Var(newBytesFlag(&config.StandbyOptions.CrossZoneBytesPerDay), "standby-cross-zone-budget", "bytes per day for refreshing standby pages in other zones")
+	flags.BoolVar(&config.StandbyOptions.SingleZoneReplica, "standby-single-zone-copy", false, "keep at most one standby copy of a VM in this host's zone, which a wave may take too")
 	flags.BoolVar(&config.StandbyOptions.FilesOnly, "standby-files-only", false, "keep no standby copies in the part of --memory that guests leave idle")
-	flags.BoolVar(&config.StandbyOptions.SameZone, "standby-same-zone", false, "keep standby pages in this host's zone, where traffic is free but a wave may take the holder too")
+	flags.BoolVar(&config.StandbyOptions.SameZone, "standby-same-zone", false, "keep standby pages only in this host's zone, where traffic is free but a wave may take the holders too")
 	flags.BoolVar(&config.EnableFailpoints, "enable-failpoints", false, "let drills hold migrations; never use in production")
 	for _, name := range []string{"listen", "memory", "disk", "link"} {
 		_ = command.MarkFlagRequired(name)

@@ -1252,8 +1252,10 @@ type HostDetail struct {
 	CommitLatencyCounts []int64 `protobuf:"varint,14,rep,packed,name=commit_latency_counts,json=commitLatencyCounts,proto3" json:"commit_latency_counts,omitempty"`
 	// Raft elections that this host won.
 	ElectionCount int64 `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Wire bytes, in both directions, of the fills and refreshes of this host's VMs in other zones.
+	StandbyCrossZoneBytes int64 `protobuf:"varint,30,opt,name=standby_cross_zone_bytes,json=standbyCrossZoneBytes,proto3" json:"standby_cross_zone_bytes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostDetail) Reset() {
@@ -1387,6 +1389,13 @@ func (x *HostDetail) GetCommitLatencyCounts() []int64 {
 func (x *HostDetail) GetElectionCount() int64 {
 	if x != nil {
 		return x.ElectionCount
+	}
+	return 0
+}
+
+func (x *HostDetail) GetStandbyCrossZoneBytes() int64 {
+	if x != nil {
+		return x.StandbyCrossZoneBytes
 	}
 	return 0
 }
@@ -5022,7 +5031,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x03R\tsentBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\a \x01(\x03R\x0eremainingBytes\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\xb4\x05\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\xed\x05\n" +
 	"\n" +
 	"HostDetail\x12/\n" +
 	"\tinstances\x18\x01 \x03(\v2\x11.evac.v1.InstanceR\tinstances\x12#\n" +
@@ -5040,7 +5049,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x12raft_messages_sent\x18\f \x01(\x03R\x10raftMessagesSent\x12G\n" +
 	"\x12commit_latency_p99\x18\r \x01(\v2\x19.google.protobuf.DurationR\x10commitLatencyP99\x122\n" +
 	"\x15commit_latency_counts\x18\x0e \x03(\x03R\x13commitLatencyCounts\x12%\n" +
-	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\"\x7f\n" +
+	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\x127\n" +
+	"\x18standby_cross_zone_bytes\x18\x1e \x01(\x03R\x15standbyCrossZoneBytes\"\x7f\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +

@@ -249,7 +249,8 @@ func (s *memorySearch) reserveBest(ctx context.Context, candidates []Candidate, 
 }
 
 // computeScore returns the seconds until a full copy would have moved the VM off the host. VMs of a
-// lower priority leave after it, so they count for little, and important VMs spread out.
+// lower priority leave after it, so they count for little, and important VMs spread out. A host with
+// busy writers counts as fuller, because any VM may turn out to be another.
 func (s *memorySearch) computeScore(candidate Candidate) float64 {
 	// A second reservation would keep the first from other VMs until it expires.
 	if load := candidate.Load.Memory; load.hasReservation(s.demand.VM) || load.isAwaiting(s.demand.VM) {
@@ -263,6 +264,7 @@ func (s *memorySearch) computeScore(candidate Candidate) float64 {
 		score += float64(byteCount)
 	}
 	score /= float64(max(candidate.LinkBytesPerSecond, 1))
+	score *= 1 + candidate.Load.RefreshLoad
 	if s.noticeZones[candidate.Zone] {
 		score *= noticeZonePenalty
 	}

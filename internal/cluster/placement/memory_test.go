@@ -28,3 +28,13 @@ func TestConcessionsAreMadeInTheDocumentedOrder(t *testing.T) {
 		previous = needed
 	}
 }
+
+func TestFullerHostBeatsOneWithBusyWriters(t *testing.T) {
+	search := memorySearch{demand: Demand{MemoryBytes: 10}}
+	computeScore := func(usedBytes int64, refreshLoad float64) float64 {
+		return search.computeScore(Candidate{Load: Load{Memory: MemoryLoad{BytesByPriority: map[int32]int64{0: usedBytes}}, RefreshLoad: refreshLoad}})
+	}
+	if quiet, busy := computeScore(140, 0.3), computeScore(100, 1); quiet >= busy {
+		t.Errorf("the quiet host has the score %g, expected less than %g", quiet, busy)
+	}
+}

@@ -17,22 +17,28 @@ import (
 // hasSubstantialCopy reports whether the standby copy is a reason to choose the target and to start
 // early. A smaller one is still loaded, when the VM's turn comes.
 func hasSubstantialCopy(instance supervisor.InstanceStatus) bool {
-	return float64(instance.Standby.CurrentBytes) > (1-sufficientFraction)*float64(instance.Profile.NonZeroBytes)
+	return float64(instance.Standby.GetAvoidedBytes()) > (1-sufficientFraction)*float64(instance.Profile.NonZeroBytes)
 }
 
 // estimateWireBytes returns what vm has yet to send over the local link if its standby load ends in time.
 func (vm *VM) estimateWireBytes(linkRate int64) int64 {
-	outgoing, profile, loadedBytes := vm.Outgoing, vm.Profile, vm.Standby.CurrentBytes
+	outgoing, profile, status := vm.Outgoing, vm.Profile, vm.Standby
+	wireBytes := status.EstimateWireBytes(profile, linkRate)
 	if outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
-		if !outgoing.Queued {
-			profile.CompressionRatio = min(cmp.Or(profile.CompressionRatio, 1), 1/cmp.Or(outgoing.PatchGain, 1))
-			return migration.ConvertToWireBytes(profile, outgoing.RemainingBytes-outgoing.DelegatedBytes)
+		// Of the pages that are not delegated, only the stale ones have a base for a patch.
+		pageBytes := float64(outgoing.RemainingBytes - outgoing.DelegatedBytes)
+		savedBytes := float64(status.SavedBytes) * min(pageBytes/float64(max(profile.NonZeroBytes-status.CurrentBytes, status.BaseBytes, 1)), 1)
+		profile.NonZeroBytes = int64(pageBytes - savedBytes)
+		switch {
+		case outgoing.DelegatedBytes > 0 && status.BaseBytes > 0:
+			// The load has yet to return the stale pages.
+			wireBytes = max(wireBytes, migration.EstimateBytes(profile, linkRate))
+		case outgoing.Queued:
+			wireBytes = migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(outgoing.DelegatedBytes)
+		default:
+			return migration.ConvertToWireBytes(profile, profile.NonZeroBytes)
 		}
-		loadedBytes = profile.NonZeroBytes - (outgoing.RemainingBytes - outgoing.DelegatedBytes)
 	}
-	loadedBytes = min(max(loadedBytes, 0), profile.NonZeroBytes)
-	profile.NonZeroBytes -= loadedBytes
-	wireBytes := migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(loadedBytes)
 	if incoming := vm.Incoming; incoming != nil {
 		wireBytes = max(wireBytes, getSentWireBytes(incoming)+migration.ConvertToWireBytes(profile, incoming.RemainingBytes))
 	}
@@ -82,7 +88,7 @@ func (vm *VM) getPendingLoad() pendingLoad {
 	if vm.isAdoptable() {
 		return pendingLoad{}
 	}
-	pageBytes := vm.Standby.CurrentBytes
+	pageBytes := vm.Standby.GetLoadBytes()
 	if outgoing := vm.Outgoing; outgoing != nil && outgoing.Phase != supervisor.PhasePreparing {
 		pageBytes = outgoing.DelegatedBytes
 	}
@@ -158,11 +164,11 @@ func (s *Snapshot) estimateLoadBound() time.Duration {
 // reclaims from the load. The working set waits for the end of the load; other pages do not.
 func (s *Snapshot) estimateLoadWait(vm *VM) time.Duration {
 	profile, status := vm.Profile, vm.Standby
-	sendRate := s.getBestRate() * float64(status.CurrentBytes) / float64(migration.ConvertToWireBytes(profile, status.CurrentBytes))
+	sendRate := s.getBestRate() * float64(status.GetLoadBytes()) / float64(migration.ConvertToWireBytes(profile, status.GetLoadBytes()))
 	maxLoadRate := standby.EstimateMaxLoadRate(s.LinkRate)
 	loadRate := float64(min(cmp.Or(status.LoadBytesPerSecond, maxLoadRate), maxLoadRate))
-	stableBytes := float64(max(profile.NonZeroBytes-status.CurrentBytes-profile.WorkingSetBytes, 0))
-	seconds := (float64(status.CurrentBytes)+stableBytes)/(loadRate+sendRate) - stableBytes/sendRate
+	stableBytes := float64(max(profile.NonZeroBytes-status.GetLoadBytes()-profile.WorkingSetBytes, 0))
+	seconds := (float64(status.GetLoadBytes())+stableBytes)/(loadRate+sendRate) - stableBytes/sendRate
 	return time.Duration(max(seconds, 0) * float64(time.Second))
 }
 
@@ -170,7 +176,7 @@ func (s *Snapshot) estimateLoadWait(vm *VM) time.Duration {
 // a read rate, or if the pages cross the holder's link.
 func (vm *VM) estimateLoadTime() (loadTime time.Duration, isKnown bool) {
 	status := vm.Standby
-	return computeLinkTime(status.CurrentBytes, float64(status.LoadBytesPerSecond)), status.LoadBytesPerSecond > 0 && status.Holder == vm.Target.Host
+	return computeLinkTime(status.GetLoadBytes(), float64(status.LoadBytesPerSecond)), status.LoadBytesPerSecond > 0 && status.Holder == vm.Target.Host
 }
 
 // getRemoteLoadBytes returns the standby pages that have to cross the target's link.

@@ -57,6 +57,18 @@ func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, ti
 	return forecast
 }
 
+// ForecastExpectedNotice returns the outcome of the expected notice for the VMs that have settled on this host: those
+// that neither migrate nor fill their first standby copy. It is empty for a host that is never revoked.
+func (e *Evacuator) ForecastExpectedNotice(instances []supervisor.InstanceStatus) Forecast {
+	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
+	if local.OnDemand || local.ExpectedNotice <= 0 {
+		return Forecast{}
+	}
+	return e.ForecastEvacuation(slices.DeleteFunc(slices.Clone(instances), func(instance supervisor.InstanceStatus) bool {
+		return !instance.Running || instance.Standby.IsFilling || instance.Incoming != nil || instance.Outgoing != nil
+	}), local.ExpectedNotice)
+}
+
 // predictTarget returns zero if any host may become the target of instance.
 func (e *Evacuator) predictTarget(instance supervisor.InstanceStatus) ids.HostID {
 	if instance.Outgoing != nil {

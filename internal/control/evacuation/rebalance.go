@@ -16,11 +16,11 @@ import (
 const rebalanceInterval = 30 * time.Second
 
 // rebalanceVMs moves VMs away, one at a time, while a wave has left this host in its evacuation reserve or
-// unable to meet its expected notice. That fills the replacement hosts.
+// unable to meet its expected notice. That fills the replacement hosts. It also spreads busy writers.
 func (e *Evacuator) rebalanceVMs() {
 	for wasQuiet := false; workqueue.Sleep(e.ctx, rebalanceInterval+rand.N(rebalanceInterval)) == nil; wasQuiet = e.isQuiet() {
 		for hasMoved := wasQuiet; hasMoved; {
-			hasMoved = e.isQuiet() && e.relieveHost()
+			hasMoved = e.isQuiet() && (e.relieveHost() || e.moveBusyWriter())
 		}
 	}
 }
@@ -46,7 +46,7 @@ func (e *Evacuator) relieveHost() bool {
 	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
 	load := e.Supervisor.Ledger.GetMemoryLoad()
 	usesReserve := usedBytes > load.CapacityBytes-load.ReserveBytes
-	if !usesReserve && len(e.ForecastEvacuation(instances, local.ExpectedNotice).VMsAtRisk) == 0 {
+	if !usesReserve && len(e.ForecastExpectedNotice(instances).VMsAtRisk) == 0 {
 		return false
 	}
 	instance := slices.MinFunc(instances, compareForQuietMove)

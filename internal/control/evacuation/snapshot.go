@@ -70,7 +70,7 @@ func (vm *VM) isTransferring() bool {
 
 // isWaiting lets a VM move onward during its post-copy, unless it has standby pages to delegate.
 func (vm *VM) isWaiting() bool {
-	return vm.isQueued() || vm.Movable && !vm.IsManaged && (vm.Incoming == nil || vm.Standby.CurrentBytes == 0)
+	return vm.isQueued() || vm.Movable && !vm.IsManaged && (vm.Incoming == nil || vm.Standby.GetLoadBytes() == 0)
 }
 
 func (vm *VM) canStart() bool { return vm.isWaiting() && vm.Target.Host != 0 }

@@ -51,6 +51,9 @@ type Status struct {
 	Admissions         []transport.Admission `cbor:"84,keyasint,omitempty"`
 	// ReplicaWriteFailure is the error that keeps the disk replicas read-only.
 	ReplicaWriteFailure string `cbor:"90,keyasint,omitempty"`
+	// VMsAtExpectedRisk holds the VMs that would not leave within the expected notice, unless the host is leaving.
+	// It disregards the VMs whose first standby copy is being filled.
+	VMsAtExpectedRisk []string `cbor:"95,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -80,15 +83,16 @@ type Instance struct {
 
 // Detail holds a host's inventory and its counters since the agent started.
 type Detail struct {
-	Instances           []Instance
-	DiskReplicas        []string
-	StandbyCopies       []string
-	SentBytes           [linksched.ClassCount]int64
-	CrossZoneBytes      int64
-	StaleWritesRejected int64
-	RaftMessagesSent    int64
-	CommitLatencyCounts multiraft.LatencyCounts
-	ElectionCount       int64
+	Instances             []Instance
+	DiskReplicas          []string
+	StandbyCopies         []string
+	SentBytes             [linksched.ClassCount]int64
+	CrossZoneBytes        int64
+	StaleWritesRejected   int64
+	RaftMessagesSent      int64
+	CommitLatencyCounts   multiraft.LatencyCounts
+	ElectionCount         int64
+	StandbyCrossZoneBytes int64 `cbor:"1,keyasint,omitempty"`
 }
 
 // GetLoad returns what placement needs to know about the host.
@@ -97,7 +101,7 @@ func (c *Controller) GetLoad() placement.Load {
 	local, _ := c.Members.GetMember(c.Transport.GetHost())
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
-		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(),
+		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(), RefreshLoad: c.Standby.GetRefreshLoad(),
 		UrgentCopyTime: c.Transport.GetScheduler().GetOffer(linksched.Lease{Class: linksched.ClassMigration}).Delay,
 		IsDegraded:     local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
 	}
@@ -134,6 +138,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if status.Revoked || request.Notice > 0 {
 		status.VMsAtRisk = forecast.VMsAtRisk
 	}
+	if !state.IsLeaving() {
+		status.VMsAtExpectedRisk = c.Evacuator.ForecastExpectedNotice(instances).VMsAtRisk
+	}
 	status.DamagedExtentCount, status.Admissions = usage.DamagedExtents, c.Transport.ListAdmissions()
 	stalls := c.Disks.ListStalls()
 	for _, instance := range instances {
@@ -165,7 +172,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running,
 		})
 	}
-	detail.StandbyCopies = c.Standby.ListHeldCopies()
+	detail.StandbyCopies, detail.StandbyCrossZoneBytes = c.Standby.ListHeldCopies(), c.Standby.GetCrossZoneBytes()
 	for _, disk := range usage.Replicas {
 		name := disk.String()
 		if record, _, ok := vmrecord.Type.GetLocal(c.Groups, disk); ok {

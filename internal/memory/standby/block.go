@@ -25,12 +25,14 @@ import (
 
 // Every message names some pages of one aligned block of 64 pages. Integers are little-endian:
 //
-//	block index (uint32) | page mask (uint64) | payload length (uint32) | payload
+//	block index (uint32) | page mask (uint64) | payload length (uint24) | kind (uint8) | payload
 //
 // The first message of a stream has a CBOR streamHeader as its payload. After it:
 //
 //	stream  from -> to        request payload           reply
 //	upload  owner -> holder   contents                  none, but an empty mask is echoed
+//	        kindQuery         none                      one pagedelta signature per page
+//	        kindPatches       one patch per page        none; it directly follows a query of these pages
 //	fetch   target -> holder  none                      contents
 //	verify  source -> target  one uint64 hash per page  the mask of the installed pages
 //
@@ -39,7 +41,7 @@ const (
 	uploadStream    = "standby.upload"
 	fetchStream     = "standby.fetch"
 	verifyStream    = "standby.verify"
-	protocolVersion = 1
+	protocolVersion = 2
 
 	blockPages         = memory.WordPages
 	blockBytes         = blockPages * memory.PageSize
@@ -50,10 +52,21 @@ const (
 	requestTimeout = 2 * time.Second
 )
 
+// messageKind is kindContents except on an upload stream.
+type messageKind uint8
+
+const (
+	kindContents messageKind = iota
+	kindQuery
+	kindPatches
+
+	kindShift = 24
+)
+
 type streamHeader struct {
 	Version  int      `cbor:"1,keyasint"`
 	Location location `cbor:"2,keyasint"`
-	// Key and Seed are set on verify streams. Seed keys the page hashes.
+	// Key is set on verify streams. Seed keys the hashes of verify and upload streams.
 	Key  migration.Key `cbor:"3,keyasint"`
 	Seed uint64        `cbor:"4,keyasint"`
 }
@@ -157,9 +170,13 @@ func (s *blockStream) readHeader() (streamHeader, error) {
 
 // writeMessage may leave the message in the write buffer.
 func (s *blockStream) writeMessage(pages selection, payload []byte) error {
+	return s.writeTypedMessage(kindContents, pages, payload)
+}
+
+func (s *blockStream) writeTypedMessage(kind messageKind, pages selection, payload []byte) error {
 	header := binary.LittleEndian.AppendUint32(s.writer.AvailableBuffer(), pages.block)
 	header = binary.LittleEndian.AppendUint64(header, pages.mask)
-	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload))|uint32(kind)<<kindShift)
 	if _, err := s.writer.Write(header); err != nil {
 		return err
 	}
@@ -185,30 +202,46 @@ func (s *blockStream) compressContents(contents []byte) []byte {
 
 // readMessage returns a payload that is valid until the next call.
 func (s *blockStream) readMessage() (selection, []byte, error) {
+	kind, pages, payload, err := s.readTypedMessage()
+	if kind != kindContents {
+		return selection{}, nil, fmt.Errorf("message has kind %d, expected %d", kind, kindContents)
+	}
+	return pages, payload, err
+}
+
+func (s *blockStream) readTypedMessage() (messageKind, selection, []byte, error) {
 	var header [messageHeaderBytes]byte
 	if _, err := io.ReadFull(s.connection, header[:]); err != nil {
-		return selection{}, nil, err
+		return 0, selection{}, nil, err
 	}
 	pages := selection{block: binary.LittleEndian.Uint32(header[:]), mask: binary.LittleEndian.Uint64(header[4:])}
-	length := int(binary.LittleEndian.Uint32(header[12:]))
-	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes {
-		return selection{}, nil, fmt.Errorf("message with block %d, mask %#x and %d bytes exceeds %d pages or %d bytes",
-			pages.block, pages.mask, length, s.pageCount, blockBytes)
+	kind, length := messageKind(header[15]), int(binary.LittleEndian.Uint32(header[12:])%(1<<kindShift))
+	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindPatches {
+		return 0, selection{}, nil, fmt.Errorf("message with block %d, mask %#x, %d bytes and kind %d exceeds %d pages, %d bytes or kind %d",
+			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindPatches)
 	}
 	s.payload = slices.Grow(s.payload[:0], length)[:length]
 	_, err := io.ReadFull(s.connection, s.payload)
-	return pages, s.payload, err
+	return kind, pages, s.payload, err
 }
 
 // readContents is readMessage for a payload of page contents, which it decompresses.
 func (s *blockStream) readContents() (selection, []byte, error) {
 	pages, payload, err := s.readMessage()
-	if err != nil || len(payload) == pages.getSizeBytes() {
-		return pages, payload, err
+	if err == nil {
+		payload, err = s.decompressContents(pages, payload)
+	}
+	return pages, payload, err
+}
+
+// decompressContents returns contents that are valid until the next call.
+func (s *blockStream) decompressContents(pages selection, payload []byte) (contents []byte, err error) {
+	if len(payload) == pages.getSizeBytes() {
+		return payload, nil
 	}
 	if length, err := s2.DecodedLen(payload); err != nil || length != pages.getSizeBytes() {
-		return selection{}, nil, fmt.Errorf("payload of %d bytes does not decompress to %d pages", len(payload), pages.countPages())
+		return nil, fmt.Errorf("payload of %d bytes does not decompress to %d pages", len(payload), pages.countPages())
 	}
 	s.decompressed, err = s2.Decode(s.decompressed[:cap(s.decompressed)], payload)
-	return pages, s.decompressed, err
+	return s.decompressed, err
 }

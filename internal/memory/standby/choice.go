@@ -25,6 +25,8 @@ const (
 	callerWeight = 8
 	// shortageWeight applies to the memory that the holder would lack to be the VM's target.
 	shortageWeight = 16
+	// fileWeight applies to a copy for which the holder has no idle memory.
+	fileWeight = 4
 	// waveDivisor is the ratio of a zone's hosts to those that one wave is expected to revoke.
 	waveDivisor = 3
 )
@@ -39,8 +41,8 @@ func (m *Manager) getZone(host ids.HostID) string {
 	return member.Zone
 }
 
-func (m *Manager) isInPreferredZone(host ids.HostID) bool {
-	return (m.getZone(host) == m.getZone(m.config.Transport.GetHost())) == m.config.SameZone
+func (m *Manager) isInLocalZone(host ids.HostID) bool {
+	return m.getZone(host) == m.getZone(m.config.Transport.GetHost())
 }
 
 // isHolderAvailable reports whether gossip shows that host can still serve its copies.
@@ -60,12 +62,22 @@ func computeScore(reply offer, sizeBytes, linkBytesPerSecond int64) float64 {
 	arrivingBytes := sizeBytes + reply.CallerBytes + (reply.ZoneBytes-reply.CallerBytes)/waveDivisor
 	shortageBytes := max(0, arrivingBytes-reply.FreeMemoryBytes)
 	weightedBytes := sizeBytes + reply.HeldBytes + zoneWeight*reply.ZoneBytes + callerWeight*reply.CallerBytes + shortageWeight*shortageBytes
+	if !reply.CanBeResident {
+		weightedBytes += fileWeight * sizeBytes
+	}
 	return float64(weightedBytes) / float64(max(linkBytesPerSecond, 1))
 }
 
-// createCopy creates an empty copy on a host other than excluded. It uses a host outside the
-// preferred zones only if acceptsAnyZone is set and no sampled host inside them accepts.
-func (m *Manager) createCopy(ctx context.Context, request copyRequest, excluded ids.HostID, acceptsAnyZone bool) (location, error) {
+// holderConstraints restrict the choice of a holder.
+type holderConstraints struct {
+	// isInZone prefers this host's zone to the others. A host that is not preferred is used only if
+	// acceptsAnyZone is set and no sampled host that is preferred accepts.
+	isInZone, acceptsAnyZone bool
+	excluded                 []ids.HostID
+}
+
+// createCopy creates an empty copy.
+func (m *Manager) createCopy(ctx context.Context, request copyRequest, constraints holderConstraints) (location, error) {
 	select {
 	case m.choiceSlot <- struct{}{}:
 		defer func() { <-m.choiceSlot }()
@@ -75,10 +87,10 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, excluded 
 	var preferred, others []membership.Member
 	for _, member := range m.config.Members.ListMembers() {
 		switch {
-		case !placement.IsUsable(member) || member.ID == m.config.Transport.GetHost() || member.ID == excluded:
-		case m.isInPreferredZone(member.ID) && !member.LastResort:
+		case !placement.IsUsable(member) || member.ID == m.config.Transport.GetHost() || slices.Contains(constraints.excluded, member.ID):
+		case m.isInLocalZone(member.ID) == constraints.isInZone && !member.LastResort:
 			preferred = append(preferred, member)
-		case acceptsAnyZone:
+		case constraints.acceptsAnyZone:
 			others = append(others, member)
 		}
 	}

@@ -27,7 +27,7 @@ var errStalled = fmt.Errorf("the target has reported no block for %v", stallTime
 // Delegation is the source's side of a load. It suspends the uploads of its Copy until Close.
 type Delegation struct {
 	copy      *Copy
-	location  location
+	replica   *replica
 	target    ids.HostID
 	isAdopted bool
 	// pages and its subset current are immutable, and nil if the copy has nothing to offer.
@@ -39,8 +39,8 @@ type Delegation struct {
 	nextBlock atomic.Uint32
 }
 
-// DelegatePages prepares the load for one migration attempt. A target that is the holder loads the stale
-// pages too, as the bases of patches, because it reads whole blocks anyway. If target has adopted the copy,
+// DelegatePages prepares the load for one migration attempt. The target loads the stale pages too, as the bases
+// of patches, if those pay or if it is the holder, which reads whole blocks anyway. If target has adopted the copy,
 // it loads nothing, and the migration engine verifies the current pages.
 func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
 	d := &Delegation{copy: c, target: target, isAdopted: isAdopted}
@@ -48,16 +48,23 @@ func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
 	isUseful := c.GetStatus().Holder != 0 && c.guest.Region.Scan() == nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.delegationCount++
-	if isUseful {
-		c.collectWritesLocked()
+	r := c.chooseReplicaLocked(target)
+	if index := slices.IndexFunc(c.replicas, func(r *replica) bool { return r.location.Holder == target }); isAdopted && index >= 0 {
+		r = c.replicas[index]
 	}
-	pages := c.current.Clone()
-	if target == c.location.Holder && !isAdopted {
-		pages.AddAll(c.stale)
+	c.delegationCount, c.delegated, c.handedOver = c.delegationCount+1, r, nil
+	if !isUseful || r == nil {
+		return d
 	}
-	if c.wasDelegated = isUseful && pages.GetCount() > 0; c.wasDelegated {
-		d.location, d.pages, d.current = c.location, pages, c.current.Clone()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.collectWritesLocked()
+	pages := r.current.Clone()
+	if !isAdopted && (target == r.location.Holder || r.patches.getSavedFraction() > 0) {
+		pages.AddAll(r.stale)
+	}
+	if pages.GetCount() > 0 {
+		d.replica, d.pages, d.current, c.handedOver = r, pages, r.current.Clone(), []location{r.location}
 	}
 	return d
 }
@@ -67,6 +74,7 @@ func (d *Delegation) GetPages() *memory.Bitmap { return d.pages }
 
 // StartLoad makes the target load the pages in the background, and reports the outcome to sender.
 func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
+	d.tasks.Go(func() { d.copy.handReplicasOver(d.ctx, key, d.target) })
 	if d.pages == nil {
 		return
 	}
@@ -83,7 +91,7 @@ func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
 				sender.ResolveDelegated(selection{block: block, mask: mask}.appendPages(make([]uint32, 0, blockPages)), false)
 			}
 		}
-		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.location.Holder, "adopted", d.isAdopted,
+		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.replica.location.Holder, "adopted", d.isAdopted,
 			"duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
 	})
 }
@@ -101,7 +109,7 @@ func (d *Delegation) Close() {
 func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender) (installedCount int, err error) {
 	m := d.copy.manager
 	group, ctx := errgroup.WithContext(d.ctx)
-	header := streamHeader{Location: d.location, Key: key, Seed: ids.New[uint64]()}
+	header := streamHeader{Location: d.replica.location, Key: key, Seed: ids.New[uint64]()}
 	stream, err := m.openStream(ctx, d.target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
 	if err != nil {
 		return 0, err
@@ -198,7 +206,7 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) 
 		sender.ResolveDelegated(installed.appendPages(pages), true)
 		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {
 			sender.ResolveDelegated(rejected.appendPages(pages), false)
-			d.copy.markUnsent(selection{block: rejected.block, mask: rejected.mask & d.current.GetWord(rejected.block)})
+			d.replica.markUnsent(selection{block: rejected.block, mask: rejected.mask & d.current.GetWord(rejected.block)})
 		}
 	}
 	return installedCount, errLoaded

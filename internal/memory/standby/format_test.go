@@ -3,6 +3,7 @@ package standby
 import (
 	"bytes"
 	"context"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -62,27 +63,31 @@ func TestFileWithDirectIOMatchesReference(t *testing.T) {
 
 func TestBudgetGoesToLowestScores(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		demands := make([]refreshDemand, rapid.IntRange(1, 4).Draw(t, "copies"))
+		demands := make([]*refreshDemand, rapid.IntRange(1, 4).Draw(t, "copies"))
 		var demandBytes, grantedBytes float64
 		for index := range demands {
-			demands[index].wireBytesPerPage = rapid.Float64Range(100, 4400).Draw(t, "wire bytes")
+			demands[index] = &refreshDemand{wireBytesPerPage: rapid.Float64Range(100, 4400).Draw(t, "wire bytes")}
 			for score, count := range rapid.MapOf(rapid.IntRange(0, maxColdScore), rapid.IntRange(0, 1000)).Draw(t, "counts") {
 				demands[index].pageCounts[score] = count
 				demandBytes += float64(count) * demands[index].wireBytesPerPage
 			}
 		}
 		budgetBytes := rapid.Float64Range(0, 1e7).Draw(t, "budget")
-		for index, grant := range divideBudget(demands, budgetBytes) {
-			grantedBytes += float64(grant.pageCount) * demands[index].wireBytesPerPage
-			lowerCount := 0
-			for _, count := range demands[index].pageCounts[:grant.maxScore] {
-				lowerCount += count
-			}
-			if grant.pageCount < lowerCount {
-				t.Fatalf("grant %+v omits some of the %d pages with lower scores", grant, lowerCount)
+		reportedBytes, lowerBytes := divideBudget(demands, budgetBytes), 0.0
+		var maxScore int
+		for _, demand := range demands {
+			grantedBytes, maxScore = grantedBytes+demand.grant.wireBytes, max(maxScore, int(demand.grant.maxScore))
+		}
+		for _, demand := range demands {
+			lowerBytes += demand.countPages(maxScore-1) * demand.wireBytesPerPage
+			if demand.countPages(int(demand.grant.maxScore)) != demand.countPages(maxScore) {
+				t.Fatalf("grant %+v omits pages with scores up to %d, which another grant includes", demand.grant, maxScore)
 			}
 		}
-		if grantedBytes > budgetBytes+1 || grantedBytes < min(budgetBytes, demandBytes)-4401*float64(len(demands)) {
+		if lowerBytes > sweepIntervalCount*budgetBytes {
+			t.Fatalf("score %d is granted although lower ones have %g bytes for a budget of %g", maxScore, lowerBytes, budgetBytes)
+		}
+		if math.Abs(grantedBytes-min(budgetBytes, demandBytes)) > 1 || math.Abs(grantedBytes-reportedBytes) > 1 {
 			t.Fatalf("granted %g bytes of a budget of %g and a demand of %g", grantedBytes, budgetBytes, demandBytes)
 		}
 	})

@@ -77,6 +77,16 @@ type testCluster struct {
 	members    *membership.Static
 	hosts      map[ids.HostID]*testHost
 	guestCount uint64
+	clusterShape
+}
+
+// clusterShape holds what differs between clusters.
+type clusterShape struct {
+	hostCount      ids.HostID
+	linkRate       int64
+	expectedNotice time.Duration
+	// heapWriteInterval, unless it is zero, gives each guest the writes of writeHeap.
+	heapWriteInterval time.Duration
 }
 
 // runCluster keeps every copy in its file.
@@ -86,11 +96,15 @@ func runCluster(t *testing.T, hostCount ids.HostID, options Options, test func(*
 }
 
 func runResidentCluster(t *testing.T, hostCount ids.HostID, options Options, test func(*testing.T, *testCluster)) {
+	runShapedCluster(t, clusterShape{hostCount: hostCount, linkRate: testLinkRate}, options, test)
+}
+
+func runShapedCluster(t *testing.T, shape clusterShape, options Options, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, options: options, network: simnet.New(1), members: membership.NewStatic(), hosts: map[ids.HostID]*testHost{}}
+		c := &testCluster{t: t, clusterShape: shape, options: options, network: simnet.New(1), members: membership.NewStatic(), hosts: map[ids.HostID]*testHost{}}
 		t.Cleanup(c.network.Close)
-		for id := range hostCount {
+		for id := range shape.hostCount {
 			c.startHost(id+1, vfs.NewCrashableMem())
 		}
 		test(t, c)
@@ -98,7 +112,7 @@ func runResidentCluster(t *testing.T, hostCount ids.HostID, options Options, tes
 }
 
 func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
-	host := &testHost{id: id, fs: fs, link: linksched.New(testLinkRate)}
+	host := &testHost{id: id, fs: fs, link: linksched.New(c.linkRate)}
 	c.t.Cleanup(host.link.Close)
 	peers, err := c.network.NewPacedTransport(id, host.link)
 	requireSuccess(c.t, err)
@@ -111,7 +125,7 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 	host.engine = migration.NewEngine(migration.Config{Transport: peers})
 	host.Manager, err = Start(Config{
 		Options: c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
-		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: testLinkRate}),
+		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: c.linkRate, ExpectedNotice: c.expectedNotice}),
 		Ledger:  placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
 		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {
 			return memory.NewSimulatedRegion(sizeBytes), nil
@@ -221,6 +235,10 @@ func (g *testGuest) resumeGuest() {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.stop = cancel
 	g.writer.Go(func() {
+		if g.heapWriteInterval != 0 {
+			g.writeHeap(ctx)
+			return
+		}
 		for ctx.Err() == nil && g.writePage(10*g.random.IntN(testPageCount/10)) == nil {
 			time.Sleep(20 * time.Millisecond)
 		}

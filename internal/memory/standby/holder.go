@@ -227,29 +227,6 @@ func (m *Manager) expireCopies() {
 	}
 }
 
-func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
-	held, err := m.getHeldCopy(header.Location.ID)
-	if err != nil {
-		return err
-	}
-	stream.pageCount = held.PageCount
-	buffer := newBlockBuffer()
-	for {
-		pages, contents, err := stream.readContents()
-		if err != nil {
-			return err
-		}
-		if pages.mask == 0 {
-			err = stream.sendMessage(pages, nil)
-		} else {
-			err = m.storePages(held, pages, contents, buffer)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {
 	defer m.yieldToMigration()()
 	held, err := m.getHeldCopy(header.Location.ID)

@@ -23,8 +23,9 @@ type Load struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	release   func()
-	// location is guarded by manager.mu. It is set when the source's stream arrives.
+	// manager.mu guards location, which is set when the source's stream arrives, and handover.
 	location location
+	handover handover
 }
 
 // AcceptLoad lets the source of the migration of receiver delegate pages of region.
@@ -48,25 +49,11 @@ func (l *Load) Close() {
 	}
 }
 
-func (l *Load) getLocation() location {
-	if l == nil {
-		return location{}
-	}
-	l.manager.mu.Lock()
-	defer l.manager.mu.Unlock()
-	return l.location
-}
-
 // serveVerification runs a load. Any failure closes the stream, and the source sends the rest.
 func (m *Manager) serveVerification(stream *blockStream, header streamHeader) error {
-	m.mu.Lock()
-	l, ok := m.loads[header.Key]
-	if ok {
-		l.location = header.Location
-	}
-	m.mu.Unlock()
-	if !ok {
-		return fmt.Errorf("host is not the target of VM %s at epoch %d", header.Key.VM, header.Key.Epoch)
+	l, err := m.updateLoad(header.Key, func(l *Load) { l.location = header.Location })
+	if err != nil {
+		return err
 	}
 	stream.pageCount = l.pageCount
 	group, ctx := errgroup.WithContext(l.ctx)

@@ -63,10 +63,10 @@ func sendLosses(stream *blockStream, lost *memory.Bitmap) error {
 }
 
 // fetchLosses makes the uploader send the lost pages again, and keeps them out of the projection until then.
-func (c *Copy) fetchLosses(held location) error {
+func (c *Copy) fetchLosses(r *replica) error {
 	ctx, cancel := context.WithTimeout(c.ctx, renewInterval/2)
 	defer cancel()
-	stream, err := c.manager.openStream(ctx, held.Holder, lossStream, linksched.ClassStandby, streamHeader{Location: held}, c.guest.Region.GetPageCount())
+	stream, err := c.manager.openStream(ctx, r.location.Holder, lossStream, linksched.ClassStandby, streamHeader{Location: r.location}, c.guest.Region.GetPageCount())
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,6 @@ func (c *Copy) fetchLosses(held location) error {
 			}
 			return err
 		}
-		c.markUnsent(lost)
+		r.markUnsent(lost)
 	}
 }

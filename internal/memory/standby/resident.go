@@ -36,11 +36,8 @@ type residency struct {
 // computeShare returns the part of this host's non-zero guest memory that belongs to the guest. The loads of
 // one host run in parallel, so the larger the share, the more a load from a file prolongs the evacuation.
 func (c *Copy) computeShare() float64 {
-	c.manager.mu.Lock()
-	copies := slices.Collect(maps.Keys(c.manager.copies))
-	c.manager.mu.Unlock()
 	totalBytes := int64(1)
-	for _, listed := range copies {
+	for _, listed := range c.manager.listCopies() {
 		totalBytes += listed.guest.Region.GetProfile().NonZeroBytes
 	}
 	return float64(c.guest.Region.GetProfile().NonZeroBytes) / float64(totalBytes)

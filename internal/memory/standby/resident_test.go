@@ -266,7 +266,7 @@ func TestLeavingHolderServesItsCopyUntilOwnerReplacesIt(t *testing.T) {
 func TestMemorySurvivesRandomAbortsAndEvictions(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runResidentCluster(t, 3, Options{RefreshBudget: 0.2}, func(t *testing.T, c *testCluster) {
+			runResidentCluster(t, 3, Options{RefreshBudget: 0.2, CrossZoneBytesPerDay: DefaultCrossZoneBytesPerDay}, func(t *testing.T, c *testCluster) {
 				guest, random := c.bootGuest(1), rand.New(rand.NewPCG(seed, 2))
 				evictCopies := func() {
 					if host := c.hosts[guest.copy.GetStatus().Holder]; host != nil && random.IntN(4) == 0 {

@@ -3,9 +3,10 @@
 //
 // # Roles
 //
-// The owner of a VM has a Copy, which knows the pages that are current on the holder and uploads
-// the others in linksched.ClassStandby. The first upload of a page is limited only by idle link,
-// processor and disk time. Later uploads share the host's refresh budget, least written pages first.
+// The owner of a VM has a Copy with one to three replicas (layout.go). Each knows the pages that are current
+// on its holder, and uploads the others in linksched.ClassStandby. The first upload of a page is limited only
+// by idle link, processor and disk time. Later ones are patches, and share a budget that follows the host's
+// expected notice (deadline.go), least written pages first.
 //
 // The holder stores a copy as one sparse, encrypted file with page n at offset n*4096, bypassing the
 // page cache. It reserves the VM's memory size on its disk. It removes the file when the owner asks,
@@ -16,7 +17,7 @@
 // A target that has the copy resident adopts it: the guest is started on that Region, and the
 // migration engine verifies and patches it. Otherwise the source has a Delegation and the target a
 // Load. The source hashes each page in its own memory and sends the hash. The target reads the page
-// from its own disk or from the holder, installs it and compares the hash. It then inherits the copy.
+// from its own disk or from the holder, installs it and compares the hash. It inherits the replicas.
 //
 // # Invariants
 //
@@ -28,7 +29,7 @@
 //     GuestMemory. It returns to the copy only after its guest has ended without having run. A memfd
 //     never passes from one VM to another.
 //
-// The owner's state is four bits per page: 2 MiB for 16 GiB. block.go has the message formats.
+// The owner's state is four bits per page and replica: 2 MiB for 16 GiB. block.go has the message formats.
 package standby
 
 import (
@@ -39,6 +40,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,8 +54,11 @@ import (
 	"evac/internal/network/transport"
 )
 
-// DefaultRefreshBudget is the default of Options.RefreshBudget.
-const DefaultRefreshBudget = 0.01
+// The defaults of Options. The bytes between zones cost $3.65 at $0.02 per GB.
+const (
+	DefaultRefreshBudget        = 0.01
+	DefaultCrossZoneBytesPerDay = 170 << 30
+)
 
 const (
 	// bytesPerWorker is the rate, in bytes per second, that one worker of a load is expected to
@@ -73,12 +78,18 @@ var errClosed = errors.New("standby manager is closed")
 type Options struct {
 	// Disabled hosts neither make nor hold copies, but still load them as a migration's target.
 	Disabled bool
-	// RefreshBudget is the fraction of the link that uploads of rewritten pages may use.
+	// RefreshBudget is the fraction of the link for refresh while the expected notice requires less.
 	RefreshBudget float64
-	// SameZone prefers holders in the owner's zone, where traffic is not billed. It is off because
-	// revocations come in waves per zone, which then take holders along with owners. Turn it on
-	// where notices are independent or long enough for a full copy; see journal/standby-memory.md.
+	// CrossZoneBytesPerDay limits the refresh of replicas in other zones, whatever the notice requires.
+	CrossZoneBytesPerDay int64
+	// SameZone makes no replica in another zone, which saves its fill: $2.30 per 150 GB of guests. It is off
+	// because a wave may then take every replica of a guest. Turn it on where notices are independent or long
+	// enough for a full copy; see journal/standby-holders.md.
 	SameZone bool
+	// SingleZoneReplica halves the refresh's traffic, processor time and disk writes. It is off because a
+	// wave then leaves a third of the guests only their cold replicas. Turn it on where notices are
+	// independent; see journal/standby-holders.md.
+	SingleZoneReplica bool
 	// FilesOnly keeps the held copies out of memory. It is off because a load from a file takes several times
 	// as long as an adoption. Turn it on where other programs use the memory that guests leave idle; see
 	// journal/resident-standby.md.
@@ -118,9 +129,10 @@ type Manager struct {
 	// writeSlots bounds the writes to held files that a sync of a disk replica can queue behind.
 	writeSlots chan struct{}
 	// choiceSlot serializes the choices of holders, so that each sees the earlier ones.
-	choiceSlot chan struct{}
-	probe      readProbe
-	regions    regionSet
+	choiceSlot     chan struct{}
+	probe          readProbe
+	regions        regionSet
+	crossZoneBytes atomic.Int64
 
 	sendThrottle, memoryThrottle, storeThrottle throttle
 
@@ -164,6 +176,7 @@ func Start(config Config) (*Manager, error) {
 	createMethod.Handle(config.Transport, m.handleCreate)
 	renewMethod.Handle(config.Transport, m.handleRenew)
 	removeMethod.Handle(config.Transport, m.handleRemove)
+	handoverMethod.Handle(config.Transport, m.handleHandover)
 	m.handleStream(uploadStream, m.serveUpload)
 	m.handleStream(fetchStream, m.serveFetch)
 	m.handleStream(verifyStream, m.serveVerification)

@@ -20,7 +20,7 @@ import (
 // maxHotFraction bounds the share of memory that a migration with a complete copy sends.
 const maxHotFraction = 0.12
 
-var defaultOptions = Options{RefreshBudget: DefaultRefreshBudget}
+var defaultOptions = Options{RefreshBudget: DefaultRefreshBudget, CrossZoneBytesPerDay: DefaultCrossZoneBytesPerDay}
 
 func requireOnlyHotPagesSent(t *testing.T, sentFraction float64) {
 	t.Helper()
@@ -162,7 +162,7 @@ func TestSourceUsesItsIdleLinkWhileHolderIsSilent(t *testing.T) {
 func TestMemorySurvivesRandomMovesDuringUploads(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runCluster(t, 4, Options{RefreshBudget: 0.2}, func(t *testing.T, c *testCluster) {
+			runCluster(t, 4, Options{RefreshBudget: 0.2, CrossZoneBytesPerDay: DefaultCrossZoneBytesPerDay}, func(t *testing.T, c *testCluster) {
 				guest, random := c.bootGuest(1), rand.New(rand.NewPCG(seed, 1))
 				for range 8 {
 					time.Sleep(time.Duration(random.Int64N(int64(fillDuration))))

@@ -4,16 +4,22 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
+	"sync"
 
+	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/memory"
+	"evac/internal/memory/pagedelta"
 	"evac/internal/network/linksched"
 )
 
 const (
 	// maxUnconfirmedBlocks bounds the messages that a broken stream makes the uploader repeat.
 	maxUnconfirmedBlocks = 1024
+	// messageOverheadBytes covers the headers of a message in a packet of its own, and a packet that renews the credit.
+	messageOverheadBytes = 200
 	// activatingReadCount is the number of reads after which Linux moves a page to its active list.
 	// That takes a lock which page allocation needs too, so it must not be left to a migration.
 	activatingReadCount = 2
@@ -21,48 +27,55 @@ const (
 	readerThread = math.MaxUint32 - 2
 )
 
-// uploader sends the pages of a Copy to one location. It belongs to one goroutine.
+// uploader sends the pages of one replica. It belongs to one goroutine.
 type uploader struct {
-	*Copy
-	destination location
-	// stream is opened on first use.
+	*replica
+	copy *Copy
+	// stream is opened on first use, with a new codec.
 	stream *blockStream
+	codec  pagedelta.Codec
 	// unconfirmed holds the pages that count as current although the holder may not have them.
-	unconfirmed []selection
-	contents    []byte
+	unconfirmed []claimedPages
+	// sweepPage is where the refresh continues. The stale pages that follow it have been stale longest.
+	sweepPage uint32
+	// wireBytes counts both directions. debtBytes is by how much the refreshes have exceeded their grants.
+	wireBytes, debtBytes  float64
+	contents, patchBuffer []byte
 }
 
-// startUploader returns a function that stops the uploader and waits for it.
-func (c *Copy) startUploader(destination location) (stop func()) {
-	if destination.Holder == 0 {
-		return func() {}
-	}
+// claimedPages have been moved from origin to the current pages.
+type claimedPages struct {
+	selection
+	origin *memory.Bitmap
+}
+
+// startUploader sets r.stopUploader.
+func (c *Copy) startUploader(r *replica) {
 	ctx, cancel := context.WithCancel(c.ctx)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		(&uploader{Copy: c, destination: destination}).runUploads(ctx)
-	}()
-	return func() {
+	var task sync.WaitGroup
+	task.Go(func() { (&uploader{replica: r, copy: c}).runUploads(ctx) })
+	r.stopUploader = func() {
 		cancel()
-		<-stopped
+		task.Wait()
 	}
 }
 
 func (u *uploader) runUploads(ctx context.Context) {
 	defer u.resetStream()
 	for {
-		err := u.uploadPages(ctx, u.unsent, refreshGrant{maxScore: maxColdScore, pageCount: math.MaxInt})
+		err := u.fillPages(ctx)
 		if err == nil {
-			err = u.uploadPages(ctx, u.stale, u.takeGrant())
+			err = u.confirmPages(ctx)
 		}
 		if err == nil {
-			err = u.confirmPages()
+			err = u.useGrant(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
-			u.manager.config.Logger.Debug("standby upload failed", "vm", u.guest.Name, "holder", u.destination.Holder, "error", err)
+			u.manager.config.Logger.Debug("standby upload failed", "vm", u.guest.Name, "holder", u.location.Holder, "error", err)
 			u.resetStream()
-			workqueue.Notify(u.uploadFailed)
+			workqueue.Notify(u.copy.changed)
+		} else if err == nil && u.detectFill() {
+			workqueue.Notify(u.copy.changed)
 		}
 		select {
 		case <-u.granted:
@@ -72,105 +85,190 @@ func (u *uploader) runUploads(ctx context.Context) {
 	}
 }
 
-func (c *Copy) takeGrant() refreshGrant {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	grant := c.grant
-	c.grant = refreshGrant{}
-	return grant
-}
+func (u *uploader) isPaused() bool { return u.copy.isSuspended() || u.manager.isYielding() }
 
-// uploadPages makes one pass over set. It ends early for the sake of a migration.
-func (u *uploader) uploadPages(ctx context.Context, set *memory.Bitmap, grant refreshGrant) error {
-	for first := uint32(0); first < set.GetWordCount() && grant.pageCount > 0; first += segmentBlocks {
+// visitBlocks calls upload for the pages of each block of set that have at most maxScore, from firstPage to the end of
+// memory, until upload returns false. It reports whether it has reached the end, which it does not during a migration.
+func (u *uploader) visitBlocks(ctx context.Context, set *memory.Bitmap, firstPage uint32, maxScore uint8, upload func(selection) (bool, error)) (bool, error) {
+	for first := firstPage / blockPages; first < set.GetWordCount(); first += segmentBlocks {
 		var masks [segmentBlocks]uint64
-		u.visitColdPages(set, first, func(offset uint32, bit int, score uint8) {
-			if score <= grant.maxScore && grant.pageCount > 0 {
+		u.visitPages(set, first, maxScore, func(offset uint32, bit int, _ uint8) {
+			if (first+offset)*blockPages+uint32(bit) >= firstPage {
 				masks[offset] |= 1 << bit
-				grant.pageCount--
 			}
 		})
 		for offset, mask := range masks {
 			if mask == 0 {
 				continue
 			}
-			if err := u.manager.sendThrottle.delayBlock(ctx, u.manager.computeSendDelay); err != nil {
-				return err
+			if err := u.manager.sendThrottle.delayBlock(ctx, u.manager.computeSendDelay); err != nil || u.isPaused() {
+				return false, err
 			}
-			if u.isSuspended() || u.manager.isYielding() {
-				return nil
-			}
-			if err := u.uploadBlock(ctx, set, selection{block: first + uint32(offset), mask: mask}); err != nil {
-				return err
+			if continues, err := upload(selection{block: first + uint32(offset), mask: mask}); err != nil || !continues {
+				return false, err
 			}
 		}
 	}
+	return true, nil
+}
+
+// fillPages makes one pass over the unsent pages, which need no grant.
+func (u *uploader) fillPages(ctx context.Context) error {
+	_, err := u.visitBlocks(ctx, u.unsent, 0, u.getPatchEstimate().getMaxScore(), func(pages selection) (bool, error) {
+		if err := u.claimPages(ctx, u.unsent, pages); err != nil {
+			return false, err
+		}
+		for range activatingReadCount - 1 {
+			if err := u.readGuestPages(ctx, pages); err != nil {
+				return false, err
+			}
+		}
+		return true, u.uploadContents(ctx, pages)
+	})
+	return err
+}
+
+// useGrant probes, and then continues the sweep over the stale pages, which wraps around at most once.
+func (u *uploader) useGrant(ctx context.Context) error {
+	grant := u.takeGrant()
+	if u.isPaused() {
+		return nil
+	}
+	if err := u.probePatches(ctx, grant.probePageCount); err != nil {
+		return err
+	}
+	patches, limitBytes := u.getPatchEstimate(), u.wireBytes+grant.wireBytes-u.debtBytes
+	defer func() { u.debtBytes = max(u.wireBytes-limitBytes, 0) }()
+	bytesPerPage := u.estimateRefreshBytesPerPage(patches)
+	refreshBlock := func(pages selection) (bool, error) {
+		for maxCount := math.Ceil((limitBytes - u.wireBytes) / bytesPerPage); float64(pages.countPages()) > maxCount; {
+			pages.mask &^= 1 << (bits.Len64(pages.mask) - 1)
+		}
+		u.sweepPage = uint32(pages.getEndPage())
+		isLast := float64(pages.countPages())*bytesPerPage >= limitBytes-u.wireBytes
+		err := u.refreshPages(ctx, pages, patches.getSavedFraction() > 0)
+		return !isLast && u.wireBytes < limitBytes, err
+	}
+	if u.wireBytes >= limitBytes {
+		return nil
+	}
+	isAtEnd, err := u.visitBlocks(ctx, u.stale, u.sweepPage, grant.maxScore, refreshBlock)
+	if isAtEnd {
+		_, err = u.visitBlocks(ctx, u.stale, 0, grant.maxScore, refreshBlock)
+	}
+	if err != nil {
+		return err
+	}
+	return u.confirmPages(ctx)
+}
+
+func (u *uploader) refreshPages(ctx context.Context, pages selection, usesPatches bool) (err error) {
+	if err := u.claimPages(ctx, u.stale, pages); err != nil {
+		return err
+	}
+	startBytes := u.wireBytes + messageOverheadBytes
+	if usesPatches {
+		startBytes += 2*messageOverheadBytes + float64(pages.countPages())*pagedelta.SignatureBytes*wireOverhead
+		err = u.uploadPatches(ctx, pages)
+	} else {
+		err = u.uploadContents(ctx, pages)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.refreshedBytes += max(u.wireBytes-startBytes, 0)
+	u.patches.probedStaleCount = max(u.patches.probedStaleCount-pages.countPages(), 0)
+	return err
+}
+
+// claimPages marks the pages as current before they are read, so that the next collection applies
+// any write that the read misses.
+func (u *uploader) claimPages(ctx context.Context, origin *memory.Bitmap, pages selection) error {
+	if len(u.unconfirmed) >= maxUnconfirmedBlocks {
+		if err := u.confirmPages(ctx); err != nil {
+			return err
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.movePagesLocked(u.current, pages)
+	u.unconfirmed = append(u.unconfirmed, claimedPages{pages, origin})
 	return nil
 }
 
-// uploadBlock marks the pages as current before it reads them, so that the next collection applies
-// any write that the read misses.
-func (u *uploader) uploadBlock(ctx context.Context, set *memory.Bitmap, selected selection) (err error) {
-	if u.stream == nil {
-		header, pageCount := streamHeader{Location: u.destination}, u.guest.Region.GetPageCount()
-		if u.stream, err = u.manager.openStream(ctx, u.destination.Holder, uploadStream, linksched.ClassStandby, header, pageCount); err != nil {
-			return err
-		}
-	}
-	pages := selected.appendPages(make([]uint32, 0, blockPages))
-	u.mu.Lock()
-	for _, page := range pages {
-		set.Remove(page)
-		u.current.Add(page)
-	}
-	u.mu.Unlock()
-	u.unconfirmed = append(u.unconfirmed, selected)
-	u.contents = slices.Grow(u.contents[:0], selected.getSizeBytes())[:selected.getSizeBytes()]
-	for range activatingReadCount {
-		if err := u.guest.Region.ReadPages(ctx, pages, u.contents, readerThread); err != nil {
-			return err
-		}
-	}
-	if err := u.stream.writeMessage(selected, u.stream.compressContents(u.contents)); err != nil || len(u.unconfirmed) < maxUnconfirmedBlocks {
+// readGuestPages sets u.contents.
+func (u *uploader) readGuestPages(ctx context.Context, pages selection) error {
+	u.contents = slices.Grow(u.contents[:0], pages.getSizeBytes())[:pages.getSizeBytes()]
+	return u.guest.Region.ReadPages(ctx, pages.appendPages(make([]uint32, 0, blockPages)), u.contents, readerThread)
+}
+
+func (u *uploader) uploadContents(ctx context.Context, pages selection) error {
+	if err := u.readGuestPages(ctx, pages); err != nil {
 		return err
 	}
-	return u.confirmPages()
+	return u.writeUpload(ctx, kindContents, pages, u.contents)
 }
+
+// writeUpload may leave the message in the write buffer. It compresses page contents.
+func (u *uploader) writeUpload(ctx context.Context, kind messageKind, pages selection, payload []byte) (err error) {
+	if u.stream == nil {
+		u.codec.Seed = ids.New[uint64]()
+		header, pageCount := streamHeader{Location: u.location, Seed: u.codec.Seed}, u.guest.Region.GetPageCount()
+		if u.stream, err = u.manager.openStream(ctx, u.location.Holder, uploadStream, linksched.ClassStandby, header, pageCount); err != nil {
+			return err
+		}
+	}
+	if kind == kindContents {
+		payload = u.stream.compressContents(payload)
+	}
+	u.countMessage(payload)
+	return u.stream.writeTypedMessage(kind, pages, payload)
+}
+
+func (u *uploader) readReply() (selection, []byte, error) {
+	if err := u.stream.writer.Flush(); err != nil {
+		return selection{}, nil, err
+	}
+	pages, payload, err := u.stream.readMessage()
+	u.countMessage(payload)
+	return pages, payload, err
+}
+
+func (u *uploader) countMessage(payload []byte) {
+	wireBytes := messageOverheadBytes + wireOverhead*float64(len(payload))
+	u.wireBytes += wireBytes
+	if !u.isInZone {
+		u.manager.crossZoneBytes.Add(int64(wireBytes))
+	}
+}
+
+// GetCrossZoneBytes returns the wire bytes, in both directions, of this host's fills and refreshes in other zones.
+func (m *Manager) GetCrossZoneBytes() int64 { return m.crossZoneBytes.Load() }
 
 // confirmPages returns when the holder has written every page that was sent. A holder that does
 // not reply fails its renewals too, which stops the uploader.
-func (u *uploader) confirmPages() error {
+func (u *uploader) confirmPages(ctx context.Context) error {
 	if len(u.unconfirmed) == 0 {
 		return nil
 	}
-	if err := u.stream.sendMessage(selection{}, nil); err != nil {
+	if err := u.writeUpload(ctx, kindContents, selection{}, nil); err != nil {
 		return err
 	}
-	if _, _, err := u.stream.readMessage(); err != nil {
+	if _, _, err := u.readReply(); err != nil {
 		return fmt.Errorf("wait for the confirmation of %d blocks: %w", len(u.unconfirmed), err)
 	}
 	u.unconfirmed = u.unconfirmed[:0]
 	return nil
 }
 
-// resetStream closes the stream and treats the unconfirmed pages as lost.
+// resetStream closes the stream and returns the unconfirmed pages to their sets.
 func (u *uploader) resetStream() {
 	if u.stream != nil {
 		u.stream.close()
 	}
-	u.markUnsent(u.unconfirmed...)
-	u.stream, u.unconfirmed = nil, nil
-}
-
-// markUnsent makes the next pass upload the pages again.
-func (c *Copy) markUnsent(blocks ...selection) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, lost := range blocks {
-		for _, page := range lost.appendPages(make([]uint32, 0, blockPages)) {
-			c.current.Remove(page)
-			c.stale.Remove(page)
-			c.unsent.Add(page)
-		}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, claimed := range slices.Backward(u.unconfirmed) {
+		u.movePagesLocked(claimed.origin, claimed.selection)
 	}
+	u.stream, u.unconfirmed = nil, nil
 }

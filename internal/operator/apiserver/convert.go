@@ -136,7 +136,8 @@ func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
 		DiskReplicas: detail.DiskReplicas, StandbyCopies: detail.StandbyCopies,
 		MigrationBytes: sent[linksched.ClassMigration], StandbyBytes: sent[linksched.ClassStandby],
 		DiskRepairBytes: sent[linksched.ClassUrgentRepair] + sent[linksched.ClassRepair], ControlBytes: sent[linksched.ClassControl],
-		GuestIoBytes: sent[linksched.ClassGuestIO], CrossZoneBytes: detail.CrossZoneBytes, StaleWritesRejected: detail.StaleWritesRejected,
+		StandbyCrossZoneBytes: detail.StandbyCrossZoneBytes,
+		GuestIoBytes:          sent[linksched.ClassGuestIO], CrossZoneBytes: detail.CrossZoneBytes, StaleWritesRejected: detail.StaleWritesRejected,
 		RaftMessagesSent: detail.RaftMessagesSent, CommitLatencyP99: durationpb.New(detail.CommitLatencyCounts.GetQuantileBound(0.99)),
 		CommitLatencyCounts: detail.CommitLatencyCounts, ElectionCount: detail.ElectionCount,
 	}

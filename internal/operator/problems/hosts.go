@@ -2,6 +2,8 @@ package problems
 
 import (
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"evac/internal/cluster/membership"
@@ -96,6 +98,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 		if stall.IsBooted {
 			f.addProblem(KindDiskStalled, SubjectVM, stall.VM, "its disk writes do not complete (copies: %s)", clusterstate.FormatHostNames(f.Members, stall.Hosts))
 		}
+	}
+	if atRisk := status.VMsAtExpectedRisk; len(atRisk) > 0 {
+		f.addProblem(KindNoticeTooShort, SubjectHost, name, "a notice of %v would restart %s", host.Member.ExpectedNotice, strings.Join(slices.Sorted(slices.Values(atRisk)), ", "))
 	}
 	for vm := range status.UnplacedVMs {
 		f.addProblem(KindCapacityNeeded, SubjectVM, vm, "it must leave %s and fits on no other host", name)

@@ -22,6 +22,7 @@ const (
 	KindGatewayNotForwarding Kind = "gateway_not_forwarding"
 	KindHostUnreachable      Kind = "host_unreachable"
 	KindTooFewHosts          Kind = "too_few_hosts"
+	KindNoticeTooShort       Kind = "notice_too_short"
 	KindJoinTokenExpired     Kind = "join_token_expired"
 	KindDuplicateHost        Kind = "duplicate_host"
 	KindVersionRefused       Kind = "version_refused"
@@ -102,6 +103,7 @@ var Definitions = []Definition{
 	{convertKind(health.KindNoticesUnreadable), SeverityWarning, "restore the host's access to its cloud's metadata service, or drain the host"},
 	{convertKind(health.KindAgentRestarting), SeverityWarning, "the agent's log gives the cause of each exit"},
 	{KindTooFewHosts, SeverityWarning, "add or uncordon hosts"},
+	{KindNoticeTooShort, SeverityWarning, "add hosts, at least two in the same zone, or move VMs away; evac host plan gives the projection"},
 	{KindJoinTokenExpired, SeverityWarning, "give new hosts a token from evac token create"},
 	{KindDuplicateHost, SeverityWarning, "give each host an empty data directory and a name of its own"},
 	{KindVersionRefused, SeverityWarning, "install this release on the node"},

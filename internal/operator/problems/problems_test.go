@@ -12,6 +12,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/membership"
 	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/operator/apiserver"
@@ -255,6 +256,35 @@ func TestWithdrawnNoticeEndsItsShortage(t *testing.T) {
 		callAPI(c, (*apiserver.Server).RevokeHost, &evacv1.RevokeHostRequest{Name: c.owner.Name, Withdraw: true})
 		if time.Sleep(time.Second); c.getVM().StateReason != "" {
 			c.t.Errorf("the reason %q outlasts the notice", c.getVM().StateReason)
+		}
+	})
+}
+
+func TestHostThatCannotMeetItsExpectedNoticeIsAProblemAfterTheFirstFill(t *testing.T) {
+	options := simulation.Options{LinkBytesPerSecond: 200e3, Workload: simulation.Workload{Interval: 2 * time.Second, DirtyPageCount: 1}}
+	runCluster(t, options, func(c *testCluster) {
+		const name, notice = "fresh", 3 * time.Second
+		for _, host := range c.ListHosts() {
+			host.GetNode().Controller.Members.UpdateLocal(func(member *membership.Member) { member.ExpectedNotice = notice })
+		}
+		c.RequireNoError(c.owner.CreateVM(&evacv1.VMSpec{Name: name}))
+		var owner *simulation.Host
+		c.WaitUntil(detectionLimit, func() error {
+			owner = c.FindHost(callAPI(c, (*apiserver.Server).GetVM, &evacv1.GetVMRequest{Name: name}).Vm.Host)
+			if owner == nil || len(owner.GetNode().Controller.GetStatus(hostcontrol.StatusRequest{Notice: notice}).VMsAtRisk) == 0 {
+				return fmt.Errorf("VM %s is not at risk before its first fill", name)
+			}
+			return nil
+		})
+		for range 100 {
+			if listed := c.listProblems(); slices.ContainsFunc(listed, func(p *evacv1.Problem) bool { return p.Kind == string(problems.KindNoticeTooShort) }) {
+				c.t.Fatalf("the first fill has the problems %v", listed)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		c.cordonHosts(c.FindHost(c.getVM().StandbyHolder))
+		if problem := c.waitUntilProblem(problems.KindNoticeTooShort, c.owner.Name); !strings.Contains(problem.Cause, vmName) {
+			c.t.Errorf("the problem %v does not name VM %s", problem, vmName)
 		}
 	})
 }

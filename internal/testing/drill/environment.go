@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"evac/internal/memory/standby"
 	"evac/internal/testing/drill/load"
 	"evac/internal/testing/drill/machines"
 	"evac/internal/testing/drill/scenario"
@@ -45,7 +46,8 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 		Testbed: testbedConfig,
 		Cluster: testbed.ClusterConfig{
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
-			Standby: plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
+			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / int64(plan.Scale),
+			Standby:              plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
 		Load: load.Config{
 			Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, StartWorker: testbed.StartClient, WorkerLog: clientLog,

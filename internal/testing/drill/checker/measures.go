@@ -179,11 +179,13 @@ func (c *checker) measureBytes() {
 		addTotal(&totals.Control, endOfTime, func(v history.Counters) int64 { return v.ControlBytes })
 		addTotal(&totals.GuestIO, endOfTime, func(v history.Counters) int64 { return v.GuestIOBytes })
 		addTotal(&totals.CrossZone, endOfTime, func(v history.Counters) int64 { return v.CrossZoneBytes })
+		addTotal(&totals.StandbyCrossZone, endOfTime, func(v history.Counters) int64 { return v.StandbyCrossZoneBytes })
 		if before, _ := host.findStatusesAround(firstNotice); before != nil {
 			addTotal(&totals.BeforeNotice, before.Time, func(v history.Counters) int64 { return v.MigrationBytes + v.StandbyBytes })
 		}
 		c.addCrossCheckBytes(host)
 	}
+	c.measureStandbyRates(firstNotice)
 	reported, measured := float64(totals.CrossCheckReported), float64(totals.CrossCheckInterface)
 	if slack := float64(byteSlackPerHost * counts.Hosts); reported < minReportedByteFraction*measured-slack || reported > maxReportedByteFraction*measured+slack {
 		c.addViolation(PromiseEvidence, "the agents report %d bytes sent, but their interfaces count %d", totals.CrossCheckReported, totals.CrossCheckInterface)

@@ -40,6 +40,7 @@ func TestMeasuresOfLiveMigration(t *testing.T) {
 	requireMeasure(t, "redundancy_seconds", result.RedundancySeconds, 7)
 	requireMeasure(t, "guest_write_fraction", result.GuestWriteFraction, 0.75)
 	requireMeasure(t, "released_at_seconds", result.Evacuations[0].ReleasedAtSeconds, 8)
+	requireMeasure(t, "standby_link_fraction", &result.Bytes.StandbyLinkFraction, 50000/9.9/testLinkRate/4)
 	if result.RestartSeconds != nil || result.Bytes.BeforeNotice != 50000 || result.Bytes.Migration != 2*testLinkRate {
 		t.Errorf("restart_seconds is %v and bytes are %+v", result.RestartSeconds, result.Bytes)
 	}

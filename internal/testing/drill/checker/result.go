@@ -101,6 +101,13 @@ type Bytes struct {
 	Control      int64 `json:"control"`
 	CrossZone    int64 `json:"cross_zone"`
 	GuestIO      int64 `json:"guest_io"`
+	// StandbyCrossZone is the part of CrossZone that standby copies cause.
+	StandbyCrossZone int64 `json:"standby_cross_zone"`
+	// StandbyLinkFraction is the part of the links that standby traffic took in the minute before the first notice, and
+	// StandbyCrossZonePerHostDay extends that minute's StandbyCrossZone to a day at production scale. Both are means
+	// over the hosts, and include the fills that the warm-up has not finished.
+	StandbyLinkFraction        float64 `json:"standby_link_fraction"`
+	StandbyCrossZonePerHostDay int64   `json:"standby_cross_zone_per_host_day"`
 	// CrossCheckReported and CrossCheckInterface are the agents' totals and their interfaces'
 	// totals over the period for which both are known.
 	CrossCheckReported  int64 `json:"cross_check_reported"`

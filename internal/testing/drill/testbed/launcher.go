@@ -47,9 +47,10 @@ type ClusterConfig struct {
 	SecretDirectory string
 	GroupSize       int
 	Standby         bool
-	// ExpectedNotice is zero for the agents' default.
-	ExpectedNotice   time.Duration
-	EnableFailpoints bool
+	// CrossZoneBytesPerDay and ExpectedNotice are zero for the agents' defaults.
+	CrossZoneBytesPerDay int64
+	ExpectedNotice       time.Duration
+	EnableFailpoints     bool
 	// LogLevel is passed to the agents unless it is empty.
 	LogLevel string
 }
@@ -94,6 +95,9 @@ func (l *LocalLauncher) AddHost(host scenario.Host) (Node, error) {
 	}
 	if l.config.ExpectedNotice != 0 {
 		arguments = append(arguments, "--expected-notice", l.config.ExpectedNotice.String())
+	}
+	if l.config.CrossZoneBytesPerDay != 0 {
+		arguments = append(arguments, "--standby-cross-zone-budget", strconv.FormatInt(l.config.CrossZoneBytesPerDay, 10))
 	}
 	if !l.config.Standby {
 		arguments = append(arguments, "--no-standby")
