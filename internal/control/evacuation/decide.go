@@ -69,8 +69,7 @@ type decider struct {
 // Decide returns what a leaving host should do now. It is a pure function.
 func Decide(snapshot *Snapshot) Decision {
 	d := decider{Snapshot: snapshot, Decision: Decision{Plan: snapshot.buildPlan()}, setupTime: snapshot.getSetupTime()}
-	requiredRate := float64(d.Plan.Bytes) / max(d.TimeToGoal, planInterval).Seconds()
-	d.ReservedRate = min(max(requiredRate, linksched.MinBulkFraction*d.Capacity), d.PeakCapacity)
+	d.ReservedRate = d.computeReservedRate()
 	d.rate = max(d.getFreeRate(), min(d.ReservedRate, d.Capacity-d.MinGuestRate))
 	d.orderTransfers()
 	for index, transfer := range d.order {
@@ -79,6 +78,20 @@ func Decide(snapshot *Snapshot) Decision {
 	d.startLoad(d.startTransfer())
 	d.assignLink()
 	return d.Decision
+}
+
+// computeReservedRate returns the rate that meets the goal. Guests are not slowed for VMs that have no target.
+func (d *decider) computeReservedRate() float64 {
+	var placedBytes int64
+	for _, transfer := range slices.Concat(d.Plan.Saved, d.Plan.AtRisk) {
+		if vm := transfer.state; vm.IsManaged || vm.Target.Host != 0 {
+			placedBytes += transfer.Bytes
+		}
+	}
+	if placedBytes == 0 {
+		return 0
+	}
+	return min(max(float64(placedBytes)/max(d.TimeToGoal, planInterval).Seconds(), linksched.MinBulkFraction*d.Capacity), d.PeakCapacity)
 }
 
 // orderTransfers follows the plan, except that critical transfers lead their priority, longest first.
@@ -216,7 +229,9 @@ func (d *decider) assignLink() {
 	for _, transfer := range d.order {
 		vm := transfer.state
 		assigned := Assignment{
-			Strategy: d.chooseStrategy(vm), Lease: linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: transfer.Bytes + vm.getRemoteLoadBytes()},
+			Strategy: d.chooseStrategy(vm),
+			// A guest that has not been scanned yet shows no bytes, which would end its lease.
+			Lease:   linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: max(transfer.Bytes+vm.getRemoteLoadBytes(), 1)},
 			MinRate: min(float64(transfer.Bytes)/float64(max(d.Plan.Bytes, 1)), sufficientFraction) * rate,
 		}
 		if vm.isTransferring() || slices.ContainsFunc(d.Actions, func(action Action) bool { return action.Kind == ActionStart && action.VM == vm }) {

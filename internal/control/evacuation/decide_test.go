@@ -2,6 +2,7 @@ package evacuation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,32 +76,35 @@ func TestDecideActions(t *testing.T) {
 		change   func(*Snapshot)
 		expected string
 	}{
-		"smallest first":            {[]*VM{newVM(1, 7), next}, nil, "start 2"},
-		"no target":                 {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
-		"the link is full":          {[]*VM{running, newVM(2, 1)}, nil, ""},
-		"a higher priority":         {[]*VM{running, newVM(2, 6, func(vm *VM) { vm.Record.Spec.Priority = 1 })}, nil, "start 2"},
-		"ends within the setup":     {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
-		"ends after the setup":      {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
-		"setup over a long path":    {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
-		"unused target first":       {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},
-		"arriving VM last":          {[]*VM{newVM(1, 1, setArriving), next}, nil, "start 2"},
-		"a slow target":             {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
-		"two slow targets":          {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(3, 0.6)), next}, nil, ""},
-		"one slow target for two":   {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
-		"underused by one":          {[]*VM{running, next}, setIdle, "start 2"},
-		"underused by two":          {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
-		"too many transfers":        {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
-		"a reclaiming transfer":     {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},
-		"critical":                  {[]*VM{running, newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
-		"not critical yet":          {[]*VM{running, newVM(2, 4, setTarget(2, 0.6))}, nil, ""},
-		"critical without time":     {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, setNotice(60), ""},
-		"critical with time":        {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
-		"critical on the same host": {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
-		"no longer critical":        {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
+		"smallest first":               {[]*VM{newVM(1, 7), next}, nil, "start 2"},
+		"no target":                    {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
+		"the link is full":             {[]*VM{running, newVM(2, 1)}, nil, ""},
+		"a higher priority":            {[]*VM{running, newVM(2, 6, func(vm *VM) { vm.Record.Spec.Priority = 1 })}, nil, "start 2"},
+		"ends within the setup":        {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
+		"ends after the setup":         {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
+		"setup over a long path":       {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
+		"unused target first":          {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},
+		"arriving VM last":             {[]*VM{newVM(1, 1, setArriving), next}, nil, "start 2"},
+		"a slow target":                {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"two slow targets":             {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(3, 0.6)), next}, nil, ""},
+		"one slow target for two":      {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"underused by one":             {[]*VM{running, next}, setIdle, "start 2"},
+		"underused by two":             {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
+		"too many transfers":           {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
+		"a reclaiming transfer":        {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},
+		"critical":                     {[]*VM{running, newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
+		"not critical yet":             {[]*VM{running, newVM(2, 4, setTarget(2, 0.6))}, nil, ""},
+		"critical without time":        {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, setNotice(60), ""},
+		"critical with time":           {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
+		"critical on the same host":    {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
+		"critical beside a VM at risk": {[]*VM{running, newVM(2, 20, setTarget(2, 0.4)), newVM(3, 21)}, setNotice(40), ""},
+		"no longer critical":           {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
 
 		"at risk on an idle link":  {[]*VM{next}, setNotice(3), "start 2"},
 		"at risk beside another":   {[]*VM{newVM(1, 0.1, setStarted), next}, setNotice(3), ""},
 		"at risk and in the way":   {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
+		"at risk but only queued":  {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
+		"at risk behind a load":    {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
 		"at risk and alone":        {[]*VM{running}, setNotice(3), ""},
 		"past the cutover":         {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
 		"a leaving target":         {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
@@ -125,6 +129,7 @@ func TestDecideActions(t *testing.T) {
 		"loads start apart":         {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, func(s *Snapshot) { s.TimeSinceLoad = minSetupTime / 2 }, ""},
 		"largest remote load":       {[]*VM{running, newVM(2, 1, addCopy(8, 0.5)), newVM(3, 2, addCopy(9, 1))}, nil, "load 3"},
 		"remote load after backlog": {[]*VM{newVM(2, 1, addCopy(2, 1)), newVM(3, 2, addCopy(9, 1))}, nil, "load 2"},
+		"too many loads":            {append(slices.Repeat([]*VM{newVM(3, 0.01, setQueued)}, maxMigrationCount), running, newVM(2, 1, addCopy(9, 1))), nil, ""},
 		"loaded VM first":           {[]*VM{newVM(1, 1, addCopy(1, 1), setQueued), newVM(2, 2, setQueued)}, nil, "start 2"},
 	} {
 		snapshot := newSnapshot(2*time.Minute, test.vms...)
@@ -153,9 +158,12 @@ func TestCriticalTransferLeadsUntilItsRateEndangersTheOthers(t *testing.T) {
 }
 
 func TestGuestsLeaveWhatTheDeadlineNeeds(t *testing.T) {
-	vm := newVM(1, 15)
+	vm, unplaced := newVM(1, 15), newVM(2, 100, setTarget(0, 0))
+	if rate := Decide(newSnapshot(time.Minute, unplaced)).ReservedRate; rate != 0 {
+		t.Errorf("%g bytes per second are reserved for a VM without a target", rate)
+	}
 	for notice, expected := range map[time.Duration]float64{noDeadline: linksched.MinBulkFraction, 40 * time.Second: 0.53, 20 * time.Second: 1} {
-		decision := Decide(newSnapshot(notice, vm))
+		decision := Decide(newSnapshot(notice, vm, unplaced))
 		if fraction := decision.ReservedRate / testRate; fraction < expected || fraction > expected+0.01 || decision.Assignments[vm.Key].Lease.RequiredRate != int64(decision.ReservedRate) {
 			t.Errorf("notice %v: the decision is %+v, expected %.2f of both links", notice, decision, expected)
 		}
@@ -181,5 +189,13 @@ func TestThrottlingIsChosenIfPostcopyIsSlowOrRiskyAndTimeAllows(t *testing.T) {
 		if actual := Decide(newSnapshot(test.timeToDeadline, vm)).Assignments[vm.Key].Strategy; actual != test.expected {
 			t.Errorf("%+v: strategy is %d", test, actual)
 		}
+	}
+}
+
+func TestDecisionNamesBusyTargetsAndRemoteHolders(t *testing.T) {
+	loading := newVM(3, 9, addCopy(9, 1), setQueued)
+	decision := Decide(newSnapshot(time.Hour, newVM(1, 5, setStarted, setTarget(1, 0.5)), newVM(2, 6), loading))
+	if !slices.Equal(decision.Actions[0].BusyTargets, []ids.HostID{1}) || decision.Assignments[loading.Key].Lease.Sender != 9 {
+		t.Errorf("the decision is %+v, expected the busy target 1 and a lease for holder 9", decision)
 	}
 }

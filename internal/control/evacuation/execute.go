@@ -16,7 +16,9 @@ var errNoticeEnded = errors.New("the host is no longer leaving")
 
 // executeDecision does not block. It ignores the errors of a migration that has just ended or reached its cutover.
 func (e *Evacuator) executeDecision(snapshot *Snapshot, decision Decision, deadline time.Time) {
-	e.Link.LimitGuests(linksched.Egress, decision.ReservedRate)
+	if decision.ReservedRate > 0 {
+		e.Link.LimitGuests(linksched.Egress, decision.ReservedRate)
+	}
 	e.reservations.setWaiting(listUnreserved(decision.Plan.Saved), listUnreserved(decision.Plan.AtRisk))
 	e.mu.Lock()
 	// A busy target may use up half of the plan's slack, because both times are estimates.

@@ -57,7 +57,9 @@ func (m *linkMeter) addReading(current meterReading, minDuration time.Duration) 
 	migrationBytes := float64(current.migrationBytes - start.migrationBytes)
 	idleFraction := (availableBytes - migrationBytes) / capacityBytes
 	m.idleFraction, m.latestIdleFraction = min(idleFraction, m.latestIdleFraction), idleFraction
-	if rate := max(migrationBytes/elapsed.Seconds(), 1); start.hasSeveralTargets && current.hasSeveralTargets || m.localRate > 0 && rate > m.localRate {
+	if rate := max(migrationBytes/elapsed.Seconds(), 1); idleFraction < 1-sufficientFraction {
+		m.localRate = 0
+	} else if start.hasSeveralTargets && current.hasSeveralTargets || m.localRate > 0 && rate > m.localRate {
 		m.localRate = rate
 	}
 	if lead, leadBytes := start.lead, float64(current.leadBytes-start.leadBytes); lead != nil {

@@ -17,6 +17,7 @@ func TestMeterBlamesTheTargetOnlyForCapacityThatWasAvailable(t *testing.T) {
 			"the target's link has collapsed": {0, 0.1, 0, true, true},
 			"another target is faster":        {0, 0.1, 0.9, true, true},
 			"another target is as slow":       {0, 0.1, 0.1, true, false},
+			"guests leave a few frames":       {0.8, 0.2, 0, false, false},
 			"local repair takes the link":     {0.9, 0.01, 0, false, false},
 		} {
 			var meter linkMeter
@@ -31,14 +32,29 @@ func TestMeterBlamesTheTargetOnlyForCapacityThatWasAvailable(t *testing.T) {
 					time: startTime.Add(elapsed), capacity: capacity, competingBytes: countBytes(test.competing),
 					migrationBytes: countBytes(test.lead + test.others), lead: &measure, leadBytes: countBytes(test.lead), hasSeveralTargets: test.others > 0,
 				}, planInterval)
-				if measure.starvedCount > safetyFactor && !test.isStarved {
-					t.Fatalf("%s at %g bytes per second: starved after %v", name, capacity, elapsed)
+				if measure.limitedRate > 0 && !test.isLimited || measure.starvedCount > safetyFactor && !test.isStarved {
+					t.Fatalf("%s at %g bytes per second: the measure is %+v after %v", name, capacity, measure, elapsed)
 				}
 			}
 			if (measure.limitedRate > 0) != test.isLimited || (measure.starvedCount > safetyFactor) != test.isStarved ||
 				math.Abs(1-test.competing-test.lead-test.others-meter.idleFraction) > 1-sufficientFraction {
 				t.Errorf("%s at %g bytes per second: the measure is %+v with %.2f idle", name, capacity, measure, meter.idleFraction)
 			}
+		}
+	}
+}
+
+func TestMeterNeedsTwoFullSamplesOfAStall(t *testing.T) {
+	var meter linkMeter
+	var measure transferMeasure
+	startTime := time.Now()
+	for index := range int64(5) {
+		// Guests leave a little over half of minSampleBytes per reading.
+		meter.addReading(meterReading{
+			time: startTime.Add(time.Duration(index) * time.Second), capacity: minSampleBytes, competingBytes: index * minSampleBytes * 2 / 5, lead: &measure,
+		}, planInterval)
+		if expected := index == 4; (meter.idleFraction > 0) != expected || (measure.limitedRate > 0) != expected {
+			t.Errorf("reading %d gave %.2f idle and the measure %+v", index, meter.idleFraction, measure)
 		}
 	}
 }

@@ -103,3 +103,22 @@ func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
 		}
 	})
 }
+
+// Placement prefers the empty host for both VMs. Each needs about 2 s of a link.
+func TestTwoSourcesDoNotShareATargetWhileAnotherIsIdle(t *testing.T) {
+	const memoryBytes, linkRate = 4 * DefaultMemoryBytes, 2e6
+	options := Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * memoryBytes, LinkBytesPerSecond: linkRate, ConfigureNode: disableStandby}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		sources := c.ListHosts()[:2]
+		createVMsOn(c, c.ListHosts()[2], &evacv1.VMSpec{Name: "resident", MemoryBytes: 3 * memoryBytes})
+		for _, source := range sources {
+			createVMsOn(c, source, &evacv1.VMSpec{Name: source.Name, MemoryBytes: memoryBytes})
+		}
+		setCordoned(c, false, c.ListHosts()[2:]...)
+		setCordoned(c, true, sources...)
+		for _, source := range sources {
+			c.RequireNoError(source.Revoke(time.Minute))
+		}
+		waitUntilEmpty(c, 3*time.Second, sources...)
+	})
+}
