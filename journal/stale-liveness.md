@@ -28,6 +28,7 @@ Resuming now takes a round trip within the current watch.
 |---|---|---|---|
 | 117403 | A group shrank to two voters and lost one. | The successor had answered a call, but was dropped as `Failed`. | Only current voters are dropped that way. |
 | 195 | An acknowledged VM was gone. | It was created with two voters while the catalog's third was cut off. The first guess, the replacement in the episode before, was wrong. | Any leaving host can be the third. If none answers, the creation waits and then fails. |
+| Modified draws | A disk group stayed on hosts under notice and was lost. | It had no quorum while its VM group moved twice. The new leader knew none of its hosts. | A leader of a disk or address group without the VM group reports to that group's leader. Holding the VM group back would lose it too. |
 | 121021 | A deleted VM kept its name for good. | A restarted leader restored its entry in a recovered catalog, and then applied the destruction from its log. | A linearizable read precedes the restoration. |
 | 15359, 100988 | The clock stopped (4 of 7,200 seeds). | The stale-instance failpoint repeated an accepted write without a delay. The first guess, probes of a lost disk, was wrong. | Once per tick: 970 blocks per second became at most 60. |
 | Scripted | A leaving host kept a removed replica for ten minutes. | It missed all three notices while heartbeats still passed. | A leaving host audits its replicas every 20 s. Acknowledged notices would need state per removal. |

@@ -33,6 +33,7 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 		}
 	}
 	for vm := range orphans {
+		r.separationQueue.Add(vm)
 		r.group.Go(func() { r.resolveOrphan(ctx, vm) })
 	}
 }

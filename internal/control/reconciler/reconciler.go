@@ -81,7 +81,7 @@ type Reconciler struct {
 	watchQueue, ownershipQueue, suspensionQueue, memberQueue, publishQueue *workqueue.Queue[ids.VMID]
 	shardQueue, cleanupQueue                                               *workqueue.Queue[catalog.Shard]
 	fenceQueue                                                             *workqueue.Queue[struct{}]
-	addressQueue                                                           *workqueue.Queue[ids.VMID]
+	addressQueue, separationQueue                                          *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostQueue                                                *workqueue.Queue[catalog.Shard]
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
@@ -108,6 +108,7 @@ func Start(config Config) *Reconciler {
 	r.publishQueue = newQueue(r, "publish", r.publishSummary)
 	r.shardQueue = newQueue(r, "shard", r.reconcileShard)
 	r.addressQueue = newQueue(r, "address", r.reconcileAddress)
+	r.separationQueue = newQueue(r, "separation", r.reportSeparation)
 	r.rebuildQueue = workqueue.New(r.Logger.With("queue", "rebuild"), r.rebuildShard)
 	r.hostQueue = workqueue.New(r.Logger.With("queue", "hosts"), r.reconcileHosts)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
@@ -118,6 +119,7 @@ func Start(config Config) *Reconciler {
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	republishMethod.Handle(r.Transport, r.handleRepublish)
+	separationMethod.Handle(r.Transport, r.handleSeparation)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
 }
@@ -137,7 +139,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue} {
 		queue.Close()
 	}
 }
@@ -231,6 +233,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 	}
 	state.watches = r.replaceWatches(state.watches, hosts)
 	r.mu.Unlock()
+	if r.isSeparated(vm) {
+		r.separationQueue.Add(vm)
+	}
 	if address.Suspended || r.Liveness.GetStatus(address.Owner).Suspect {
 		r.suspensionQueue.Add(vm)
 	}

@@ -101,3 +101,26 @@ func TestFencesArriveAlthoughMostOfTheirSourcesHaveCrashed(t *testing.T) {
 		}
 	})
 }
+
+// The VM group has moved while the other two could not. No voter of it, and no summary, names their hosts.
+func TestGroupsOfVMWithoutCommonHostAreColocatedAgain(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		c.RequireNoError(getAPIHost(c).StopVM(subjectVM))
+		c.WaitUntilConverged()
+		vm, successors := getSubjectID(c), listOtherHosts(c, getVMHosts(c, subjectVM).voters...)
+		for _, host := range c.ListHosts() {
+			host.GetNode().Reconciler.Close()
+		}
+		node := successors[0].GetNode()
+		c.RequireNoError(node.Groups.SetMembers(t.Context(), vm.GetGroup(ids.KindVM), listHostIDs(successors)))
+		time.Sleep(time.Second)
+		record, info, _ := vmrecord.Type.GetLocal(node.Groups, vm)
+		c.RequireNoError(node.API.Catalog.PublishVM(t.Context(), catalog.Summary{Record: record, Voters: info.Voters, ConfigIndex: info.ConfigIndex}))
+		crashAndCopyData(c.ListHosts())
+		startTime := time.Now()
+		if restoreCluster(c); time.Since(startTime) > restartLimit {
+			t.Errorf("the cluster converged after %v, expected at most %v", time.Since(startTime), restartLimit)
+		}
+	})
+}
