@@ -34,6 +34,8 @@ The rejected ones were not built.
   overwrite the damage.
 - If the most advanced replica is damaged, the lagging ones are trusted without it, and it is replaced. That a single one has reached
   its [witness](volume-snapshots.md) is enough, because the comparison tolerates one storage fault and has found it.
+- A damaged replica that is behind is replaced too, if no writer follows. The others may have overwritten the value that it needs. The
+  first version missed this, which 1 of 2,536 seeds showed.
 
 Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild stops sooner if the deadline of its sources requires it.
 
@@ -48,7 +50,9 @@ Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild s
 
 ## Limits
 
-Both cases need damage, an interrupted write and the absence of both other holders. The blocks fail to read, and the former copy is kept.
+These follow from the code and were not reproduced. Each needs damage, a recent write to that extent and the absence of both other
+holders. The blocks then fail to read.
 
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
+- The resync of the last former copy begins before the damage is found, while the tail holder is silent or leaving.

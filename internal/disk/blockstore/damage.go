@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -42,6 +43,8 @@ type damageMonitor struct {
 type repairState struct {
 	backoff     backoff
 	extentCount int64
+	// latest is that of the last attempt's survey.
+	latest diskrecord.Stamp
 }
 
 // dispatchDamage reports the damaged replicas and wakes their workers after each notification of found.
@@ -111,11 +114,11 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 		return true
 	}
 	s.config.Logger.Warn("disk replica is not fully repaired", "disk", w.disk, "extents", remainingCount, "error", err)
-	// A writer would have brought the others up to date since the first attempts.
-	if w.repair.backoff.delay > minRepairBackoff && result.isDamagedAndAhead(s.host) {
+	// A writer would have advanced a replica since the last attempt.
+	if w.repair.backoff.delay > minRepairBackoff && w.repair.latest == result.latest && !errors.Is(err, errSourceBusy) && result.isIrreparable(s.host) {
 		w.replaceDivergedReplica(replica)
 	}
-	w.repair.backoff = w.repair.backoff.extend(minRepairBackoff)
+	w.repair.backoff, w.repair.latest = w.repair.backoff.extend(minRepairBackoff), result.latest
 	return false
 }
 
@@ -156,11 +159,11 @@ func (s survey) listUndamagedHosts() []ids.HostID {
 	return filterHosts(s.trusted, func(host ids.HostID) bool { return s.statuses[host].DamagedExtentCount == 0 })
 }
 
-// isDamagedAndAhead reports whether the replica on host is damaged and has a batch that two undamaged ones
-// lack. That batch may have written its corrupt blocks, so without a writer nobody can ever repair them.
-func (s survey) isDamagedAndAhead(host ids.HostID) bool {
+// isIrreparable reports whether the replica on host is damaged and differs by a batch from two undamaged ones.
+// That batch may have written its corrupt blocks, so no repair succeeds until a writer aligns the replicas.
+func (s survey) isIrreparable(host ids.HostID) bool {
 	others := filterHosts(s.listUndamagedHosts(), func(other ids.HostID) bool {
-		return !s.statuses[other].IsReadOnly && s.statuses[other].Progress.IsBefore(s.statuses[host].Progress)
+		return !s.statuses[other].IsReadOnly && s.statuses[other].Progress != s.statuses[host].Progress
 	})
 	return s.statuses[host].DamagedExtentCount > 0 && len(others) >= diskrecord.MinCopyCount
 }

@@ -133,6 +133,18 @@ func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
 	}
 }
 
+// The others have overwritten the value of block 0 that host 1 has lost.
+func TestDamagedReplicaThatIsBehindIsReplaced(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+		interruptWriteBeforeHost1(c)
+		c.corruptBlock(1, 0)
+		c.readLocalBlocks(1)
+		c.waitUntil("host 1 has no damage", func() bool { return c.hosts[1].store.GetUsage().DamagedExtents == 0 })
+		c.waitUntilReplicasAre(1, 2, 3)
+		c.requireIdenticalReplicas(c.attachDisk(1, 2))
+	})
+}
+
 // Host 3 has missed a batch, and nothing records any longer which blocks that batch wrote.
 func TestFormerCopyIsKeptButNotServedUnlessProvenCurrent(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {

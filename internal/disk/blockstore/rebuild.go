@@ -32,10 +32,10 @@ type rebuildAttempt struct {
 	record diskrecord.Record
 	// hasSilentReplica reports that a complete replica is neither trusted nor known to be outdated.
 	hasSilentReplica bool
-	// isDamagedAndAhead is the survey's result for the local replica.
-	isDamagedAndAhead bool
-	passIndex         int
-	search            copySearch
+	// isIrreparable is the survey's result for the local replica.
+	isIrreparable bool
+	passIndex     int
+	search        copySearch
 }
 
 // run copies from the sources, and promotes the replica if every block is then verified.
@@ -53,7 +53,7 @@ func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) (err
 		}
 		a.advanceSearch(ctx)
 	}
-	if a.isDamagedAndAhead {
+	if a.isIrreparable {
 		return errors.Join(err, replicastore.ErrDiverged)
 	}
 	return err
@@ -66,7 +66,7 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 	result := s.surveyReplicas(ctx, a.worker.disk, record, record.GetVersion())
 	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0 ||
 		len(result.trusted) > 0 && len(result.trusted) < len(result.current)
-	a.record, a.isDamagedAndAhead = record, result.isDamagedAndAhead(s.host)
+	a.record, a.isIrreparable = record, result.isIrreparable(s.host)
 	local, hasLocal := result.statuses[s.host]
 	hosts := result.trusted
 	if len(hosts) == 0 {
