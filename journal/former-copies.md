@@ -32,6 +32,7 @@ The rejected ones were not built.
 - A block that is copied as corrupt keeps the lowest bound, so a former copy still repairs it after all holders were replaced.
 - A former copy with an unproven value is not deleted. Only a second copy may overwrite it, because without one the guest cannot even
   overwrite the damage.
+- While the tail holder is silent or leaving, the source reads its changed extents before the last former copy is resynchronized.
 - If the most advanced replica is damaged, the lagging ones are trusted without it, and it is replaced. That a single one has reached
   its [witness](volume-snapshots.md) is enough, because the comparison tolerates one storage fault and has found it.
 - A damaged replica that is behind is replaced too, if no writer follows. The others may have overwritten the value that it needs. The
@@ -55,4 +56,4 @@ holders. The blocks then fail to read.
 
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
-- The resync of the last former copy begins before the damage is found, while the tail holder is silent or leaving.
+- The tail holder is gone for more than 30 s, and the last former copy is needed as the second one.

@@ -263,7 +263,8 @@ func (c *testCluster) zeroSlots(host hostNumber) {
 func TestRemovedReplicaRepairsItsSourceBeforeItsResync(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
-		c.fillDiskAndEvictPages(device)
+		c.fillDisk(device, 1)
+		c.evictPages(device)
 		c.crashHost(3)
 		c.waitUntilReplicasAre(1, 2)
 		c.writeBlock(device, testBlockCount-1, 2)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
@@ -27,6 +29,9 @@ type repairOffer struct {
 // offerRepairMethod makes the called host repair what it can from the offered replica. It reports whether
 // that replica has a value of a block that is still corrupt, which cannot be proven current.
 var offerRepairMethod = transport.Method[repairOffer, bool]{Name: "disk.v2.offer_repair", Class: linksched.ClassControl}
+
+// inspectMethod reads the extents that have changed since a batch, and reports whether the replica is damaged.
+var inspectMethod = transport.Method[changesRequest, bool]{Name: "disk.v2.inspect", Class: linksched.ClassControl}
 
 // canSupplyBlocks also accepts a replica whose resync has not skipped a batch.
 func canSupplyBlocks(status replicastore.Status) bool {
@@ -105,6 +110,24 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	return copier.hasUnprovenBlocks, err
 }
 
+func (s *Store) handleInspect(ctx context.Context, _ ids.HostID, request changesRequest) (bool, error) {
+	replica, err := s.engine.GetReplica(request.Disk)
+	if err == nil {
+		err = inspectExtents(ctx, replica, request.After, rate.Inf)
+	}
+	return err == nil && replica.GetDamagedExtentCount() > 0, err
+}
+
+// hasIntactChanges reports whether source can supply the extents that a resync of host would replace.
+func (s *Store) hasIntactChanges(ctx context.Context, disk ids.VMID, source, host ids.HostID) bool {
+	status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk})
+	if err != nil {
+		return errors.Is(err, replicastore.ErrNotFound)
+	}
+	isDamaged, err := callHost(ctx, s, inspectMethod, source, changesRequest{Disk: disk, After: status.Acknowledged})
+	return err == nil && !isDamaged
+}
+
 // mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
 // needs a trusted source that lacks no block which host could supply, and host must not be the one with
 // which a tail holder would be merged. Only a second copy outranks values that cannot be proven current.
@@ -114,15 +137,14 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 	if len(result.trusted) == 0 {
 		return false
 	}
-	isDamaged := len(result.listUndamagedHosts()) == 0
-	if isDamaged {
+	if len(result.listUndamagedHosts()) == 0 {
 		if isNeeded, err := s.offerRepair(ctx, disk, host, result.trusted...); err != nil || isNeeded && !request.IsUrgent {
 			return false
 		}
 	}
 	if !slices.ContainsFunc(record.ListTailHolders(), func(holder ids.HostID) bool {
 		_, hasAnswered := result.statuses[holder]
-		return hasAnswered && s.isStable(holder) || isDamaged && !s.isGone(holder)
+		return hasAnswered && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
 	}) {
 		return true
 	}

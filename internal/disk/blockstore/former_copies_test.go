@@ -19,9 +19,8 @@ func (c *testCluster) loseTable(host hostNumber) {
 	c.startHost(host)
 }
 
-// fillDiskAndEvictPages writes value 1 to every block, and leaves no entry page of extent 0 in memory.
-func (c *testCluster) fillDiskAndEvictPages(device *Device) {
-	c.fillDisk(device, 1)
+// evictPages causes table commits, which leave no entry page of extent 0 in memory.
+func (c *testCluster) evictPages(device *Device) {
 	for range 100 {
 		c.writeBlock(device, testBlockCount-1, 1)
 	}
@@ -86,7 +85,8 @@ func TestRemovedReplicasRepairBlocksThatTheOnlySourceHasLost(t *testing.T) {
 func TestLaterReplicasInheritTheBoundsOfCorruptBlocks(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[1], 1)
-		c.fillDiskAndEvictPages(device)
+		c.fillDisk(device, 1)
+		c.evictPages(device)
 		c.zeroSlots(1)
 		c.crashHosts(2, 3)
 		c.writeBlock(device, 0, 1)
@@ -163,6 +163,28 @@ func TestFormerCopyIsKeptButNotServedUnlessProvenCurrent(t *testing.T) {
 		c.fillDisk(device, 1)
 		c.requireIntactDisk()
 		c.waitUntil("no copy is quarantined", func() bool { return len(c.hosts[3].store.GetUsage().Quarantined) == 0 })
+	})
+}
+
+// Nothing has read the damage when host 2 returns, and host 4, which holds its tail, is cut off.
+func TestResyncDoesNotOverwriteMergeSourceWithUndetectedDamage(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		_, resumeRebuild, _ := c.hosts[4].store.incomingCopies.tryAcquire(t.Context(), 0)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 1)
+		c.evictPages(device)
+		c.isolateHosts(4)
+		c.zeroSlots(1)
+		c.startHost(2)
+		time.Sleep(lossTimeout / 2)
+		if status, err := c.getTestReplica(2).GetStatus(); err != nil || !isWholeCopy(status) {
+			t.Fatalf("host 2 has status %+v with error %v, expected a whole copy", status, err)
+		}
+		c.network.Heal()
+		resumeRebuild()
+		c.requireIntactDisk()
 	})
 }
 

@@ -66,22 +66,31 @@ func (s *Store) scrubReplica(replica *replicastore.Replica, bytesPerSecond float
 	if replica.VerifyIndex() != nil {
 		return
 	}
-	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), 8*extentBytes)
+	_ = inspectExtents(s.ctx, replica, diskrecord.Stamp{}, rate.Limit(bytesPerSecond))
+}
+
+// inspectExtents reads the extents that were written in the batch since or later.
+func inspectExtents(ctx context.Context, replica *replicastore.Replica, since diskrecord.Stamp, bytesPerSecond rate.Limit) error {
+	limiter := rate.NewLimiter(bytesPerSecond, 8*extentBytes)
 	for first := int64(0); first < replica.GetExtentCount(); {
 		summary, err := replica.SummarizeExtents(first, minSummaryExtentCount)
 		if err != nil {
-			return
+			return err
 		}
 		for _, listed := range summary.Extents {
-			if limiter.WaitN(s.ctx, max(listed.DataBlockCount*blockSize, 1)) != nil {
-				return
+			if listed.Stamp.IsBefore(since) {
+				continue
+			}
+			if err := limiter.WaitN(ctx, max(listed.DataBlockCount*blockSize, 1)); err != nil {
+				return err
 			}
 			if _, err := replica.InspectExtent(listed.Extent, diskrecord.Stamp{}); err != nil {
-				return
+				return err
 			}
 		}
 		first = summary.End
 	}
+	return nil
 }
 
 func (s *Store) compareWithPeers(replicas []*replicastore.Replica) {

@@ -91,6 +91,7 @@ func (s *Store) registerHandlers() {
 	readMethod.Handle(t, s.handleRead)
 	changesMethod.Handle(t, s.handleChanges)
 	offerRepairMethod.Handle(t, s.handleOfferRepair)
+	inspectMethod.Handle(t, s.handleInspect)
 	summaryMethod.Handle(t, s.handleSummary)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)
 	t.HandleStream(copyStreamName, s.handleCopyStream)
