@@ -248,6 +248,27 @@ func TestWritebackCoalescesRefreshes(t *testing.T) {
 	})
 }
 
+func TestWritebackDelaysNoUploadToAnotherFile(t *testing.T) {
+	runResidentCluster(t, 2, defaultOptions, func(t *testing.T, c *testCluster) {
+		holder, contents := c.hosts[2], make([]byte, memory.PageSize)
+		holder.occupyMemory(t, 1)
+		holder.disk.syncLatency.Store(int64(toleratedSyncLatency))
+		for index := range 2 {
+			_, err := holder.handleCreate(t.Context(), 1, copyRequest{ID: copyID(index), VM: ids.VMID(index), PageCount: testPageCount})
+			requireSuccess(t, err)
+		}
+		resident, other := holder.listByShare()[0], holder.listByShare()[1]
+		time.Sleep(time.Millisecond)
+		requireSuccess(t, holder.storePages(resident, selection{mask: 1}, contents, newBlockBuffer()))
+		time.Sleep(writebackCheckInterval)
+		start := time.Now()
+		requireSuccess(t, holder.storePages(other, selection{mask: 1}, contents, newBlockBuffer()))
+		if elapsed := time.Since(start); elapsed > 0 || other.file.getWrittenMask(0) != 1 || resident.file.getWrittenMask(0) != 0 {
+			t.Errorf("the upload took %v, or did not reach its file before the write-back", elapsed)
+		}
+	})
+}
+
 func TestLeavingHolderServesItsCopyUntilOwnerReplacesIt(t *testing.T) {
 	runResidentCluster(t, 4, defaultOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootGuest(1)

@@ -121,7 +121,7 @@ func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer [
 	if isStored, err := held.storeInMemory(pages, contents); isStored {
 		return err
 	}
-	if err := m.waitForDisk(toleratedSyncLatency); err != nil {
+	if err := m.waitForDisk(m.storeThrottle, toleratedSyncLatency); err != nil {
 		return err
 	}
 	m.writeSlots <- struct{}{}
@@ -146,8 +146,8 @@ func (m *Manager) waitForMigrations() error {
 
 // waitForDisk delays one block by as much as the syncs of the disk replicas exceed toleratedLatency. The
 // copies' own writes are no measure, because a write cache absorbs them at the expense of the next sync.
-func (m *Manager) waitForDisk(toleratedLatency time.Duration) error {
-	return m.storeThrottle.delayBlock(m.ctx, func() time.Duration { return m.config.Disks.GetSyncLatency() - toleratedLatency })
+func (m *Manager) waitForDisk(queue throttle, toleratedLatency time.Duration) error {
+	return queue.delayBlock(m.ctx, func() time.Duration { return m.config.Disks.GetSyncLatency() - toleratedLatency })
 }
 
 // loadPages is readPages for a load, whose deep queue of reads can starve the syncs of the disk replicas.

@@ -72,7 +72,8 @@ func hasNewPages(unsavedMask, writtenMask uint64) bool {
 }
 
 func (m *Manager) writeBlockBack(held *heldCopy, block uint32, contents, buffer []byte) error {
-	if err := m.waitForDisk(writebackSyncLatency); err != nil {
+	// Uploads to other files must not queue behind this longer delay.
+	if err := m.waitForDisk(newThrottle(), writebackSyncLatency); err != nil {
 		return err
 	}
 	start := time.Now()
