@@ -305,6 +305,11 @@ func (s *Sender) GetProgress() Progress {
 	case s.handoff == nil:
 		progress.RemainingBytes = int64(s.pages.countRemaining()) * memory.PageSize
 		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()+s.pages.unverified.pages.GetCount()) * memory.PageSize
+		if !s.wasConnected {
+			// Only ResolveDelegated has queued pages so far, and the first welcome may show that the target stores them.
+			progress.DelegatedBytes += int64(s.pages.bulk.pages.GetCount()) * memory.PageSize
+			progress.IsBacklogged = false
+		}
 	default:
 		progress.RemainingBytes = int64(s.pages.countQueued()+s.pages.inFlight.GetCount()) * memory.PageSize
 	}
