@@ -55,12 +55,18 @@ func (c *checker) endPartialFault(repair history.Fault) {
 }
 
 // couldSuccessorDeliver reports whether current began on a host that was cut from gateways and ended in a
-// live migration. The guest then retransmits the replies of current under the next epoch.
+// live migration. The guest then retransmits the replies of current under the next epoch. A reply that
+// precedes every packet of a later epoch shows instead that the capture is incomplete.
 func (c *checker) couldSuccessorDeliver(vm *vmHistory, current *instance) bool {
 	index := slices.IndexFunc(c.history.Events, func(event history.Event) bool {
 		return event.VM == vm.name && event.Epoch == current.epoch && event.Host != ""
 	})
 	if index < 0 || !slices.ContainsFunc(vm.instances, func(next *instance) bool { return next.epoch > current.epoch && next.bootID == current.bootID }) {
+		return false
+	}
+	if !slices.ContainsFunc(vm.flows, func(flow history.PacketFlow) bool {
+		return int16(flow.Identification-uint16(current.epoch)) > 0 && flow.First <= current.tenure.start.Add(packetTransitAllowance)
+	}) {
 		return false
 	}
 	arrival := c.history.Events[index]

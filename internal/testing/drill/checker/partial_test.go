@@ -47,14 +47,31 @@ func TestDetectionNeedsConditionOfMatchingHostAndKind(t *testing.T) {
 	requireMeasure(t, "outage_seconds", result.OutageSeconds, 7)
 }
 
-func TestEpochWithoutPacketsNeedsCutFromGateways(t *testing.T) {
-	for action, isExcused := range map[string]bool{history.ActionCutGateways: true, history.ActionFillDisk: false} {
-		r := newTestRun()
-		r.addFault(-7, action, "a")
+func TestEpochWithoutPacketsNeedsCutFromGatewaysAndDelayedReplies(t *testing.T) {
+	for _, test := range []struct {
+		action                       string
+		areRepliesDelayed, isExcused bool
+	}{
+		{history.ActionCutGateways, true, true},
+		{history.ActionCutGateways, false, false},
+		{history.ActionCutPair, false, false},
+		{history.ActionFillDisk, true, false},
+	} {
+		r, resumeTime := newTestRun(), convertSeconds(2.05)
+		r.addFault(-7, test.action, "a")
 		r.Add(history.Event{Time: convertSeconds(-6), Type: "started", VM: testVM, Host: "a", Epoch: 1})
 		r.Captures[0].Flows = r.Captures[0].Flows[1:]
-		if result := r.checkHistory(); hasViolation(result, PromiseOneWriter) == isExcused {
-			t.Errorf("%s: violations %v", action, result.Violations)
+		r.Captures[0].Flows[0].First = resumeTime
+		if test.areRepliesDelayed {
+			for index, request := range r.requests {
+				r.requests[index].Ended = max(request.Ended, resumeTime)
+			}
+			for index, sample := range r.GuestSamples {
+				r.GuestSamples[index].Replied = max(sample.Replied, resumeTime)
+			}
+		}
+		if result := r.checkHistory(); hasViolation(result, PromiseOneWriter) == test.isExcused {
+			t.Errorf("%+v: violations %v", test, result.Violations)
 		}
 	}
 }
