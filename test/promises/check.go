@@ -48,6 +48,7 @@ var faultKinds = map[string]faultKind{
 	"fill":            {},
 	"restart_gateway": {stallsTraffic: true},
 	"short_freeze":    {stallsTraffic: true},
+	"degraded":        {stallsTraffic: true},
 	"long_freeze":     {permitsRestart: true, stallsTraffic: true},
 	"missed_deadline": {permitsRestart: true, stallsTraffic: true},
 	"crash":           {permitsRestart: true, stallsTraffic: true},

@@ -20,7 +20,9 @@ func (r *checkResult) checkDisk(records []*record) {
 		case entry.Kind == kindVM:
 			clientCount++
 		case entry.Kind == kindReadBack:
-			readBackCount++
+			if entry.Name != nameRange {
+				readBackCount++
+			}
 			r.judge(promiseDurability, entry.Error == "", entry, "the final read failed: %s", entry.Error)
 		case entry.Kind == kindWrite && entry.Error == "":
 			candidates[entry.Number] = []string{entry.Sent}

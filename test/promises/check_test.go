@@ -95,6 +95,10 @@ func TestPlantedFaults(t *testing.T) {
 		{"stale write is applied late", promiseDurability, func(h namedHistory) { h["second read"].Received = "v3" }},
 		{"static range changes", promiseDurability, func(h namedHistory) { h["second hash"].Received = "other" }},
 		{"final read fails", promiseDurability, func(h namedHistory) { h["first read back"].Error = "timeout" }},
+		{"final read of the ranges fails", promiseDurability, func(h namedHistory) {
+			entry := h.copyRecord("first read back", 31002)
+			entry.Name, entry.Error = nameRange, "timeout"
+		}},
 		{"final read is missing", promiseDurability, func(h namedHistory) { delete(h, "first read back") }},
 		{"read error without a fault", promiseDurability, func(h namedHistory) { h.copyRecord("first read", 30500).Error = "ERR" }},
 		{"old boot answers", promiseFencing, func(h namedHistory) { h.copyRecord("target info", 18050) }},
@@ -117,6 +121,7 @@ func TestPlantedFaults(t *testing.T) {
 		{"long pause", promisePause, func(h namedHistory) { h["target probe"].End = 2_200_000 }},
 		{"restart after a revocation", promiseNoRestart, func(h namedHistory) { h["crash"].Name = "revoke" }},
 		{"restart after a short freeze", promiseNoRestart, func(h namedHistory) { h["crash"].Name = "short_freeze" }},
+		{"restart on a degraded host", promiseNoRestart, func(h namedHistory) { h["crash"].Name = "degraded" }},
 		{"restart on a healthy host", promiseNoRestart, func(h namedHistory) { h["crash"].Name, h["crash"].Hosts = "one_way", []string{"a"} }},
 		{"missing event", promiseRestartEvent, func(h namedHistory) { delete(h, "event") }},
 		{"event without a cause", promiseRestartEvent, func(h namedHistory) { h["event"].Received = "" }},

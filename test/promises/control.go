@@ -56,33 +56,55 @@ func waitForGuest(ctx context.Context, vm *evacv1.VM) (*guestConnection, error) 
 	}
 }
 
+// prepareLoad creates a VM unless it exists. Recorder 0 also fills its disk.
+func prepareLoad(ctx context.Context, agent *client.Client, history *historyWriter, config loadConfig, index int) (*vmLoad, error) {
+	name := fmt.Sprint("load-", index)
+	response, err := agent.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: &evacv1.VMSpec{
+		Name: name, MemoryBytes: config.memoryMiB << 20, DiskBytes: getRangeStart(config.rangeCount) * blockBytes,
+		DriverOptions: map[string]string{"dirty_rate": config.dirtyRate, "write_size": config.writeSize, "seed": fmt.Sprint(index + 1)},
+	}})
+	if err != nil {
+		return nil, fmt.Errorf("create %s: %w", name, err)
+	}
+	connection, err := waitForGuest(ctx, response.GetVm())
+	if err != nil {
+		return nil, err
+	}
+	load := &vmLoad{name: name, address: response.GetVm().GetAddress(), history: history}
+	if config.clientIndex == 0 {
+		_, err = connection.callCommand("DISK.FILL", staticFirstBlock, staticBlockCount, fmt.Sprint(index+1))
+		if config.rangeCount > 0 {
+			load.ranges = &rangeWriter{load: load, rangeCount: config.rangeCount}
+			err = errors.Join(err, load.ranges.visitRanges(connection, load.ranges.writeRange))
+		}
+	}
+	err = errors.Join(err, load.exchangeCommand(connection, kindHash, "DISK.HASH", staticFirstBlock, staticBlockCount))
+	if err = errors.Join(err, connection.socket.Close()); err != nil {
+		return nil, fmt.Errorf("fill the disk of %s: %w", name, err)
+	}
+	return load, nil
+}
+
+// setFailpoint sends request to every agent.
+func (a agentClients) setFailpoint(ctx context.Context, request *evacv1.SetFailpointRequest) error {
+	failures := make([]error, len(a))
+	for index, agent := range a {
+		_, failures[index] = agent.SetFailpoint(ctx, request)
+	}
+	return errors.Join(failures...)
+}
+
 // recordLoad records until ctx ends. Recorder 0 must have printed "ready" before another one starts.
 func recordLoad(ctx context.Context, agents agentClients, history *historyWriter, config loadConfig) error {
-	var loads []*vmLoad
-	for index := range config.vmCount {
-		name := fmt.Sprint("load-", index)
-		response, err := agents.pickClient().CreateVM(ctx, &evacv1.CreateVMRequest{Spec: &evacv1.VMSpec{
-			Name: name, MemoryBytes: config.memoryMiB << 20, DiskBytes: loadDiskBytes,
-			DriverOptions: map[string]string{"dirty_rate": config.dirtyRate, "seed": fmt.Sprint(index + 1)},
-		}})
-		if err != nil {
-			return fmt.Errorf("create %s: %w", name, err)
-		}
-		connection, err := waitForGuest(ctx, response.GetVm())
-		if err != nil {
-			return err
-		}
-		load := &vmLoad{name: name, address: response.GetVm().GetAddress(), history: history}
-		if config.clientIndex == 0 {
-			_, err = connection.callCommand("DISK.FILL", staticFirstBlock, staticBlockCount, fmt.Sprint(index+1))
-		}
-		err = errors.Join(err, load.exchangeCommand(connection, kindHash, "DISK.HASH", staticFirstBlock, staticBlockCount))
-		if err = errors.Join(err, connection.socket.Close()); err != nil {
-			return fmt.Errorf("fill the disk of %s: %w", name, err)
-		}
-		loads = append(loads, load)
-	}
+	loads, failures := make([]*vmLoad, config.vmCount), make([]error, config.vmCount)
 	var group sync.WaitGroup
+	for index := range loads {
+		group.Go(func() { loads[index], failures[index] = prepareLoad(ctx, agents.pickClient(), history, config, index) })
+	}
+	group.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
 	for _, load := range loads {
 		history.appendRecord(record{Kind: kindVM, VM: load.name, Received: load.address})
 		group.Go(func() { load.runClients(ctx, config) })

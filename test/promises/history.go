@@ -36,6 +36,9 @@ const (
 	kindCall      = "call"      // Sent is the documented result and Received the actual one.
 )
 
+// nameRange is the Name of a write or read of blocksPerRange blocks, by DISK.FILL or DISK.HASH.
+const nameRange = "range"
+
 // record is one observation. Start and End are Unix microseconds around the request. Sent and
 // Received hold digests of payloads. An operation with an Error may or may not have taken effect.
 type record struct {

@@ -26,8 +26,8 @@ const (
 
 type loadConfig struct {
 	clientIndex, vmCount, connectionCount int
-	memoryMiB                             int64
-	dirtyRate                             string
+	memoryMiB, rangeCount                 int64
+	dirtyRate, writeSize                  string
 	probeInterval                         time.Duration
 }
 
@@ -35,6 +35,7 @@ type loadConfig struct {
 type vmLoad struct {
 	name, address string
 	history       *historyWriter
+	ranges        *rangeWriter
 	latestInfo    atomic.Pointer[record]
 }
 
@@ -79,8 +80,12 @@ func (l *vmLoad) runClients(ctx context.Context, config loadConfig) {
 				}
 				return l.writeBlock(c, block)
 			})
-			l.readBack(context.WithoutCancel(ctx), firstBlock)
+			l.readBack(ctx, "", func(c *guestConnection) error { return l.readBlocks(c, firstBlock, blocksPerWriter) })
 		})
+	}
+	if l.ranges != nil {
+		l.runConnections(ctx, time.Second, l.ranges.overwriteRange)
+		l.readBack(ctx, nameRange, func(c *guestConnection) error { return l.ranges.visitRanges(c, l.ranges.readRange) })
 	}
 	group.Wait()
 }
@@ -180,7 +185,7 @@ func (l *vmLoad) finishRecord(entry record, err error) error {
 }
 
 func (l *vmLoad) writeBlock(connection *guestConnection, block int64) error {
-	payload := generatePayload(4096)
+	payload := generatePayload(blockBytes)
 	entry := connection.startRecord(kindWrite)
 	entry.Number, entry.Sent = block, computeDigest(payload)
 	_, err := connection.callCommand("DISK.WRITE", fmt.Sprint(block), payload)
@@ -199,14 +204,15 @@ func (l *vmLoad) readBlocks(connection *guestConnection, firstBlock, count int64
 	return nil
 }
 
-func (l *vmLoad) readBack(ctx context.Context, firstBlock int64) {
+func (l *vmLoad) readBack(ctx context.Context, name string, readAll exchangeFunc) {
+	ctx = context.WithoutCancel(ctx)
 	connection, err := dialGuest(ctx, l.name, l.address)
 	for deadline := time.Now().Add(30 * time.Second); err != nil && time.Now().Before(deadline); {
 		sleepFor(ctx, 250*time.Millisecond)
 		connection, err = dialGuest(ctx, l.name, l.address)
 	}
 	if err == nil {
-		err = errors.Join(l.readBlocks(connection, firstBlock, blocksPerWriter), connection.socket.Close())
+		err = errors.Join(readAll(connection), connection.socket.Close())
 	}
-	l.history.appendRecord(record{Kind: kindReadBack, VM: l.name, Error: formatError(err)})
+	l.history.appendRecord(record{Kind: kindReadBack, VM: l.name, Name: name, Error: formatError(err)})
 }

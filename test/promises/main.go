@@ -6,6 +6,7 @@
 //	promises mark     --history FILE KIND [HOST...]   start a fault window, which the next mark ends
 //	promises fill     --history FILE   create VMs past the memory and the disk capacity
 //	promises contract --history FILE   exercise the documented API errors and notice rules
+//	promises failpoint --hold DURATION NAME [VM]   arm a failpoint on each of EVAC_SERVER; 0 disarms it
 //	promises check    FILE...          judge the merged histories; exit status 1 on a violation
 //
 // Each process needs its own history file. EVAC_SERVER and EVAC_CREDENTIALS select the cluster.
@@ -21,6 +22,10 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
 )
 
 func main() {
@@ -35,7 +40,7 @@ func main() {
 
 func runCommand(ctx context.Context, arguments []string) (err error) {
 	if len(arguments) == 0 {
-		return errors.New("expected a command: record, mark, fill, contract or check")
+		return errors.New("expected a command: record, mark, fill, contract, failpoint or check")
 	}
 	var config loadConfig
 	flags := flag.NewFlagSet(arguments[0], flag.ContinueOnError)
@@ -45,6 +50,9 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 	flags.IntVar(&config.connectionCount, "connections", 32, "record: pipelined connections per VM")
 	flags.Int64Var(&config.memoryMiB, "memory-mib", 64, "record: memory per VM")
 	flags.StringVar(&config.dirtyRate, "dirty-rate", "4MiB/s", "record: page write rate per VM")
+	flags.StringVar(&config.writeSize, "write-size", "64B..512B", "record: bytes that a page write changes")
+	flags.Int64Var(&config.rangeCount, "ranges", 8, "record: ranges of about 1 MiB per disk that are filled and then overwritten")
+	maxHold := flags.Duration("hold", 0, "failpoint: longest hold")
 	flags.DurationVar(&config.probeInterval, "probe-interval", 10*time.Millisecond, "record: resolution of the pause measurement")
 	clockTolerance := flags.Duration("clock-tolerance", 100*time.Millisecond, "check: largest clock offset between recorders")
 	ignoredPromise := flags.String("ignore", "", "check: promise whose violations are printed but do not set the exit status")
@@ -86,6 +94,8 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 		return recordLoad(ctx, agents, history, config)
 	case "fill":
 		return recordFill(ctx, agents, history)
+	case "failpoint":
+		return agents.setFailpoint(ctx, &evacv1.SetFailpointRequest{Name: flags.Arg(0), Vm: flags.Arg(1), Armed: *maxHold > 0, MaxHold: durationpb.New(*maxHold)})
 	case "contract":
 		return recordContract(ctx, agents, history)
 	}
