@@ -27,7 +27,7 @@ const (
 )
 
 // controller maintains the replica set of one disk while the local host leads its group. Its
-// commands are compare-and-swaps, so a deposed controller does no harm.
+// commands and verifications are compare-and-swaps, so a controller with an outdated record does no harm.
 type controller struct {
 	store   *Store
 	disk    ids.VMID
@@ -279,7 +279,7 @@ func (c *controller) inspectReplicas(ctx context.Context, record diskrecord.Reco
 		case len(result.trusted) == 0:
 			return true
 		}
-		_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: status.Generation})
+		_, err := callHost(ctx, s, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: status.Generation, Version: record.GetVersion()})
 		return err != nil
 	})
 	c.inspected = incarnations

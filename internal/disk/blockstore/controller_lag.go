@@ -55,7 +55,7 @@ func (c *controller) verifyLaggingReplicas(ctx context.Context, record diskrecor
 	hosts := result.excludeDamagedHosts(record, result.trusted...).trusted
 	for _, host := range hosts {
 		// The next inspection repeats it.
-		_, _ = callHost(ctx, c.store, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: result.statuses[host].Generation})
+		_, _ = callHost(ctx, c.store, verifyMethod, host, verifyRequest{Disk: c.disk, Generation: result.statuses[host].Generation, Version: record.GetVersion()})
 	}
 	return len(hosts) > 0
 }

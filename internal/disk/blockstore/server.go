@@ -48,6 +48,8 @@ type sealRequest struct {
 type verifyRequest struct {
 	Disk       ids.VMID `cbor:"1,keyasint"`
 	Generation uint64   `cbor:"2,keyasint"`
+	// Version, unless zero, is that of the record by which the replicas were compared. It must be current.
+	Version diskrecord.Version `cbor:"3,keyasint,omitzero"`
 }
 
 // writeRequest precedes the blocks of Batch. It is the same for all replicas.
@@ -132,6 +134,10 @@ func (s *Store) handleVerify(ctx context.Context, _ ids.HostID, request verifyRe
 	record, err := s.readRecord(ctx, request.Disk)
 	if err != nil {
 		return struct{}{}, err
+	}
+	// An outdated record can name a removed replica, whose agreement rules out no rollback.
+	if request.Version != (diskrecord.Version{}) && request.Version != record.GetVersion() {
+		return struct{}{}, diskrecord.ErrVersionMismatch
 	}
 	return struct{}{}, replica.MarkVerified(ctx, request.Generation, record.GetVersion())
 }
