@@ -134,9 +134,12 @@ func (k *kernelBackend) viewPages(view func(getContent func(page uint32) []byte)
 }
 
 // prepareRewrites gives up UFFDIO_COPY, because its registration makes a read fault map one page
-// instead of 16.
+// instead of 16. Kept page tables need no faults, and closing the userfaultfd would rewrite each of
+// their entries, which takes 50 ms per GiB.
 func (k *kernelBackend) prepareRewrites() {
-	_ = k.userfaultfd.Close()
+	if !k.pageTables.isUnlimited.Load() {
+		_ = k.userfaultfd.Close()
+	}
 	k.pageTables.removeLimit()
 }
 
