@@ -181,7 +181,7 @@ func (vm *VM) estimateLoadTime() (loadTime time.Duration, isKnown bool) {
 
 // getRemoteLoadBytes returns the standby pages that have to cross the target's link.
 func (vm *VM) getRemoteLoadBytes() int64 {
-	if vm.Standby.Holder == vm.Target.Host {
+	if vm.Standby.IsHolder(vm.Target.Host) {
 		return 0
 	}
 	return int64(vm.getPendingLoad().wireBytes)

@@ -240,7 +240,7 @@ func (d *decider) assignLink() {
 			assigned.Lease.MaxRate, assigned.Lease.RequiredRate = int64(rate), int64(d.ReservedRate)
 		} else if loadBytes := vm.getRemoteLoadBytes(); loadBytes > 0 {
 			assigned.Lease.Sender, assigned.Lease.MaxRate = vm.Standby.Holder, cmp.Or(vm.Standby.LoadBytesPerSecond, d.LinkRate)
-			assigned.Lease.RequiredRate = int64(float64(loadBytes) / max(d.TimeToGoal, planInterval).Seconds())
+			assigned.Lease.IsLoad, assigned.Lease.RequiredRate = true, int64(float64(loadBytes)/max(d.TimeToGoal, planInterval).Seconds())
 		}
 		d.Assignments[vm.Key] = assigned
 	}

@@ -94,9 +94,7 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.migrations[vm.Key] = m
 	e.mu.Unlock()
 	e.group.Go(func() {
-		if !request.Queued {
-			request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
-		}
+		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
 		ctx, releaseLease := context.WithCancel(e.ctx)
 		defer releaseLease()
 		e.group.Go(func() { e.holdLease(ctx, m, request.Target) })

@@ -53,10 +53,13 @@ func (e *Evacuator) requestLease(target vmrecord.Owner, request leaseRequest, ti
 func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets []ids.HostID) vmrecord.Owner {
 	record, best := vm.Record, vm.Target.Owner
 	// Placement has a reason for these targets that outweighs the rate.
-	if record.Spec.AntiAffinityGroup != "" || vm.Standby.Holder == best.Host {
+	if record.Spec.AntiAffinityGroup != "" || vm.Standby.IsHolder(best.Host) {
 		return best
 	}
-	const searchTime = minSetupTime / 2
+	searchTime := minSetupTime / 2
+	if assigned.Lease.IsLoad {
+		searchTime = safetyFactor * minSetupTime // A load takes the target's link for seconds, and the local link does not wait.
+	}
 	askTarget := func(target vmrecord.Owner) (leaseReply, error) {
 		request, shareCount := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1)}, int64(1)
 		// An offer ignores the transfers of this host.

@@ -2,6 +2,7 @@ package evacuation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -10,23 +11,41 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
+	"evac/internal/memory/standby"
 )
 
-// reserveOnHolders asks, in parallel, the standby holder of each VM that has no reservation. A
-// holder that is the target loads the pages from its disk, without any link.
+// reserveOnHolders asks the standby holders of each VM that has no reservation, best first. A holder that is
+// the target has the pages without any link. Each is asked in the order of waiting, so that the VMs for which
+// it has no room, and whose pages must cross a link, are the smallest.
 func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+	holders := map[ids.VMID][standby.MaxHolderCount]ids.HostID{}
 	for _, record := range waiting {
-		status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch})
-		if err != nil || !hasSubstantialCopy(status) || !r.shouldReserveOn(record, status.Standby.Holder) {
-			continue
+		if status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch}); err == nil && hasSubstantialCopy(status) {
+			holders[record.ID] = status.Standby.Targets
 		}
-		requests.Go(func() {
-			if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, status.Standby.Holder, supervisor.GetDemand(record, true)); err == nil {
-				r.addReservation(record.ID, target)
+	}
+	for rank := range standby.MaxHolderCount {
+		recordsByHolder := map[ids.HostID][]vmrecord.Record{}
+		for _, record := range waiting {
+			if holder := holders[record.ID][rank]; holder != 0 && r.shouldReserveOn(record, holder) {
+				recordsByHolder[holder] = append(recordsByHolder[holder], record)
 			}
-		})
+		}
+		var requests sync.WaitGroup
+		for holder, records := range recordsByHolder {
+			requests.Go(func() { r.reserveOnHolder(ctx, holder, records) })
+		}
+		requests.Wait()
+	}
+}
+
+func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, records []vmrecord.Record) {
+	for _, record := range records {
+		if target, err := r.evacuator.Placer.ReserveMemoryUnlessBusy(ctx, holder, supervisor.GetDemand(record, true)); err == nil {
+			r.addReservation(record.ID, target)
+		} else if !errors.Is(err, placement.ErrNoCapacity) {
+			return
+		}
 	}
 }
 

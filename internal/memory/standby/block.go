@@ -69,6 +69,8 @@ type streamHeader struct {
 	// Key is set on verify streams. Seed keys the hashes of verify and upload streams.
 	Key  migration.Key `cbor:"3,keyasint"`
 	Seed uint64        `cbor:"4,keyasint"`
+	// OtherSources are replicas from which a load may take any block instead of from Location.
+	OtherSources []location `cbor:"5,keyasint,omitempty"`
 }
 
 // selection is a subset of the pages of one block.

@@ -130,6 +130,43 @@ func TestRefreshHoldsHalfOfNoticeThroughWavesInZone(t *testing.T) {
 	})
 }
 
+func (g *testGuest) listHolders() (holders []*testHost) {
+	for _, r := range g.copy.listReplicas() {
+		holders = append(holders, g.hosts[r.location.Holder])
+	}
+	return holders
+}
+
+func TestLoadOnAnotherHostSharesLinksOfHoldersAndSendsPatches(t *testing.T) {
+	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootHeapGuests()[0]
+		time.Sleep(10 * time.Minute)
+		holders := guest.listHolders()
+		if sentFraction := guest.migrateGuest(c.selectOtherHost(append(holders, guest.host)...)); sentFraction > 0.2 {
+			t.Errorf("the source sent %.2f of the memory", sentFraction)
+		}
+		for _, holder := range holders {
+			if sentBytes := holder.link.GetSentBytes(linksched.ClassMigration); holder.id%3 == 1 && sentBytes < testSizeBytes/8 {
+				t.Errorf("holder %d supplied only %d bytes", holder.id, sentBytes)
+			}
+		}
+	})
+}
+
+func TestLoadOnAnotherHostOutlastsCrashOfOneHolder(t *testing.T) {
+	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootHeapGuests()[0]
+		time.Sleep(8 * time.Minute)
+		attempt := guest.startAttempt(c.selectOtherHost(append(guest.listHolders(), guest.host)...))
+		time.Sleep(3 * time.Second)
+		c.network.Crash(attempt.delegation.replica.location.Holder)
+		attempt.waitUntilLoaded()
+		if sentFraction := attempt.finishAttempt(); sentFraction > 0.35 {
+			t.Errorf("the source sent %.2f of the memory", sentFraction)
+		}
+	})
+}
+
 func TestLostColdReplicasAreReplacedWithinBudgetBetweenZones(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guests := c.bootHeapGuests()

@@ -19,10 +19,9 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// stallTimeout is how long a load may go without a result before the source sends its pages.
-const stallTimeout = 3 * time.Second
-
-var errStalled = fmt.Errorf("the target has reported no block for %v", stallTimeout)
+// minStallTimeout is how long a load may go without a result, beyond the link time of the blocks that it fetches
+// at once, before the source sends its pages.
+const minStallTimeout = 3 * time.Second
 
 // Delegation is the source's side of a load. It suspends the uploads of its Copy until Close.
 type Delegation struct {
@@ -30,6 +29,8 @@ type Delegation struct {
 	replica   *replica
 	target    ids.HostID
 	isAdopted bool
+	// otherSources share the load with replica.
+	otherSources []location
 	// pages and its subset current are immutable, and nil if the copy has nothing to offer.
 	pages, current *memory.Bitmap
 	ctx            context.Context
@@ -48,13 +49,20 @@ func (c *Copy) DelegatePages(target ids.HostID, isAdopted bool) *Delegation {
 	isUseful := c.GetStatus().Holder != 0 && c.guest.Region.Scan() == nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := c.chooseReplicaLocked(target)
-	if index := slices.IndexFunc(c.replicas, func(r *replica) bool { return r.location.Holder == target }); isAdopted && index >= 0 {
-		r = c.replicas[index]
+	var r *replica
+	ranked := c.rankReplicasLocked(target)
+	if len(ranked) > 0 {
+		r = ranked[max(slices.IndexFunc(ranked, func(r *replica) bool { return isAdopted && r.location.Holder == target }), 0)]
 	}
 	c.delegationCount, c.delegated, c.handedOver = c.delegationCount+1, r, nil
 	if !isUseful || r == nil {
 		return d
+	}
+	// Replicas have different stale pages, so only a load that includes those can take any block from any replica.
+	if target != r.location.Holder && r.getStatus().BaseBytes > 0 {
+		for _, other := range c.selectSimilar(excludeReplica(ranked, r), r, secondaryPenalty) {
+			d.otherSources = append(d.otherSources, other.location)
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -92,7 +100,7 @@ func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
 			}
 		}
 		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.replica.location.Holder, "adopted", d.isAdopted,
-			"duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
+			"holder", d.replica.location.Holder, "source_count", 1+len(d.otherSources), "duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
 	})
 }
 
@@ -109,7 +117,7 @@ func (d *Delegation) Close() {
 func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender) (installedCount int, err error) {
 	m := d.copy.manager
 	group, ctx := errgroup.WithContext(d.ctx)
-	header := streamHeader{Location: d.replica.location, Key: key, Seed: ids.New[uint64]()}
+	header := streamHeader{Location: d.replica.location, OtherSources: d.otherSources, Key: key, Seed: ids.New[uint64]()}
 	stream, err := m.openStream(ctx, d.target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
 	if err != nil {
 		return 0, err
@@ -190,7 +198,11 @@ var errLoaded = errors.New("no delegated page is left")
 
 // readResults resolves the pages of each block that the target reports.
 func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) (installedCount int, err error) {
-	stall := time.AfterFunc(stallTimeout, func() { d.cancel(errStalled) })
+	m, stallTimeout := d.copy.manager, minStallTimeout
+	if linkRate := m.getLinkRate(); linkRate > 0 {
+		stallTimeout += time.Duration(m.countLoadWorkers(1+len(d.otherSources))*blockBytes) * time.Second / time.Duration(linkRate)
+	}
+	stall := time.AfterFunc(stallTimeout, func() { d.cancel(fmt.Errorf("the target has reported no block for %v", stallTimeout)) })
 	defer stall.Stop()
 	pages := make([]uint32, 0, blockPages)
 	for sender.HasDelegatedPages() {
@@ -206,7 +218,9 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) 
 		sender.ResolveDelegated(installed.appendPages(pages), true)
 		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {
 			sender.ResolveDelegated(rejected.appendPages(pages), false)
-			d.replica.markUnsent(selection{block: rejected.block, mask: rejected.mask & d.current.GetWord(rejected.block)})
+			if len(d.otherSources) == 0 {
+				d.replica.markUnsent(selection{block: rejected.block, mask: rejected.mask & d.current.GetWord(rejected.block)})
+			}
 		}
 	}
 	return installedCount, errLoaded

@@ -3,8 +3,10 @@ package standby
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -23,7 +25,7 @@ type Load struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	release   func()
-	// manager.mu guards location, which is set when the source's stream arrives, and handover.
+	// manager.mu guards location, the replica that has supplied every loaded page, and handover.
 	location location
 	handover handover
 }
@@ -49,23 +51,40 @@ func (l *Load) Close() {
 	}
 }
 
-// serveVerification runs a load. Any failure closes the stream, and the source sends the rest.
+// serveVerification runs a load. The failure of all sources closes the stream, and the source sends the rest.
 func (m *Manager) serveVerification(stream *blockStream, header streamHeader) error {
-	l, err := m.updateLoad(header.Key, func(l *Load) { l.location = header.Location })
+	l, err := m.updateLoad(header.Key, func(l *Load) {
+		if len(header.OtherSources) == 0 {
+			l.location = header.Location
+		}
+	})
 	if err != nil {
 		return err
 	}
 	stream.pageCount = l.pageCount
 	group, ctx := errgroup.WithContext(l.ctx)
 	defer context.AfterFunc(ctx, stream.close)()
-	workerCount := m.getWorkerCount()
+	// The workers share one queue, so a holder whose link other loads need supplies fewer blocks.
+	sources := append([]location{header.Location}, header.OtherSources[:min(len(header.OtherSources), MaxHolderCount)]...)
+	workerCount := m.countLoadWorkers(len(sources))
 	requests, results := make(chan verification, workerCount), make(chan verification, workerCount)
-	for range workerCount {
-		group.Go(func() error { return l.loadBlocks(ctx, header, requests, results) })
+	var endedCount atomic.Int32
+	for index := range workerCount {
+		group.Go(func() error {
+			err := l.loadBlocks(ctx, sources[index%len(sources)], header.Seed, requests, results)
+			if len(sources) > 1 && int(endedCount.Add(1)) < workerCount {
+				return nil // The other sources supply the rest.
+			}
+			return err
+		})
 	}
 	group.Go(func() error { return writeVerifications(ctx, stream, results) })
 	group.Go(func() error { return readVerifications(ctx, stream, requests) })
 	return group.Wait()
+}
+
+func (m *Manager) countLoadWorkers(sourceCount int) int {
+	return max(m.getWorkerCount(), 2*sourceCount)
 }
 
 func readVerifications(ctx context.Context, stream *blockStream, requests chan<- verification) error {
@@ -112,8 +131,8 @@ func (l *Load) openReader(ctx context.Context, source location) (pageReader, err
 	}, err
 }
 
-func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-chan verification, results chan<- verification) error {
-	readPages, err := l.openReader(ctx, header.Location)
+func (l *Load) loadBlocks(ctx context.Context, source location, seed uint64, requests <-chan verification, results chan<- verification) error {
+	readPages, err := l.openReader(ctx, source)
 	if err != nil {
 		return err
 	}
@@ -127,12 +146,12 @@ func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-c
 		}
 		contents, err := readPages(request.selection)
 		if err != nil {
-			return err
+			return errors.Join(err, reportBlock(ctx, results, selection{block: request.block}))
 		}
 		var verified selection
 		err = l.manager.runInCPUSlot(ctx, func() error {
 			// The source replaces or patches the pages that are not reported as verified.
-			verified = selectVerifiedPages(request, contents, header.Seed)
+			verified = selectVerifiedPages(request, contents, seed)
 			return l.receiver.InstallDelegated(request.appendPages(pages), contents)
 		})
 		if ctx.Err() != nil {
@@ -142,11 +161,18 @@ func (l *Load) loadBlocks(ctx context.Context, header streamHeader, requests <-c
 		if err != nil {
 			verified.mask = 0
 		}
-		select {
-		case results <- verification{selection: verified}:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := reportBlock(ctx, results, verified); err != nil {
+			return err
 		}
+	}
+}
+
+func reportBlock(ctx context.Context, results chan<- verification, verified selection) error {
+	select {
+	case results <- verification{selection: verified}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

@@ -17,14 +17,19 @@ const (
 	// The penalties are fractions of a guest's memory, which a replica must save beyond another in order to be
 	// chosen. Only the primary replica is likely to be resident, an ineligible holder sends every page over its
 	// link, and a leaving one may send none.
-	secondaryPenalty  = 0.125
-	ineligiblePenalty = 0.25
+	secondaryPenalty  = 0.1
+	ineligiblePenalty = 0.35
 	leavingPenalty    = 2
 )
+
+// MaxHolderCount is the number of replicas of a settled guest.
+const MaxHolderCount = maxZoneReplicaCount + 1
 
 // Status describes the replica of a Copy that a migration would use. Holder is zero if there is none.
 type Status struct {
 	Holder ids.HostID
+	// Targets holds the holders that are better targets than other hosts, best first, and then zeros.
+	Targets [MaxHolderCount]ids.HostID
 	// CurrentBytes counts the pages that need not cross the owner's link.
 	CurrentBytes int64
 	// BaseBytes counts the stale pages, if patches of them are smaller than they are by a measured SavedBytes.
@@ -45,6 +50,11 @@ type Status struct {
 	IsFilling bool
 }
 
+// IsHolder reports whether host, as the target, would use a replica of its own.
+func (s Status) IsHolder(host ids.HostID) bool {
+	return host == s.Holder || host != 0 && slices.Contains(s.Targets[:], host)
+}
+
 // GetAvoidedBytes returns the page bytes by which the copy shortens a migration.
 func (s Status) GetAvoidedBytes() int64 { return s.CurrentBytes + s.SavedBytes }
 
@@ -61,28 +71,36 @@ func (s Status) EstimateWireBytes(profile memory.Profile, linkRate int64) int64 
 func (c *Copy) GetStatus() (status Status) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	chosen := c.delegated
-	if c.delegationCount == 0 || chosen == nil {
-		chosen = c.chooseReplicaLocked(0)
+	chosen, ranked := c.delegated, c.rankReplicasLocked(0)
+	if (c.delegationCount == 0 || chosen == nil) && len(ranked) > 0 {
+		chosen = ranked[0]
 	}
 	switch {
-	case !slices.Contains(c.replicas, chosen) || !c.manager.isHolderAvailable(chosen.location.Holder):
+	case !slices.Contains(ranked, chosen):
 	case c.manager.isHolderLeaving(chosen.location.Holder):
 		status = Status{Holder: chosen.location.Holder, IsHolderIneligible: true, IsHolderLeaving: true}
 	default:
 		status = chosen.getStatus()
+		targets := c.selectSimilar(ranked, chosen, ineligiblePenalty-secondaryPenalty)
+		for index, r := range targets[:min(len(targets), MaxHolderCount)] {
+			status.Targets[index] = r.location.Holder
+		}
 	}
 	status.RefreshLoad, status.IsFilling = c.refreshLoad, time.Now().Before(c.firstFillDeadline)
 	return status
 }
 
-// chooseReplicaLocked returns the best replica for a migration to target, which is zero if it is not known yet.
-// It returns nil if no holder is available.
-func (c *Copy) chooseReplicaLocked(target ids.HostID) *replica {
+// selectSimilar returns the replicas whose holders stay, and that lack at most tolerance more of the memory than best.
+func (c *Copy) selectSimilar(replicas []*replica, best *replica, tolerance float64) []*replica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(r *replica) bool {
+		return c.manager.isHolderLeaving(r.location.Holder) || r.getMissingFraction() > best.getMissingFraction()+tolerance
+	})
+}
+
+// rankReplicasLocked returns the replicas on available holders, best first for a migration to target, which is
+// zero if it is not known yet.
+func (c *Copy) rankReplicasLocked(target ids.HostID) []*replica {
 	available := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return !c.manager.isHolderAvailable(r.location.Holder) })
-	if len(available) == 0 {
-		return nil
-	}
 	computeCost := func(r *replica) float64 {
 		cost := r.getMissingFraction()
 		if r != c.replicas[0] {
@@ -96,5 +114,6 @@ func (c *Copy) chooseReplicaLocked(target ids.HostID) *replica {
 		}
 		return cost
 	}
-	return slices.MinFunc(available, func(a, b *replica) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	slices.SortStableFunc(available, func(a, b *replica) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	return available
 }

@@ -25,6 +25,8 @@ type Lease struct {
 	// MaxRate is what the sender can supply, and RequiredRate what its deadline needs. Both cover all its leases.
 	MaxRate      int64 `cbor:"6,keyasint,omitempty"`
 	RequiredRate int64 `cbor:"7,keyasint,omitempty"`
+	// IsLoad marks a standby load, which its sender does not order against its other leases.
+	IsLoad bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Offer is what a lease would get.
@@ -109,7 +111,7 @@ func computeOffer(lease Lease, others []Lease, budget Budget) (offer Offer) {
 	for _, other := range others {
 		if other.Class < lease.Class {
 			precedingBytes += float64(other.Bytes)
-		} else if other.Class == lease.Class && other.Sender != lease.Sender && other.VM != lease.VM && other.MaxRate > 0 {
+		} else if other.Class == lease.Class && (other.Sender != lease.Sender || lease.IsLoad) && other.VM != lease.VM && other.MaxRate > 0 {
 			senderRates[other.Sender] = max(senderRates[other.Sender], float64(other.MaxRate))
 		}
 		if other.Class.isRepair() && other.Rank <= lease.Rank && !slices.Contains(precedingDisks, other.VM) {

@@ -22,6 +22,9 @@ func TestLeasesShareADownlinkByClassAndSender(t *testing.T) {
 			}
 		}
 		requireOffer(1, 1, 0.4, 1)
+		if offer := s.GetOffer(Lease{VM: 9, Sender: 1, Class: ClassMigration, IsLoad: true}); offer.FreeRate == offer.UnsharedRate {
+			t.Errorf("a second load from one holder got %+v, expected a shared link", offer)
+		}
 		requireOffer(2, 2, 0.6, 0.6)
 		requireOffer(3, 2, 0.6, 0.6)
 		requireOffer(4, 3, 1, 0.33)
