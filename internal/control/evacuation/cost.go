@@ -35,6 +35,9 @@ func (vm *VM) estimateWireBytes(linkRate int64) int64 {
 			wireBytes = max(wireBytes, migration.EstimateBytes(profile, linkRate))
 		case outgoing.Queued:
 			wireBytes = migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(outgoing.DelegatedBytes)
+		case outgoing.PatchGain > 1:
+			profile.CompressionRatio = min(cmp.Or(profile.CompressionRatio, 1), 1/outgoing.PatchGain)
+			return migration.ConvertToWireBytes(profile, int64(pageBytes))
 		default:
 			return migration.ConvertToWireBytes(profile, profile.NonZeroBytes)
 		}
