@@ -49,4 +49,4 @@ Dividing the target's rate among the leaving hosts gave 18, 16 and 14 in the sec
 
 Smallest first stays. Option 3 saves 12% of the time in `slow-targets` and nothing measurable in `mixed-hosts`, where the deadline is far away
 in both, and options 3 and 4 lose VMs when it is near. A safe version would have to demote the early transfer when its
-measured rate no longer fits the plan. That was not built.
+measured rate no longer fits the plan. That was built [later](deadline-scheduler.md).

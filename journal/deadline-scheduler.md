@@ -1,0 +1,83 @@
+# One deadline scheduler
+
+## Problem
+
+`BuildPlan` was pure, but a loop overrode it with stateful rules. Seven of them could be disabled together without a failing test.
+Headers were counted twice, and links were claimed by two protocols. A post-copy over a path of 8 ms stalled requests for seconds,
+and `slow-targets` missed its ratio.
+
+## Design
+
+`Decide` maps a snapshot to actions and ranks. Its caller keeps only measurements, and a count of changed targets.
+
+| Before | Now |
+|---|---|
+| Overlap by remaining bytes, underuse in steps, a shared last rank | Start a transfer if those before it cannot supply the link for the setup time, or underuse it |
+| Ranks fixed at the start | Recomputed in every pass |
+| Ingress claims, polls of target loads, rebuild claims | One lease table in the receiver's link scheduler |
+| Post-copy unless the target is leaving | Also throttle if packet rate times fault time exceeds a third |
+| Repair waited for 7 to 18 s | It yields while a heartbeat shows migrations, for at most 40% of the notice |
+
+Named numeric constants in `evacuation` fell from 35 to 18, partly because several rules now share `safetyFactor` and `sufficientFraction`.
+Those of `linksched` rose from 49 to 59 with [guest shares](guest-shares.md), leases and loss detection, and those of the pre-copy policy from
+19 to 20. Of 23 mutations that each remove one condition of the decision or the meter, five survived the first tests, and none survives now.
+
+Changing ranks made the early start of a long transfer safe, which [had been rejected](transfer-order.md): it loses its rank when it
+endangers smaller VMs.
+
+The fault time is the round trip of a lease renewal, which includes both agents' waits for a processor. A throttled guest never reaches
+the post-copy failpoint, so that failpoint now leaves its last 5% to a post-copy. Forcing a whole post-copy paused one VM for 2 s.
+
+## Measurements
+
+Machines of 8 cores with tmpfs, one drill each, unless noted. Each figure is one run. The builds differ slightly, and the later ones include
+the work on the page path, so no row shows one change alone. "Before" is a4cf1d5.
+
+| Scenario | Figure | Before | Now |
+|---|---|---|---|
+| `slow-targets` | Ratio | 1.195 | 1.112, 1.110 |
+| `mixed-hosts` | Ratio | 1.248 | 1.168, 1.164, 1.166 |
+| `wave-cold` cut to 12 hosts | Ratio | 1.163 | 1.147 |
+| `wave` cut to 9 hosts | Ratio | 0.061 | 0.058 |
+| `missed-deadline` | Live fraction | 0.536, 0.556, 0.500 | 0.519, 0.536, 0.519 |
+| `postcopy-slow-link` | Pause, ms | 1,579 | 33, 48 |
+| | Page writes achieved | 26% | 14%, 14% |
+| `postcopy-busy-cpus` | Pause, ms | 119 | 61 |
+| The same on 4 cores | Pause, ms | 3,715 | **521, 477, 508** |
+| `hot-writers` | Pause, ms | 798 (shortened) | **208** (shortened), **317, 240** |
+| `busy-guests`, shortened | Pause, ms | 2,839, and a VM lost | 188, **303** |
+| `busy-guests` | Pause, ms | | **327, 863** |
+| `busy-guests` on 32 shared cores | Pause, longest disk write, ms | | 53, 131 |
+| | Page writes achieved | | 18% |
+
+- The bold runs fail. Where sampled, their machines had under 6% idle time. In the one log of `postcopy-busy-cpus` that was read, guests were parked for only
+  25 to 40 ms, so the gaps are taken to be waits for a processor.
+- In `missed-deadline` both builds sent 199 to 200 MB per host in the second pair of runs. The count follows the random placement.
+- The slowest host sets the ratio of `mixed-hosts`. At 4.9 MB/s, small frames and the 3% headroom leave about 88% for pages.
+  The headroom was kept, because Ethernet's preamble and gap need half of it.
+- `host plan` was within 10% in `slow-targets`, `mixed-hosts` and both cut waves. It knows nothing of a last copy or of a shortage of
+  processors or targets: `last-copy` took 4 s instead of 0.5, and `capacity` 1.4 s instead of 0.8.
+
+### Random deadlines
+
+The simulation gives each fleet 1.25 times a bound on its wire bytes, plus the stop margin. With links of 8 to 20 MB/s, 99 and 98 of 100
+fleets kept every VM, at a median of 1.09 times the bound. Each miss was the last VM of a host with two, apparently on a slower target while a
+second source used the faster ones. Asking for a target fast enough for the deadline saved one of those three fleets, and lost 4 of 100 new ones,
+so it was dropped.
+
+The first version of that test had links of 2 to 5 MB/s, and 28 of 100 fleets missed. There the floor of 145 kB/s per guest flow takes up to a quarter
+of the link. The links were raised together with three changes: guests keep 5% instead of 10%, a source avoids its own busy targets, and a long
+transfer with a target of its own starts early under any notice that fits. The slow links were not run again.
+
+## What failed
+
+- **One sample of an idle link started another transfer.** On a busy machine, four hot guests were then in pre-copy at once. It now takes two samples.
+- **A local limit looked like a slow target.** When a source's link collapsed on a busy machine, the estimator took the queue for scheduling
+  delay, and two VMs each changed their target twice and lost their standby pages. A target is no longer blamed if several were equally slow.
+  The estimator is still blind there.
+
+## Jitter and policers
+
+The gap between the two lowest probe delays of an interval has about the mean of the lowest one if there is no queue, and a slow peer does not affect it.
+It now raises the noise threshold. A loss of 8% of the probes, apart from those to the worst peer, lowers the rate as a queue does. Both are tested on
+the link model from 3 Mbit/s to 100 Gbit/s, and neither on a real network. A policer that drops less remains unseen.
