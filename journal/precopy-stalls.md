@@ -14,14 +14,16 @@ prototypes on the previous release, with three runs unless fewer are listed.
 | Sixteen senders outweighed the guest three times each | They have the guest's weight, and preempt no thread | At nice 10, from 38–613 to 12–35 ms* on 32 cores |
 | The write history was one block of 4 MiB, whose compression cannot be preempted | Blocks of 64 KiB | Not measured. It is a guess at the stall of 30 to 40 ms just after a notice |
 
-With these changes, a 7 GiB guest moved twice on 10 cores of a shared machine, two drills at a time:
+With these changes, a 7 GiB guest moved twice on 10 cores of a shared machine. The first two rows had two drills at a time.
 
 | Load | Longest gap, ms | Note |
 |---|---|---|
 | 37 | 544 without yielding, 686 at nice 10 | The first move was a post-copy. The other move without yielding had 65 ms |
 | 120 | 10,408 without yielding, 1,657 with it | Transfers ran at 0.3 to 0.7 GB/s and changed their target twice. With yielding, both missed their 18 s |
+| 47 to 73 | 11,250 | The first move was throttled, with gaps of at most 41 ms. The second, under 12,000 requests per second, stalled |
 
-**Every one of these runs failed the limit of 200 ms**, and they show no gain from yielding.
+**Every one of these runs failed the limit of 200 ms**, and they show no gain from yielding. Other work shared those cores, so it is
+unknown whether the stall remains on a quiet machine. A source that lacks CPU time also blames its targets, and leaves two of them.
 
 ## Alternatives
 
