@@ -132,7 +132,9 @@ func (r *Replica) applyBlocksLocked(content *page, slot slotID, changes []blockC
 	}
 	for _, change := range changes {
 		previous, offset := content.getEntry(change.Index), slotOffset+getOffsetInSlot(change.Index)
-		isApplied := !isConditional || !change.ExpectedStamp.IsBefore(previous.Stamp)
+		// A replay that has lost the entries has only a bound, which may lie between the two stamps.
+		isApplied := !isConditional || !change.ExpectedStamp.IsBefore(previous.Stamp) ||
+			previous.State == stateDamaged && !change.Entry.Stamp.IsBefore(previous.Stamp)
 		if isConditional && change.Entry.State == stateDamaged && r.state.First.IsZero() {
 			// The change only lowers a bound, and a concurrent repair may have restored the block.
 			isApplied = isApplied && change.Entry.Stamp.IsBefore(previous.Stamp)

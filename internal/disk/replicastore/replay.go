@@ -128,7 +128,34 @@ func (r *Replica) replayRecords(records []*record) (hasGap bool, err error) {
 		if err != nil {
 			return false, err
 		}
+		for _, skipped := range skippedRows {
+			if err := r.invalidateReplacedBlocks(skipped); err != nil {
+				return false, err
+			}
+		}
 		r.retireSlots(skippedRows)
 	}
 	return false, nil
+}
+
+// invalidateReplacedBlocks takes a copied row whose condition has failed in a replay. In a damaged extent
+// that condition may have held before, so the blocks that the row replaced must not count as current.
+func (r *Replica) invalidateReplacedBlocks(skipped rowChange) error {
+	if r.table.getRow(skipped.Extent).State != stateDamaged {
+		return nil
+	}
+	copied := extentView{extent: skipped.Extent, row: skipped.Row}
+	if _, err := r.loadPage(&copied); err != nil {
+		return err
+	}
+	return r.modifyPageLocked(skipped.Extent, func(content *page, _ slotID) error {
+		for index, end := r.getExtentBounds(skipped.Extent); index < end; index++ {
+			stored, replacement := content.getEntry(index), copied.page.getEntry(index)
+			isLater := skipped.Row.Stamp.IsBefore(stored.Stamp) && !stored.Stamp.IsBefore(r.state.First)
+			if stored != replacement && !isLater {
+				content.setEntry(index, entry{Stamp: replacement.Stamp, State: stateDamaged})
+			}
+		}
+		return nil
+	})
 }
