@@ -47,6 +47,8 @@ Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild s
 | A VM restarted with `disk is lost` two seconds before a merge. | A missing last replica counted at once, a silent one after 30 s. | A rebuilding replica gets the same time. |
 | A disk was lost beside two intact former copies and their tail. | After a takeover nothing showed that their last batches had survived it. | A rebuilding replica records the last batch of four earlier writers. A field in the record would cost each takeover a commit. |
 | A snapshot of the only complete replica was never merged with its tail, even by an operator. | The witness marked the survey as incomplete. The package's tests ran without a witness. | The tail holder counts if it is verified or has reached that witness. |
+| A block was never repaired, and a unit test then read old data. | A replay without its table skipped the records of a resync, whose conditions name the lost stamps and digests. | A copied block replaces any bound that is not later. A skipped row makes the blocks that it replaced corrupt. |
+| A takeover never ended. | It attached again only if *every* complete replica had rejected its head, and one had crashed. | One rejection suffices if no other replica can accept. |
 | A full host reported more than its capacity. | Orphans were charged their metadata, and replicas are not. | Orphans take at most the remaining capacity. Admission is unchanged. |
 
 ## Limits

@@ -139,16 +139,18 @@ func (d *Device) expectsIntactHead(record diskrecord.Record, surveyed survey, ba
 // isHeadRejected reports whether an attachment must choose its head again. A replica that missed the
 // survey and is ahead rejects the merged batch, although it is intact.
 func (r *round) isHeadRejected(record diskrecord.Record) bool {
-	// Rebuilds from such a replica can replace all others before the empty batch arrives.
-	if batch := r.request.Batch; !batch.IsMerged && !batch.IsProbe() && !replicastore.IsSameWriter(batch.Previous, batch.Stamp) {
-		return !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
-			return replica.Complete && !errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
-		})
-	}
-	if !r.request.Batch.IsMerged || !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+	batch := r.request.Batch
+	isFirstBatch := !batch.IsMerged && !batch.IsProbe() && !replicastore.IsSameWriter(batch.Previous, batch.Stamp)
+	if !batch.IsMerged && !isFirstBatch || !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
 		return replica.Complete && errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
 	}) {
 		return false
+	}
+	// Rebuilds from such a replica can replace all that answer before the empty batch arrives.
+	if isFirstBatch {
+		return !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+			return replica.Complete && r.getDelivery(replica).err == nil && !r.device.store.isSuspect(replica.Host)
+		})
 	}
 	remainingCount := len(subtractHosts(record.ListCompleteHosts(), r.listFailedHosts(record)...))
 	return remainingCount == 0 || remainingCount < diskrecord.MinCopyCount && r.headRejectionCount < maxHeadRejectionCount

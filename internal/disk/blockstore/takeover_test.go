@@ -123,28 +123,35 @@ func TestWriteDoesNotWaitForTheBatchBeforeIt(t *testing.T) {
 
 // The batches stand for rebuilds from a replica that had missed the survey and was ahead.
 func TestTakeoverChoosesAnotherHeadIfEveryReplicaHasAdvancedSinceItsSurvey(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		const latency = 100 * time.Millisecond
-		device := c.attachDisk(1, 1)
-		c.writeBlock(device, 0, 1)
-		_, head := device.getState()
-		c.network.SetLatency(latency, latency)
-		device = c.getObserver().Attach(testDisk, testSizeBytes, 2)
-		stamp := replicastore.GetNextStamp(head)
-		for number := range hostNumber(3) {
-			replica := c.getTestReplica(number + 1)
-			c.waitUntil("the survey has sealed the replica", func() bool {
-				status, _ := replica.GetStatus()
-				return status.Fence.Epoch == 2
-			})
-			batch := replicastore.Batch{Stamp: stamp, Previous: head, IsMerged: true, Blocks: []replicastore.Block{{Stamp: stamp, Data: makeBlock(2)}}}
-			requireNoError(t, replica.CatchUp(t.Context(), batch))
-		}
-		c.requireBlock(device, 0, 2)
-		if record := c.readRecord(); record.AttachCount != 2 || record.SetVersion != 1 {
-			t.Fatalf("record is %+v, expected two attachments and no change of the replica set", record)
-		}
-	})
+	for _, hasCrash := range []bool{false, true} {
+		runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+			const latency = 101 * time.Millisecond // No message arrives at the time of a poll.
+			device := c.attachDisk(1, 1)
+			c.writeBlock(device, 0, 1)
+			_, head := device.getState()
+			c.network.SetLatency(latency, latency)
+			device = c.getObserver().Attach(testDisk, testSizeBytes, 2)
+			stamp := replicastore.GetNextStamp(head)
+			for number := range hostNumber(2) {
+				replica := c.getTestReplica(number + 1)
+				c.waitUntil("the survey has sealed the replica", func() bool {
+					status, _ := replica.GetStatus()
+					return status.Fence.Epoch == 2
+				})
+				batch := replicastore.Batch{Stamp: stamp, Previous: head, IsMerged: true, Blocks: []replicastore.Block{{Stamp: stamp, Data: makeBlock(2)}}}
+				requireNoError(t, replica.CatchUp(t.Context(), batch))
+			}
+			if hasCrash {
+				time.Sleep(latency) // Its answer to the survey arrives, but the first batch does not.
+				c.crashHost(2)
+				c.startHost(3)
+			}
+			c.requireBlock(device, 0, 2)
+			if record := c.readRecord(); record.AttachCount != 2 || !record.HasReplica(1) || !hasCrash && record.SetVersion != 1 {
+				t.Fatalf("record is %+v, expected two attachments and no removal of a running host", record)
+			}
+		})
+	}
 }
 
 // The takeover removes hosts 2 and 3 with two batches that no record names as acknowledged.
