@@ -36,8 +36,10 @@ func (vm *VM) estimateWireBytes(linkRate int64) int64 {
 		case outgoing.Queued:
 			wireBytes = migration.EstimateBytes(profile, linkRate) + standby.EstimateHashBytes(outgoing.DelegatedBytes)
 		case outgoing.PatchGain > 1:
+			// PatchGain covers only the last few frames, whereas the status is from a sample of all stale pages.
+			sampledBytes := migration.ConvertToWireBytes(profile, profile.NonZeroBytes)
 			profile.CompressionRatio = min(cmp.Or(profile.CompressionRatio, 1), 1/outgoing.PatchGain)
-			return migration.ConvertToWireBytes(profile, int64(pageBytes))
+			return min(sampledBytes, migration.ConvertToWireBytes(profile, int64(pageBytes)))
 		default:
 			return migration.ConvertToWireBytes(profile, profile.NonZeroBytes)
 		}
@@ -46,6 +48,11 @@ func (vm *VM) estimateWireBytes(linkRate int64) int64 {
 		wireBytes = max(wireBytes, getSentWireBytes(incoming)+migration.ConvertToWireBytes(profile, incoming.RemainingBytes))
 	}
 	return wireBytes
+}
+
+// estimateTotalBytes adds what the migration of vm has sent to estimateWireBytes.
+func (vm *VM) estimateTotalBytes(linkRate int64) int64 {
+	return getSentWireBytes(vm.Outgoing) + vm.estimateWireBytes(linkRate)
 }
 
 // estimateReceivedBytes returns the wire bytes that a target other than the holder has yet to receive,
@@ -72,6 +79,10 @@ func (s *Snapshot) buildPlan() Plan {
 		if vm.Outgoing != nil && vm.Outgoing.Phase >= supervisor.PhaseCutover {
 			// Past the cutover the VM is lost unless the transfer ends.
 			transfer.Priority = math.MaxInt32
+		}
+		if vm.Outgoing == nil {
+			// The standby status may still promise too much, and two such VMs would preempt each other in turn.
+			transfer.Bytes = max(transfer.Bytes, vm.PreemptedBytes)
 		}
 		transfers, loads = append(transfers, transfer), append(loads, vm.getPendingLoad())
 	}

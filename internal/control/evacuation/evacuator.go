@@ -58,6 +58,7 @@ type Evacuator struct {
 	stoppedVMs   []string
 	// retargetCounts counts the changes of target that slow transfers have caused.
 	retargetCounts map[migration.Key]int
+	preemptedBytes map[migration.Key]int64
 
 	// Only the run goroutine uses the rest.
 	lastLoadTime, lastStartTime time.Time
@@ -67,6 +68,7 @@ type Evacuator struct {
 // Start returns an idle evacuator.
 func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, retargetCounts: map[migration.Key]int{}}
+	e.preemptedBytes = map[migration.Key]int64{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
@@ -109,6 +111,7 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	}
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.retargetCounts)
+	clear(e.preemptedBytes)
 	if !leaving {
 		e.stoppedVMs = nil
 		for key := range e.shortages {

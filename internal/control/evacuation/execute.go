@@ -62,6 +62,12 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 			e.startMigration(action, assigned, deadline)
 		}
 	case ActionCancel:
+		if errors.Is(action.Reason, errPreempted) {
+			totalBytes := vm.estimateTotalBytes(e.Link.GetAverageRate())
+			e.mu.Lock()
+			e.preemptedBytes[vm.Key] = max(totalBytes, vm.PreemptedBytes)
+			e.mu.Unlock()
+		}
 		_ = e.Supervisor.CancelMigration(vm.Key, action.Reason)
 	case ActionRetarget:
 		e.mu.Lock()

@@ -37,6 +37,8 @@ type VM struct {
 	Target Target
 	// PacketRate is the guest's output in packets per second.
 	PacketRate float64
+	// PreemptedBytes is the highest estimateTotalBytes with which a transfer of the VM was preempted, or zero.
+	PreemptedBytes int64
 }
 
 // Target describes the host to which a VM moves.
