@@ -141,6 +141,10 @@ func (m *machine) pauseAndResume(isMigration bool, whilePaused func()) {
 		m.t.Logf("Pause returned %d bytes after %v", len(deviceState), time.Since(start))
 		sourceGuest, source := m.guest, m.region
 		m.startInstance(true)
+		// In an adopted copy one access maps 16 old pages, which then raise no fault in a post-copy.
+		if allocatedBytes := m.region.GetAllocatedBytes(); allocatedBytes != 0 {
+			m.t.Fatalf("the target has accessed %d bytes of its memory before Load, expected 0", allocatedBytes)
+		}
 		requireNoError(m.t, source.Scan())
 		written, data := memory.NewBitmap(source.GetPageCount()), make([]byte, memory.PageSize)
 		source.NewTracker().Collect(written)
