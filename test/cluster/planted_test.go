@@ -70,6 +70,7 @@ func TestCheckerDetectsOvercommittedHost(t *testing.T) {
 		result := runWithPlantedFault(t, directory, "oversubscribed", `set -- "$@" --memory 256MiB`, checker.PromiseCapacity)
 		requireViolation(t, result, "the memory of running and arriving VMs")
 		requireViolation(t, result, "the memory of guest processes")
+		requireViolation(t, result, "the allocated memory of guests and resident standby copies")
 	})
 }
 
