@@ -35,6 +35,19 @@ an early eviction loses pages, which the owner uploads again after its next rene
 one-byte writes to half of all pages, a simulated source sent 0.335 of its memory without this, 0.068 with it, and
 0.070 to a resident copy.
 
+## `real-size`: not met on a busy machine
+
+| State | Move | Seconds | Ratio | Sent, GB | Agent's pause, ms | Load average |
+|---|---|---|---|---|---|---|
+| Adoption | First | 4.17 | 0.78 | 1.67 | 21 | 37 to 73 |
+| Adoption | Second | 2.45 | 0.46 | 1.60 | 15 | 37 |
+| Mapped copy and source, with the slow setup below | First | 4.15 | 0.78 | 1.65 | 28 | 68 |
+
+The ratios are the logged durations over 5.35 s; neither run reached its report. The bytes would allow 0.1. CPU time is the
+limit: verification reads 15 GB on each host, and the agents together got about 7 cores. No drill ran after the last two fixes
+below. Faults on the source's read mapping were the largest remaining item, about a sixth of the CPU time. Keeping that mapping
+while the copy is resident would remove them for 2 MiB per GiB, and was not tried.
+
 ## Memory for a create
 
 | Freeing 2 GiB of one memfd | Seconds |
@@ -75,6 +88,9 @@ a move onto the holder. But such sources are mostly hosts that are short of memo
 - The QEMU driver refused every adopted copy: it took any stored page for a write before dirty tracking. No test with
   the process driver or the simulation could show that.
 - In `real-size-heap` the evacuator left the holder after 1.1 s, because patches used only 200 MB/s of the link and it
-  looked starved. The VM arrived on the third target after 13.9 s, a ratio of 5.6, with its memory verified.
+  looked starved. The VM arrived on the third target after 13.9 s, a ratio of 5.6, with its memory verified. Tolerating three
+  times a full copy's link time was not enough: at load 200 it left the holder at 97 MB/s, with 0.8 GB planned. The source
+  itself was short of CPU time, so the full copy **missed the deadline**. A patching transfer that meets the goal is now kept.
 - Dropping a resident copy's page tables saves 2 MiB per GiB, but page faults were then 16% of both agents' CPU time in the
-  move. The copy now stays mapped.
+  move. The copy now stays mapped. That first added 0.85 s to the setup, because the receiver closed its userfaultfd,
+  which rewrites every entry. It now keeps that descriptor.

@@ -116,6 +116,7 @@ func TestDecideActions(t *testing.T) {
 		"starved":                  {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
 		"starved on the holder":    {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
 		"starved while patching":   {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
+		"patching within the goal": {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
 		"patching without time":    {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
 		"starved briefly":          {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
 		"starved but not the last": {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},

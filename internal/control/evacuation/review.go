@@ -26,7 +26,10 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	if vm.Outgoing.SavedBytes > vm.Outgoing.SentBytes {
 		// Patches need more CPU time per wire byte, so a low rate may be this host's and would follow the VM.
 		wholeTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), rate)
-		fullCopyTime = max(wholeTime, min(safetyFactor*wholeTime, d.TimeToGoal))
+		// Under a deadline, a transfer that meets the goal is therefore never given up for a full copy.
+		if fullCopyTime = safetyFactor * wholeTime; d.TimeToDeadline != noDeadline {
+			fullCopyTime = max(wholeTime, d.TimeToGoal)
+		}
 	}
 	slack := d.TimeToDeadline - d.Plan.Duration
 	progress := float64(sentBytes) / float64(max(sentBytes+transfer.Bytes, 1))
