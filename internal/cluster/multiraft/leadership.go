@@ -24,7 +24,7 @@ type leadership struct {
 	// inactiveSince holds the members that answered that they are not participating.
 	inactiveSince map[uint64]time.Time
 	// answered holds the members that have sent a Raft message since the last change in the liveness
-	// of any member. A match index may describe a replica that a restart has lost.
+	// of any member, or in target. A match index may describe a replica that a restart has lost.
 	answered map[uint64]bool
 
 	target        membershipTarget

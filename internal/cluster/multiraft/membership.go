@@ -35,6 +35,7 @@ func (r *replica) processSetMembers(q *request) bool {
 	}
 	if !target.isActive() {
 		target.adoptionTime = now
+		clear(r.leadership.answered)
 	}
 	if q.callTime.After(target.callTime) {
 		target.callTime = q.callTime
@@ -133,8 +134,23 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 			next.Members[index].Role = roleOutgoing
 		}
 	}
-	if next.hasQuorum(isCurrent) {
+	// A target that trades a working voter for a suspect one was chosen before their roles were reversed.
+	isOutdated := slices.ContainsFunc(next.Members, func(m member) bool { return m.isNewVoter() && r.node.getHostStatus(m.Host).Suspect }) &&
+		slices.ContainsFunc(next.Members, func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.getHostStatus(m.Host).Leaving })
+	switch l := r.leadership; {
+	case isOutdated || !next.hasQuorum(isCurrent):
+	case next.hasQuorum(func(m member) bool { return m.ID == r.id || l.answered[m.ID] }):
 		r.proposeConfiguration(next)
+	case !l.probeSent:
+		// A voter may have crashed without being suspect yet. The entry would then stay in the log, and commit
+		// when the outgoing voters return.
+		l.probeSent = true
+		for _, m := range next.Members {
+			if m.ID != r.id && isCurrent(m) && !l.answered[m.ID] {
+				r.sendHeartbeat(m.ID, kindRaft)
+			}
+		}
+		r.wakeReplica()
 	}
 }
 

@@ -254,3 +254,16 @@ func TestLeavingHostDeletesReplicaWhoseRemovalNoticesWereLost(t *testing.T) {
 		c.waitUntil(30*time.Second, "the removed replica is deleted", func() bool { return !c.hasReplica(2) })
 	})
 }
+
+func TestWorkingVoterIsNotRemovedInFavorOfSuspectOne(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 5, 1, func(c *testCluster) {
+		c.createRegister(0, 1, 2, 3, 4)
+		c.crashHost(2)
+		time.Sleep(2 * time.Second)
+		if c.getNode(0).SetMembers(c.newContext(time.Second), c.getInfo(0).Group, c.getIDs(0, 1, 2)) == nil || len(c.getInfo(0).Voters) != 5 {
+			c.t.Errorf("the voters are %v, expected all 5", c.getInfo(0).Voters)
+		}
+		c.setMembers(0, 0, 1, 3)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -122,5 +123,21 @@ func TestGroupsOfVMWithoutCommonHostAreColocatedAgain(t *testing.T) {
 		if restoreCluster(c); time.Since(startTime) > restartLimit {
 			t.Errorf("the cluster converged after %v, expected at most %v", time.Since(startTime), restartLimit)
 		}
+	})
+}
+
+// Two voters fail just after a third has crashed, which is not suspect yet. They return, and a fourth crashes.
+func TestRemovalThatWasPlannedWithoutQuorumDoesNotCommitLater(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		hosts := c.ListHosts()
+		time.Sleep(time.Until(workqueue.GetNextTick(time.Now().Add(time.Second))) + 100*time.Millisecond)
+		c.Partition(hosts[1:3]...)
+		time.Sleep(3100 * time.Millisecond)
+		hosts[3].Terminate()
+		time.Sleep(4900 * time.Millisecond)
+		c.Heal()
+		time.Sleep(100 * time.Millisecond)
+		hosts[4].Terminate()
+		c.WaitUntilConverged()
 	})
 }
