@@ -16,6 +16,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -81,12 +82,24 @@ func (p *Provisioner) abandonCreation(ctx context.Context, entry catalog.Entry, 
 		if _, err := p.SetIntent(readCtx, vm, vmrecord.IntentDeleted); err == nil {
 			return nil
 		}
+		if p.isMajoritySilent(ctx, entry.Voters) {
+			return fmt.Errorf("abandoned VM %s may be running, because most of its voters %v are alive but do not answer", name, entry.Voters)
+		}
 	}
 	// Half-created groups may never have a majority.
 	if err := p.purgeGroups(ctx, listVMGroups(vm), entry.Voters); err != nil {
 		return err
 	}
 	return p.Catalog.Remove(ctx, name, vm)
+}
+
+// isMajoritySilent reports whether a majority of voters are alive in gossip, but would miss a purge by this host.
+func (p *Provisioner) isMajoritySilent(ctx context.Context, voters []ids.HostID) bool {
+	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
+	defer cancel()
+	alive := slices.DeleteFunc(slices.Clone(p.Placer.Members.ListMembers()), func(member membership.Member) bool { return !slices.Contains(voters, member.ID) })
+	answers := p.Placer.FetchLoads(ctx, alive, func(placement.Candidate) bool { return false })
+	return 2*(len(alive)-len(answers)) > len(voters)
 }
 
 // purgeGroups removes groups without consensus. Disk replicas delete themselves once their group is

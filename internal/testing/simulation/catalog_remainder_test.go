@@ -82,3 +82,26 @@ func TestSummaryOfDestroyedGroupRestoresNoEntry(t *testing.T) {
 		c.WaitUntilConverged()
 	})
 }
+
+// The creator is cut off from the voters after it has created the groups, which may have booted a guest.
+func TestAbandonedCreationKeepsItsNameUntilItsGroupsAreDestroyed(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		hosts, vm, spec := c.ListHosts(), ids.New[ids.VMID](), vmrecord.Spec{Name: subjectVM, DiskBytes: DefaultDiskBytes}
+		node, voters := hosts[0].GetNode(), listHostIDs(hosts[3:])
+		entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: spec}, Voters: voters})
+		c.RequireNoError(err)
+		record := vmrecord.NewRecord(vm, spec, entry.Record.Address, vmrecord.Owner{}, time.Now())
+		record.Intent = vmrecord.IntentStopped
+		c.RequireNoError(node.Disks.CreateDisk(t.Context(), vm, DefaultDiskBytes, voters, voters...))
+		c.RequireNoError(addressrecord.Type.Create(t.Context(), node.Groups, vm, voters, addressrecord.Record{Address: record.Address}))
+		c.RequireNoError(vmrecord.Type.Create(t.Context(), node.Groups, vm, voters, record))
+		separateHost(c, hosts[0].GetID(), voters...)
+		if node.Reconciler.Provisioner.ResolveCreation(t.Context(), entry) == nil {
+			t.Error("ResolveCreation succeeded although no voter answers")
+		}
+		if entry, err = node.API.Catalog.GetEntry(t.Context(), subjectVM); entry.State != catalog.EntryAbandoned {
+			t.Errorf("GetEntry returned state %d and %v, expected an abandoned entry", entry.State, err)
+		}
+		restoreCluster(c)
+	})
+}
