@@ -111,6 +111,8 @@ type Cluster struct {
 	// blocked and isolated mirror the state of network, for the simulated packet path.
 	blocked  map[[2]ids.HostID]bool
 	isolated map[ids.HostID]bool
+	// partitionSides holds the separated nodes of each Partition since the last Heal.
+	partitionSides [][]ids.HostID
 	// expectations holds what the results of API calls prove about each VM name.
 	expectations map[string]expectation
 }

@@ -41,9 +41,10 @@ func (h *Host) BlockOutput() {
 }
 
 // AllowRestarts permits the restart of each VM that has a guest on the host from now until the
-// cluster has converged. The faults that justify a restart call it.
+// cluster has converged. The faults that justify a restart call it. They follow the ID of a stopped host to
+// one that runs on its former directory.
 func (h *Host) AllowRestarts() {
-	if p := h.process.Load(); p != nil {
+	if p := h.cluster.findProcess(h.GetID()); p != nil {
 		h.cluster.oracle.recordFault(p)
 	}
 }
@@ -64,10 +65,24 @@ func (c *Cluster) Partition(hosts ...*Host) {
 		host.AllowRestarts()
 		side = append(side, host.GetID())
 	}
+	c.mu.Lock()
+	c.partitionSides = append(c.partitionSides, side)
+	c.mu.Unlock()
 	c.allowEvictionsBy(side)
 	others := c.listOtherIDs(side...)
 	c.blockTraffic(side, others)
 	c.blockTraffic(others, side)
+}
+
+// allowEvictionsAcrossPartitions repeats allowEvictionsBy for the current voters. A host that starts during a
+// partition reaches both sides, so a group can move its majority.
+func (c *Cluster) allowEvictionsAcrossPartitions() {
+	c.mu.Lock()
+	sides := c.partitionSides
+	c.mu.Unlock()
+	for _, side := range sides {
+		c.allowEvictionsBy(side)
+	}
 }
 
 // allowEvictionsBy permits the restart of the VMs that have a majority of their voters on side.
@@ -96,11 +111,13 @@ func (c *Cluster) allowEvictionsBy(side []ids.HostID) {
 // Heal ends all network faults.
 func (c *Cluster) Heal() {
 	c.Logf("heal the network")
+	c.allowEvictionsAcrossPartitions()
 	c.network.Heal()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clear(c.blocked)
 	clear(c.isolated)
+	c.partitionSides = nil
 }
 
 func (c *Cluster) listOtherIDs(excluded ...ids.HostID) (others []ids.HostID) {

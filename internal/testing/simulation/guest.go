@@ -52,6 +52,7 @@ func (d guestDriver) Start(_ context.Context, config driver.Config) (driver.Inst
 		return nil, err
 	}
 	p.recordStep("Driver.Start")
+	p.cluster.allowEvictionsAcrossPartitions()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if p.ctx.Err() != nil {
