@@ -29,6 +29,8 @@ Resuming now takes a round trip within the current watch.
 | 117403 | A group shrank to two voters and lost one. | The successor had answered a call, but was dropped as `Failed`. | Only current voters are dropped that way. |
 | 195 | An acknowledged VM was gone. | It was created with two voters while the catalog's third was cut off. The first guess, the replacement in the episode before, was wrong. | Any leaving host can be the third. If none answers, the creation waits and then fails. |
 | Modified draws | A disk group stayed on hosts under notice and was lost. | It had no quorum while its VM group moved twice. The new leader knew none of its hosts. | A leader of a disk or address group without the VM group reports to that group's leader. Holding the VM group back would lose it too. |
+| Modified draws | The catalog was left on two dead voters of three, while three of five hosts ran. | The removal of two failed voters was appended 0.8 s after a third had crashed, and committed with their votes after the partition. | A quorum must answer after the target is set, and a working voter never yields to a suspect one. Cancelling the call on a change of liveness was built first, and did not help. |
+| 214493 | The guest of a failed creation ran for 25 s. | Its creator was cut off, and purged only itself. | It leaves the entry while most live voters do not answer. |
 | 121021 | A deleted VM kept its name for good. | A restarted leader restored its entry in a recovered catalog, and then applied the destruction from its log. | A linearizable read precedes the restoration. |
 | 15359, 100988 | The clock stopped (4 of 7,200 seeds). | The stale-instance failpoint repeated an accepted write without a delay. The first guess, probes of a lost disk, was wrong. | Once per tick: 970 blocks per second became at most 60. |
 | Scripted | A leaving host kept a removed replica for ten minutes. | It missed all three notices while heartbeats still passed. | A leaving host audits its replicas every 20 s. Acknowledged notices would need state per removal. |
@@ -42,5 +44,7 @@ The scripted failures came from running the whole package repeatedly, which foun
 | Error | Correction |
 |---|---|
 | Seed 25287 lost three of five voters. The budget had ignored one that an earlier episode erased. | It counts. |
+| A fault of a stopped host hit another that ran on its directory, and a group moved its majority during a partition. | The permission to restart follows the ID and the current voters. |
+| A recovery from a stale survivor revived a VM whose disk was deleted. | The episode deletes it again if it reports `disk_lost`. |
 | A path that dropped packets above 1,400 bytes was repaired by smaller segments, at about the time of the expected abort. | The limit is 500 bytes. |
 | After an erasure, removals needed only one other copy for at least 40 s. That allowance was meant for latent damage. | It ends at the next convergence, as does that for a failed deletion. |

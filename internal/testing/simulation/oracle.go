@@ -47,6 +47,8 @@ type vmModel struct {
 	disk   diskModel
 	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
 	mayRestart bool
+	// isDiskDeleted is true once a host has removed a disk replica because the VM's deletion was committed.
+	isDiskDeleted bool
 	// successors have run under the name or the address of this VM after its deletion.
 	successors []*vmModel
 	// ignoresPause makes Pause wait until its context ends.

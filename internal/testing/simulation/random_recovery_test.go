@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,6 +37,7 @@ func (e *episode) planRecovery() {
 			e.addAction(host.Start)
 		}
 		e.runActions(e.drawOutage())
+		e.repeatLostDeletions()
 		e.restoreHosts()
 		e.deleteConflictedVMs()
 		for _, host := range added {
@@ -73,6 +75,29 @@ func (e *episode) planCreatesAfterRecovery() {
 	for range e.random.IntN(4) {
 		if caller, name := drawElement(e, e.ListRunningHosts()), e.drawName(); e.claimName(name) {
 			e.addAction(func() { _ = caller.CreateVM(&evacv1.VMSpec{Name: name}) })
+		}
+	}
+}
+
+// repeatLostDeletions deletes each VM that a stale survivor has revived after the deletion of its disk, if
+// the VM then reports that disk as lost. An unfinished deletion must complete without this.
+func (e *episode) repeatLostDeletions() {
+	listRevivedVMs := func() []*evacv1.VM {
+		listing, _ := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{}) // Convergence checks the catalog.
+		e.oracle.mu.Lock()
+		defer e.oracle.mu.Unlock()
+		return slices.DeleteFunc(listing.GetVms(), func(vm *evacv1.VM) bool {
+			model := e.oracle.vms[parseVMID(vm)]
+			return model == nil || !model.isDiskDeleted || vm.State == evacv1.VMState_VM_STATE_DELETING
+		})
+	}
+	if len(listRevivedVMs()) == 0 {
+		return
+	}
+	time.Sleep(time.Minute)
+	for _, vm := range listRevivedVMs() {
+		if vm.State == evacv1.VMState_VM_STATE_DISK_LOST {
+			e.RequireNoError(getAPIHost(e.Cluster).DeleteVM(vm.Spec.Name))
 		}
 	}
 }

@@ -24,3 +24,23 @@ func TestUnlistedAddressGroupIsNoEvidenceAgainstDisk(t *testing.T) {
 		}
 	})
 }
+
+// The only survivor has no disk replica, and has missed the deletion.
+func TestVMThatRecoveryRevivesWithoutDiskCanBeDeletedAgain(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		survivor := getAPIHost(c, getVMHosts(c, subjectVM).replicas...)
+		survivor.Isolate()
+		c.RequireNoError(getAPIHost(c, survivor).DeleteVM(subjectVM))
+		crashAndCopyData(listOtherHosts(c, survivor))
+		c.Heal()
+		time.Sleep(gossipTimeout)
+		e := &episode{Cluster: c, random: c.NewRandom(0)}
+		e.recoverCluster()
+		for _, host := range c.ListHosts() {
+			host.Start()
+		}
+		e.repeatLostDeletions()
+		c.WaitUntilConverged()
+	})
+}

@@ -134,9 +134,13 @@ func (p *process) checkRemoval(subject removal.Subject, evidence removal.Evidenc
 	c, vm := p.cluster, ids.VMID(subject.Group.Key)
 	c.oracle.mu.Lock()
 	name := c.oracle.retained[vm]
+	_, isDeletion := evidence.(removal.Deletion)
+	if model := c.oracle.vms[vm]; model != nil && isDeletion && subject.Kind != removal.KindRaftReplica {
+		model.isDiskDeleted = true
+	}
 	c.oracle.mu.Unlock()
 	description := fmt.Sprintf("%s removes the %s of %s on the evidence %T%+v", p.host.Name, subject.Kind, subject.Group, evidence, evidence)
-	if _, isDeletion := evidence.(removal.Deletion); isDeletion && name != "" {
+	if isDeletion && name != "" {
 		c.reportViolation("%s, although the deletion of VM %s was not requested", description, name)
 	}
 	if subject.Kind == removal.KindRaftReplica {
