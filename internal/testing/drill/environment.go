@@ -46,7 +46,7 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 		Testbed: testbedConfig,
 		Cluster: testbed.ClusterConfig{
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
-			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / int64(plan.Scale),
+			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / plan.Scale,
 			Standby:              plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
 		Load: load.Config{
