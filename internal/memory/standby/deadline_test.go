@@ -3,6 +3,7 @@ package standby
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -24,7 +25,7 @@ const (
 )
 
 var (
-	heapShape   = clusterShape{hostCount: 21, linkRate: heapLinkRate, expectedNotice: 30 * time.Second, heapWriteInterval: heapWriteInterval}
+	heapShape   = clusterShape{hostCount: 7, linkRate: heapLinkRate, expectedNotice: 30 * time.Second, heapWriteInterval: heapWriteInterval}
 	heapOptions = Options{RefreshBudget: DefaultRefreshBudget, CrossZoneBytesPerDay: DefaultCrossZoneBytesPerDay / heapScale}
 )
 
@@ -96,6 +97,12 @@ func (c *testCluster) measureTraffic(duration time.Duration) (linkFraction, cros
 	return (endBytes - startBytes) / duration.Seconds() / float64(c.linkRate), (endCrossZoneBytes - startCrossZoneBytes) / duration.Hours() * 24 * heapScale
 }
 
+// revokeHolder makes host supply nothing, as if its own VMs needed all of its link.
+func (c *testCluster) revokeHolder(host ids.HostID) {
+	c.hosts[host].startLeaving()
+	c.network.Crash(host)
+}
+
 func (c *testCluster) countHeldCopies() (inZoneCount, remoteCount int) {
 	for id, host := range c.hosts {
 		if id%3 == 1 {
@@ -117,7 +124,7 @@ func TestRefreshHoldsHalfOfNoticeThroughWavesInZone(t *testing.T) {
 		if load := c.hosts[1].GetRefreshLoad(); load < 0.4 || load > 1 {
 			t.Errorf("the refresh load is %.2f, expected 0.4 to 1", load)
 		}
-		c.hosts[guests[0].copy.GetStatus().Holder].startLeaving()
+		c.revokeHolder(guests[0].copy.GetStatus().Holder)
 		projected, actual := c.projectEvacuation(guests), c.evacuateGuests(guests)
 		if actual > c.expectedNotice*6/10 || (projected-actual).Abs() > actual*3/10 {
 			t.Errorf("the evacuation took %v of link time with a projection of %v and a notice of %v", actual, projected, c.expectedNotice)
@@ -137,10 +144,25 @@ func (g *testGuest) listHolders() (holders []*testHost) {
 	return holders
 }
 
+// waitUntilZoneReplicasMatch returns when a load on another host would use both replicas in the guest's zone.
+func (g *testGuest) waitUntilZoneReplicasMatch() {
+	for start := time.Now(); time.Since(start) < 20*time.Minute; time.Sleep(time.Second) {
+		g.copy.mu.Lock()
+		ranked := g.copy.rankReplicasLocked(g.host.id)
+		g.copy.mu.Unlock()
+		if len(ranked) == MaxHolderCount && !slices.ContainsFunc(ranked, func(r *replica) bool {
+			return !r.hasBeenFilled() || r.isInZone && !slices.Contains(g.copy.selectSimilar(ranked, ranked[0], secondaryPenalty/2), r)
+		}) {
+			return
+		}
+	}
+	g.t.Fatalf("VM %s has no two similar replicas in its zone: %+v", g.vm, g.copy.GetStatus())
+}
+
 func TestLoadOnAnotherHostSharesLinksOfHoldersAndSendsPatches(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootHeapGuests()[0]
-		time.Sleep(10 * time.Minute)
+		guest.waitUntilZoneReplicasMatch()
 		holders := guest.listHolders()
 		if sentFraction := guest.migrateGuest(c.selectOtherHost(append(holders, guest.host)...)); sentFraction > 0.2 {
 			t.Errorf("the source sent %.2f of the memory", sentFraction)
@@ -156,7 +178,7 @@ func TestLoadOnAnotherHostSharesLinksOfHoldersAndSendsPatches(t *testing.T) {
 func TestLoadOnAnotherHostOutlastsCrashOfOneHolder(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guest := c.bootHeapGuests()[0]
-		time.Sleep(8 * time.Minute)
+		guest.waitUntilZoneReplicasMatch()
 		attempt := guest.startAttempt(c.selectOtherHost(append(guest.listHolders(), guest.host)...))
 		time.Sleep(3 * time.Second)
 		c.network.Crash(attempt.delegation.replica.location.Holder)
@@ -167,11 +189,38 @@ func TestLoadOnAnotherHostOutlastsCrashOfOneHolder(t *testing.T) {
 	})
 }
 
+func TestReplicasSettleAfterRandomMovesBetweenZones(t *testing.T) {
+	shape := clusterShape{hostCount: 9, linkRate: testLinkRate / 8, expectedNotice: time.Second, heapWriteInterval: heapWriteInterval / 8}
+	runShapedCluster(t, shape, heapOptions, func(t *testing.T, c *testCluster) {
+		guest, random := c.bootGuest(1), rand.New(rand.NewPCG(1, 1))
+		for range 8 {
+			time.Sleep(time.Duration(random.Int64N(int64(time.Minute))))
+			attempt := guest.startAttempt(c.hosts[(guest.host.id+ids.HostID(random.IntN(8)))%9+1])
+			if time.Sleep(time.Duration(random.Int64N(int64(5 * time.Second)))); random.IntN(3) == 0 {
+				attempt.closeAttempt()
+			} else {
+				attempt.finishAttempt()
+			}
+		}
+		time.Sleep(relocationDelay + 2*time.Minute)
+		var inZoneCount, heldCount int
+		for id, host := range c.hosts {
+			if heldCount += len(host.ListHeldCopies()); id%3 == guest.host.id%3 {
+				inZoneCount += len(host.ListHeldCopies())
+			}
+		}
+		if inZoneCount != maxZoneReplicaCount || heldCount != MaxHolderCount {
+			t.Errorf("%d of %d replicas are in the guest's zone, expected %d of %d", inZoneCount, heldCount, maxZoneReplicaCount, MaxHolderCount)
+		}
+	})
+}
+
 func TestLostColdReplicasAreReplacedWithinBudgetBetweenZones(t *testing.T) {
 	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
 		guests := c.bootHeapGuests()
-		time.Sleep(10 * time.Minute)
+		time.Sleep(relocationDelay)
 		for _, guest := range guests {
+			guest.waitUntilZoneReplicasMatch()
 			for _, r := range guest.copy.listReplicas() {
 				if !r.isInZone {
 					c.hosts[r.location.Holder].dropCopy(r.location.ID, "injected fault")
@@ -229,14 +278,15 @@ func TestCompareHolderLayouts(t *testing.T) {
 	} {
 		for _, revoked := range [][]ids.HostID{{4}, {4, 7}, {4, 7, 10, 13, 16, 19}} {
 			t.Run(fmt.Sprintf("%s/%d of 7", layout, len(revoked)+1), func(t *testing.T) {
-				options := heapOptions
+				shape, options := heapShape, heapOptions
+				shape.hostCount = 21
 				configure(&options)
-				runShapedCluster(t, heapShape, options, func(t *testing.T, c *testCluster) {
+				runShapedCluster(t, shape, options, func(t *testing.T, c *testCluster) {
 					guests := c.bootHeapGuests()
 					time.Sleep(50 * time.Minute)
 					linkFraction, crossZoneBytes := c.measureTraffic(10 * time.Minute)
 					for _, host := range revoked {
-						c.hosts[host].startLeaving()
+						c.revokeHolder(host)
 					}
 					projected, actual := c.projectEvacuation(guests), c.evacuateGuests(guests)
 					t.Logf("%s: %.1f s, projected %.1f s, %.3f of the link, $%.2f per day", t.Name(), actual.Seconds(), projected.Seconds(), linkFraction, crossZoneBytes*0.02e-9)
