@@ -1,5 +1,8 @@
 # Standby memory
 
+The refresh and the choice of zones have changed since: see [deadline-refresh.md](deadline-refresh.md) and
+[standby-holders.md](standby-holders.md).
+
 ## Problem
 
 A host holds 150 GB and gets 30 to 120 s. The target is an evacuation in at most 0.25 of the time

@@ -1,0 +1,50 @@
+# Refresh that follows the deadline
+
+## Problem
+
+In `short-notice-heaps`, guests rewrite 60% of their pages, 64 to 512 bytes at a time, and hosts get 30 s on
+10 Gbit/s. The first release refreshed whole pages with a fixed 1% of the link. Its hosts projected 54 to 71 s and
+kept 33 of 62 VMs live (measured with whole-page writes).
+
+By arithmetic, a host's guests make 129,000 writes per second, and each changes 415 bytes of 128-byte blocks. So a
+copy diverges by 4.3% of the link. **The traffic hardly depends on the goal:** a sweep every 750 s holds 15 s with
+3.8% of the link, and a sweep every 300 s holds 7 s with 4.6%. What does depend on it is the number of pages and
+blocks handled, which is processor and disk time. That decided most of the following.
+
+## Decisions
+
+**A proportional controller.** The rate rises from 0 to 14% of the link while the projection rises from 30 to 50% of
+the notice. It has no state and needs no model of the guests. One interval moves the projection by at most 0.7 s in
+a band of 6 s, so it does not oscillate.
+
+**A sweep, with a score threshold that fills five minutes.** Lowest score first within each 5 s would take one or two
+pages from every block, and a holder reads and writes files in blocks of 256 KiB. The threshold still leaves out the
+most written pages. With whole-page writes and a small budget it is the earlier behaviour. The price: the busiest VM
+of a host can be nearly all stale while the sum is right.
+
+**Signatures come from the holder, one block per round trip.** Keeping them on the owner would take 3% of guest memory.
+The holder patches the very buffer whose signatures it sent, so no eviction or aborted migration can change the base in
+between, and no acknowledgement is needed. A deeper pipeline would need a buffer of 256 KiB per outstanding query on
+each of 45 streams. A replica needs about 100 blocks per second, which a round trip inside a zone allows.
+
+**Patch sizes are sampled.** The refreshes' own patches are the oldest of the least written pages, so they say little
+about the rest. A probe takes 8 to 64 stale pages at random. In simulation the projection was 0 to 12% below the link
+time of the bytes then sent, in all 24 runs of [standby-holders.md](standby-holders.md).
+
+**The fixed 1% counts a patch as a whole page.** Otherwise it would handle seven times as many pages as before on hosts
+that need no refresh at all.
+
+**An inherited replica has no page sets.** Every page counts as stale, and probes and signatures find what is equal.
+That costs 3% of the guest's size once, and needs no bitmap in the cutover.
+
+## Failures and wrong guesses
+
+- I charged a message its headers only. With few pages per message, the links carried 1.5 times the budget between
+  zones, and 2.6 times while probes had a fixed interval. A message now costs 200 bytes, and probes a quarter of that budget.
+- An inherited replica on a failing disk stayed for ever: only failed writes dropped a copy, and its queries failed first.
+- My first measure of a busy writer was its divergence. A guest that rewrites whole pages faster than any refresh
+  diverges no further, and measured zero. The load is now the larger of that and the guest's part of the notice.
+- A load's stall timeout of 3 s was shorter than six blocks take on a slow link.
+
+## Measurements
+
