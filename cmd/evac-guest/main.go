@@ -1,5 +1,5 @@
 // Command evac-guest is the process guest. The agent's process driver starts it with a socket and
-// a memfd; it is not run by hand.
+// a memfd; it is not run directly.
 package main
 
 import (

@@ -75,7 +75,7 @@ func openKernelBackend(file *os.File, sizeBytes int64) (k *kernelBackend, err er
 	return k, nil
 }
 
-func (k *kernelBackend) reopen() (backend, error) {
+func (k *kernelBackend) reopenPages() (backend, error) {
 	descriptor, err := unix.FcntlInt(k.file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("F_DUPFD_CLOEXEC", err)

@@ -10,8 +10,8 @@ import (
 // a pass over all pages, and takes no lock of the kernel's LRU lists, but needs 2 MiB of page tables
 // per GiB. release does not block.
 func (r *Region) MapForReading() (release func()) {
-	if kernel, ok := r.backend.(*kernelBackend); ok && kernel.readMapping.acquire(int(kernel.file.Fd()), int(kernel.sizeBytes)) {
-		return kernel.readMapping.release
+	if kernel, ok := r.backend.(*kernelBackend); ok && kernel.readMapping.acquireReference(int(kernel.file.Fd()), int(kernel.sizeBytes)) {
+		return kernel.readMapping.releaseReference
 	}
 	return func() {}
 }
@@ -46,7 +46,7 @@ type readMapping struct {
 	removals  sync.WaitGroup
 }
 
-func (m *readMapping) acquire(descriptor, sizeBytes int) bool {
+func (m *readMapping) acquireReference(descriptor, sizeBytes int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.userCount == 0 {
@@ -62,7 +62,7 @@ func (m *readMapping) acquire(descriptor, sizeBytes int) bool {
 	return true
 }
 
-func (m *readMapping) release() {
+func (m *readMapping) releaseReference() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.userCount--; m.userCount > 0 {

@@ -9,8 +9,8 @@
 //   - Every guest write is reported by the next scan, and every scan is added to every Tracker.
 //     A scan that may be incomplete, for example because the guest has exited, fails all later
 //     scans.
-//   - A page that is neither populated nor missing was zero at the last scan. Pages are read
-//     with pread, which does not allocate holes.
+//   - A page that is neither populated nor missing was zero at the last scan. Such pages are
+//     read only with pread, which does not allocate holes.
 //   - Neither the guest nor ReadPages observes a missing page: both block until InstallPages
 //     supplies it. A page that is no longer missing is never installed again.
 //   - Installed pages are not mapped into the guest before the missing set is known, so a stale
@@ -56,8 +56,8 @@ type backend interface {
 	// prepareRewrites makes writeRun and viewPages faster on pages with storage, and slower on holes.
 	prepareRewrites()
 	keepPageTables()
-	// reopen returns a backend with the same pages and no guest. Only close may follow.
-	reopen() (backend, error)
+	// reopenPages returns a backend with the same pages and no guest. Only close may follow.
+	reopenPages() (backend, error)
 	// finishWrites releases the resources of writeRun, which is not called again.
 	finishWrites()
 	// scanWritten adds to the empty bitmap written the pages that the guest wrote since the

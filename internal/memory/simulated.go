@@ -131,7 +131,7 @@ func (s *simulatedBackend) addStoredPages(stored *Bitmap) error {
 	return nil
 }
 
-func (s *simulatedBackend) reopen() (backend, error) {
+func (s *simulatedBackend) reopenPages() (backend, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isClosed {

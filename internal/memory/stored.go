@@ -54,7 +54,7 @@ func (r *Region) KeepPageTables() { r.backend.keepPageTables() }
 // before passes to the new Region with the memory.
 func (r *Region) Detach() (*Region, error) {
 	defer r.Close()
-	backend, err := r.backend.reopen()
+	backend, err := r.backend.reopenPages()
 	if err != nil {
 		return nil, fmt.Errorf("reopen memory of %d pages: %w", r.pageCount, err)
 	}

@@ -1483,14 +1483,17 @@ type Event struct {
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
 	// deleted, capacity_needed, disk_lost, recovered, conflict. Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
-	// host_recovered. Others: catalog_recovered.
+	// host_recovered, disk_damaged. Others: catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Vm   string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host that the VM runs on after the event, or the subject of a host event.
 	Host         string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	PreviousHost string `protobuf:"bytes,5,opt,name=previous_host,json=previousHost,proto3" json:"previous_host,omitempty"`
 	// For evicted and restarted: host_failure, agent_restart, missed_deadline, guest_exit,
-	// guest_panic, guest_watchdog, guest_unresponsive, probe_failure, postcopy_failure, start_failure or recovery.
+	// guest_panic, guest_watchdog, guest_unresponsive, probe_failure, postcopy_failure, start_failure,
+	// disk_failure or recovery. For capacity_needed: create_refused if the VM was not created.
+	// For host_down: host_failure if an agent was not leaving.
+	// For host_degraded and host_recovered: the kind of the condition.
 	Cause   string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	Epoch   uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`

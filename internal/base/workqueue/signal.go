@@ -46,3 +46,8 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return context.Cause(ctx)
 	}
 }
+
+// SleepWhileActive is like Sleep, but reports whether ctx is still active afterwards.
+func SleepWhileActive(ctx context.Context, duration time.Duration) bool {
+	return Sleep(ctx, duration) == nil && ctx.Err() == nil
+}

@@ -39,7 +39,7 @@ type linkMeter struct {
 func (m *linkMeter) restartSample() { *m = linkMeter{localRate: m.localRate} }
 
 // addReading ends a sample after minDuration, or later if the link could not carry minSampleBytes. Progress
-// is counted in frames, so a shorter sample would blame the target for a busy uplink.
+// is counted in frames, so a shorter sample would attribute a busy uplink to the target.
 func (m *linkMeter) addReading(current meterReading, minDuration time.Duration) {
 	start := &m.start
 	if start.time.IsZero() {

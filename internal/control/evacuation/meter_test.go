@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestMeterBlamesTheTargetOnlyForCapacityThatWasAvailable(t *testing.T) {
+func TestMeterAttributesOnlyAvailableCapacityToTheTarget(t *testing.T) {
 	for _, capacity := range []float64{375e3, 1.25e10} {
 		for name, test := range map[string]struct {
 			competing, lead, others float64

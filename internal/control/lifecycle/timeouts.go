@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Time is counted in ticks, so a source that is frozen or starved of CPU time does not blame its target.
+// Time is counted in ticks, so a source that is frozen or starved of CPU time does not time out its target.
 //
 // A transfer without progress may only be waiting for the link, for any length of time. The source
 // then probes the path with full-size packets that no pacing delays, and judges the probe. No timeout

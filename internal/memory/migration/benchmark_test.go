@@ -2,10 +2,10 @@ package migration
 
 import (
 	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
 
+	"evac/internal/base/runtimetune"
 	"evac/internal/memory"
 	"evac/internal/memory/memorytest"
 )
@@ -44,12 +44,6 @@ func BenchmarkMigrateProcess(b *testing.B) {
 	}
 }
 
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // fillStaleCopy returns the pages that it has left current.
 func (p processBenchmark) fillStaleCopy(b *testing.B, source, target *memory.Region) *memory.Bitmap {
 	getCurrentPages, stale := copyRegion(b, source, target), memory.NewBitmap(source.GetPageCount())
@@ -83,7 +77,7 @@ func (p processBenchmark) measureMigrations(b *testing.B) {
 			options.DelegatedPages = p.fillStaleCopy(b, cluster.guest.Region, target.Region)
 		}
 		b.StartTimer()
-		cpuTime -= getProcessCPUTime(b)
+		cpuTime -= runtimetune.GetProcessorTime()
 		attempt := cluster.startAttemptInto(target, cluster.host%3+1, options)
 		requireSuccess(b, attempt.sender.Precopy(cluster.ctx))
 		pauseStart := time.Now()
@@ -92,7 +86,7 @@ func (p processBenchmark) measureMigrations(b *testing.B) {
 		maxPause = max(maxPause, time.Since(pauseStart))
 		attempt.waitUntilComplete()
 		b.StopTimer()
-		cpuTime += getProcessCPUTime(b)
+		cpuTime += runtimetune.GetProcessorTime()
 		sentBytes += attempt.sender.GetProgress().SentBytes
 		attempt.sourceGuest.Close()
 		b.StartTimer()

@@ -53,27 +53,27 @@ func getContentsOffset(pageCount int) int { return messageHeaderBytes + frameHea
 // prepareContents returns the buffer that the caller fills with pages before encodeMessage.
 func (f *frameEncoder) prepareContents(pageCount int) []byte {
 	offset := getContentsOffset(pageCount)
-	return f.message.resize(offset + pageCount*memory.PageSize)[offset:]
+	return f.message.resizeStorage(offset + pageCount*memory.PageSize)[offset:]
 }
 
 // releaseBuffers invalidates the last message.
 func (f *frameEncoder) releaseBuffers() {
-	f.message.release()
-	f.compressed.release()
+	f.message.releaseStorage()
+	f.compressed.releaseStorage()
 }
 
 // encodeContents replaces the pages in the message buffer by their entries and contents.
 func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 	pages, offset := frame.pages, getContentsOffset(len(frame.pages))
-	message, end := f.message.resize(offset+len(pages)*memory.PageSize), offset
+	message, end := f.message.resizeStorage(offset+len(pages)*memory.PageSize), offset
 	var patches, signatures []byte
 	if frame.kind != frameWhole {
-		patches = f.patches.resize(len(pages) * memory.PageSize)[:0]
-		defer f.patches.release()
+		patches = f.patches.resizeStorage(len(pages) * memory.PageSize)[:0]
+		defer f.patches.releaseStorage()
 	}
 	if frame.kind == framePatched {
-		signatures = frame.signatures.resize(len(pages) * pagedelta.SignatureBytes)
-		defer frame.signatures.release()
+		signatures = frame.signatures.resizeStorage(len(pages) * pagedelta.SignatureBytes)
+		defer frame.signatures.releaseStorage()
 	}
 	patchCount := 0
 	for index, page := range pages {
@@ -116,9 +116,9 @@ func (f *frameEncoder) encodeMessage(frame *sentFrame, flowRate int64) []byte {
 	}
 	if compressed != nil {
 		message, flags = compressed, flags|flagCompressed
-		f.message.release()
+		f.message.releaseStorage()
 	} else {
-		f.compressed.release()
+		f.compressed.releaseStorage()
 	}
 	message[0] = byte(messagePages)
 	binary.LittleEndian.PutUint32(message[1:], uint32(len(message)-messageHeaderBytes))
@@ -137,7 +137,7 @@ func (f *frameEncoder) compressMessage(message []byte, offset int, flowRate int6
 		return nil
 	}
 	f.skippedFrameCount = 0
-	compressed := f.compressed.resize(offset + s2.MaxEncodedLen(len(contents)))
+	compressed := f.compressed.resizeStorage(offset + s2.MaxEncodedLen(len(contents)))
 	start := time.Now()
 	length := len(s2.Encode(compressed[offset:], contents)) //nolint:staticcheck // s2 is deprecated, but its format is stable.
 	gain := float64(max(0, len(contents)-length))/float64(flowRate) - time.Since(start).Seconds()
@@ -174,7 +174,7 @@ func (f *frame) listPages() [3][]uint32 {
 func (f *frame) releaseContents() {
 	f.contents = nil
 	clear(f.patches)
-	f.decompressed.release()
+	f.decompressed.releaseStorage()
 }
 
 func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
@@ -207,7 +207,7 @@ func (f *frame) decodePayload(payload []byte, regionPageCount uint32) error {
 		if err != nil || length > pageCount*memory.PageSize {
 			return fmt.Errorf("page frame of %d pages has the invalid decompressed length %d", pageCount, length)
 		}
-		if contents, err = s2.Decode(f.decompressed.resize(length), contents); err != nil {
+		if contents, err = s2.Decode(f.decompressed.resizeStorage(length), contents); err != nil {
 			return fmt.Errorf("decompress page frame: %w", err)
 		}
 	}

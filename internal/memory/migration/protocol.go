@@ -108,7 +108,7 @@ type messageReader struct {
 
 // readMessage returns a payload of at most limit bytes that is valid until the next call.
 func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
-	m.buffer.release()
+	m.buffer.releaseStorage()
 	if _, err := io.ReadFull(m.reader, m.header[:]); err != nil {
 		return 0, nil, err
 	}
@@ -116,7 +116,7 @@ func (m *messageReader) readMessage(limit int) (messageType, []byte, error) {
 	if length > limit {
 		return 0, nil, fmt.Errorf("message of type %d has %d bytes, more than the limit %d", kind, length, limit)
 	}
-	payload := m.buffer.resize(length)
+	payload := m.buffer.resizeStorage(length)
 	_, err := io.ReadFull(m.reader, payload)
 	return kind, payload, err
 }

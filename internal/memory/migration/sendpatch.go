@@ -106,7 +106,7 @@ func (s *Sender) acceptSignaturesLocked(session *sendSession, payload []byte) er
 	if flow.answeredCount == len(flow.queried) || len(signatures) != len(flow.queried[flow.answeredCount].pages)*pagedelta.SignatureBytes {
 		return fmt.Errorf("%d bytes of signatures match no query of flow %d", len(signatures), payload[0])
 	}
-	copy(flow.queried[flow.answeredCount].signatures.resize(len(signatures)), signatures)
+	copy(flow.queried[flow.answeredCount].signatures.resizeStorage(len(signatures)), signatures)
 	flow.answeredCount++
 	workqueue.Notify(flow.wake)
 	return nil

@@ -70,7 +70,7 @@ func (t *Transport) serveAdmissions() {
 	AdmissionsMethod.Handle(t, func(context.Context, ids.HostID, struct{}) ([]Admission, error) { return t.ListAdmissions(), nil })
 }
 
-// recordJoin ignores tokens that this cluster has not signed, so that a stranger cannot raise an alert.
+// recordJoin ignores tokens that this cluster has not signed, so that an unauthenticated caller cannot raise an alert.
 func (t *Transport) recordJoin(client net.Addr, joinErr error) {
 	switch address, err := netip.ParseAddrPort(client.String()); {
 	case err != nil:

@@ -174,9 +174,6 @@ func (s *Stream) applyPriorityLocked(class linksched.Class, rank int32) {
 	s.controlChanged.Notify()
 }
 
-// GetPeer returns the host at the other end.
-func (s *Stream) GetPeer() ids.HostID { return s.peer }
-
 // LocalAddr implements net.Conn.
 func (s *Stream) LocalAddr() net.Addr { return s.conn.socket.LocalAddr() }
 

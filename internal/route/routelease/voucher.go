@@ -143,9 +143,6 @@ func (v *Voucher) runNudges() {
 		for _, gateway := range gateways {
 			v.transport.Send(gateway, nudgeMessage, nil)
 		}
-		select {
-		case <-v.ctx.Done():
-		case <-time.After(minNudgeInterval):
-		}
+		workqueue.SleepWhileActive(v.ctx, minNudgeInterval)
 	}
 }

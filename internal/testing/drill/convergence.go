@@ -13,6 +13,7 @@ import (
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/checker"
 	"evac/internal/testing/drill/history"
 )
@@ -21,7 +22,7 @@ const (
 	maxConvergenceTime = 10 * time.Minute
 	// repairStallTimeout ends the wait if no problem is resolved and no repair data moves for this long.
 	repairStallTimeout = time.Minute
-	// minRepairProgressBytes is more than the retries of a repair that is stuck send.
+	// minRepairProgressBytes is more than the retries of a stalled repair send.
 	minRepairProgressBytes = 1 << 20
 )
 
@@ -46,7 +47,7 @@ func (r *runner) waitUntilConverged(ctx context.Context) error {
 			return nil
 		}
 		r.progress.setPhase(fmt.Sprintf("converging (%d problems, such as: %s)", len(problems), problems[0]), time.Time{})
-		if !sleepFor(ctx, slowPollInterval) {
+		if !workqueue.SleepWhileActive(ctx, slowPollInterval) {
 			return ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/scenario"
 )
@@ -68,7 +69,7 @@ func (r *runner) restartNodes(ctx context.Context, s *step, nodes []*node) error
 			return err
 		}
 	}
-	err := forEachNode(nodes, func(n *node) error {
+	err := workqueue.RunForEach(nodes, func(n *node) error {
 		n.failpointMu.Lock()
 		clear(n.armedPhases)
 		n.failpointMu.Unlock()
@@ -144,7 +145,7 @@ func (r *runner) holdStaleInstances(ctx context.Context, s *step, nodes []*node)
 				hosts = append(hosts, n)
 			}
 		})
-		return forEachNode(hosts, func(n *node) error {
+		return workqueue.RunForEach(hosts, func(n *node) error {
 			maxHold := durationpb.New(r.plan.Duration + s.For + 2*staleAttemptTime)
 			err := retryCall(ctx, callTimeout, func() error {
 				return r.setFailpoint(ctx, n, &evacv1.SetFailpointRequest{Name: staleInstanceFailpoint, Armed: isArmed, MaxHold: maxHold})
@@ -157,7 +158,7 @@ func (r *runner) holdStaleInstances(ctx context.Context, s *step, nodes []*node)
 	}
 	r.recordUntested(ctx, s, setArmed(true))
 	return func() error {
-		sleepFor(ctx, staleAttemptTime)
+		workqueue.SleepWhileActive(ctx, staleAttemptTime)
 		return setArmed(false)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/scenario"
 )
@@ -69,12 +70,7 @@ func (n *node) isConnectedHost() bool {
 	return !n.isGateway && n.isAnswering() && !n.isStarting && n.partitionCount == 0
 }
 
-func (n *node) requestPoll() {
-	select {
-	case n.pollRequests <- struct{}{}:
-	default:
-	}
-}
+func (n *node) requestPoll() { workqueue.Notify(n.pollRequests) }
 
 func getNames(nodes []*node) []string {
 	names := make([]string, len(nodes))
@@ -82,17 +78,6 @@ func getNames(nodes []*node) []string {
 		names[index] = n.name
 	}
 	return names
-}
-
-// forEachNode calls function for all nodes concurrently and joins the errors.
-func forEachNode(nodes []*node, function func(*node) error) error {
-	errs := make([]error, len(nodes))
-	var group sync.WaitGroup
-	for index, n := range nodes {
-		group.Go(func() { errs[index] = function(n) })
-	}
-	group.Wait()
-	return errors.Join(errs...)
 }
 
 // listNodes returns the nodes that satisfy predicate, which is called with r.mu held.

@@ -9,6 +9,7 @@ import (
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -124,7 +125,7 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 func (r *runner) refreshStatuses(ctx context.Context, nodes []*node, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_ = forEachNode(nodes, func(n *node) error {
+	_ = workqueue.RunForEach(nodes, func(n *node) error {
 		_, err := r.recordHostStatus(ctx, n)
 		return err
 	})

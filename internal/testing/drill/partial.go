@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/scenario"
 	"evac/internal/testing/drill/testbed"
@@ -76,8 +77,8 @@ func (r *runner) startCrashLoop(ctx context.Context, s *step, nodes []*node) err
 	loopCtx, stopLoop := context.WithCancel(ctx)
 	loopResult := make(chan error, 1)
 	r.tasks.startTask(func() {
-		loopResult <- forEachNode(nodes, func(n *node) (err error) {
-			for err == nil && sleepFor(loopCtx, crashLoopDelay) {
+		loopResult <- workqueue.RunForEach(nodes, func(n *node) (err error) {
+			for err == nil && workqueue.SleepWhileActive(loopCtx, crashLoopDelay) {
 				err = r.startAndCrash(loopCtx, n)
 			}
 			return err
@@ -103,6 +104,6 @@ func (r *runner) startAndCrash(ctx context.Context, n *node) error {
 	}
 	err := r.launcher.LaunchNode(context.WithoutCancel(ctx), n.name, r.listSeeds())
 	n.launchMu.Unlock()
-	sleepFor(ctx, crashLoopUptime)
+	workqueue.SleepWhileActive(ctx, crashLoopUptime)
 	return errors.Join(err, r.testbed.Crash(n.name))
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/scenario"
 )
 
@@ -196,7 +197,7 @@ func (r *runner) setSourceBusyLocked(name string, change int) {
 }
 
 func (r *runner) updateAllFailpoints(ctx context.Context) {
-	_ = forEachNode(r.listNodes(func(n *node) bool { return !n.isGateway && n.isAnswering() }), func(n *node) error {
+	_ = workqueue.RunForEach(r.listNodes(func(n *node) bool { return !n.isGateway && n.isAnswering() }), func(n *node) error {
 		r.updateFailpoints(ctx, n, nil)
 		n.requestPoll()
 		return nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -85,7 +86,7 @@ func (r *runner) deliverNotice(ctx context.Context, host *node, onFirstAttempt f
 			err = fmt.Errorf("deliver the notice to host %s: %w", host.name, err)
 		}
 		onFirstAttempt()
-		if !sleepFor(ctx, evacuationPollInterval) {
+		if !workqueue.SleepWhileActive(ctx, evacuationPollInterval) {
 			return ctx.Err()
 		}
 	}
@@ -112,7 +113,7 @@ func (r *runner) reclaimHost(ctx context.Context, host *node) error {
 		if isEarly = (killsEarly || isClosed(r.ended)) && !releasedTime.IsZero() && time.Since(releasedTime) >= earlyKillDelay; isEarly {
 			break
 		}
-		if !sleepFor(ctx, min(remaining, evacuationPollInterval)) {
+		if !workqueue.SleepWhileActive(ctx, min(remaining, evacuationPollInterval)) {
 			return ctx.Err()
 		}
 	}

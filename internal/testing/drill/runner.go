@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/load"
 	"evac/internal/testing/drill/machines"
@@ -207,22 +208,13 @@ func (r *runner) handleNodeExit(name string, err error) {
 
 // sleepUntil returns false if ctx ends before endTime.
 func sleepUntil(ctx context.Context, endTime time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(endTime)):
-		return ctx.Err() == nil
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	return sleepUntil(ctx, time.Now().Add(duration))
+	return workqueue.SleepWhileActive(ctx, time.Until(endTime))
 }
 
 // retryCall repeats call until it succeeds, timeout has passed or ctx ends.
 func retryCall(ctx context.Context, timeout time.Duration, call func() error) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := call(); err == nil || time.Now().After(deadline) || !sleepFor(ctx, 50*time.Millisecond) {
+		if err := call(); err == nil || time.Now().After(deadline) || !workqueue.SleepWhileActive(ctx, 50*time.Millisecond) {
 			return err
 		}
 	}

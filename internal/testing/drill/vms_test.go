@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/load"
 )
 
@@ -16,7 +17,7 @@ type delayedDriver struct{ load.Driver }
 
 func (delayedDriver) AddVM(ctx context.Context, vm load.VM) error {
 	delay, err := time.ParseDuration(vm.Name)
-	sleepFor(ctx, delay)
+	workqueue.SleepWhileActive(ctx, delay)
 	return errors.Join(err, ctx.Err())
 }
 

@@ -18,6 +18,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
 	"evac/internal/vm/driver"
@@ -118,7 +119,7 @@ func measureWave(c *Cluster) waveResult {
 	c.network.SetLatency(250*time.Microsecond, 250*time.Microsecond)
 	hosts, start := c.ListHosts(), time.Now()
 	result := waveResult{hostCount: len(hosts)}
-	c.RequireNoError(forEachHost(hosts, func(host *Host) (err error) {
+	c.RequireNoError(workqueue.RunForEach(hosts, func(host *Host) (err error) {
 		for index := 0; index < vmsPerHost && err == nil; index++ {
 			err = hosts[index%apiHostCount].CreateVM(&evacv1.VMSpec{Name: fmt.Sprintf("%s-vm-%d", host.Name, index), DiskBytes: 16 << 10})
 		}
@@ -143,7 +144,7 @@ func measureWave(c *Cluster) waveResult {
 	finishCount := startControlByteCount(hosts)
 	evacuationTimes := make([]time.Duration, len(revoked))
 	start = time.Now()
-	err := forEachHost(revoked, func(host *Host) (err error) {
+	err := workqueue.RunForEach(revoked, func(host *Host) (err error) {
 		evacuationTimes[slices.Index(revoked, host)], err = evacuateHost(host)
 		return err
 	})
@@ -168,16 +169,6 @@ func measureWave(c *Cluster) waveResult {
 	waitUntilGroupsAreHealthy(c)
 	c.RequireNoError(verifyAllGuests(c, len(hosts)*vmsPerHost))
 	return result
-}
-
-func forEachHost(hosts []*Host, action func(*Host) error) error {
-	errs := make([]error, len(hosts))
-	var actions sync.WaitGroup
-	for index, host := range hosts {
-		actions.Go(func() { errs[index] = action(host) })
-	}
-	actions.Wait()
-	return errors.Join(errs...)
 }
 
 // evacuateHost returns when host is released, with the time until it had no instance.

@@ -90,12 +90,12 @@ func sweepSteps(t *testing.T, operation stepOperation) {
 // injectAtStep returns whether the operation reached the step, and the result of the operation.
 func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault stepFault, stepIndex int) (hasFired bool, err error) {
 	hosts, run := operation.prepare(c)
-	victim, ended := hosts[partyIndex], make(chan struct{})
+	faultyHost, ended := hosts[partyIndex], make(chan struct{})
 	trigger := c.SetTrigger(stepIndex, func() {
-		fault.inject(victim)
+		fault.inject(faultyHost)
 		time.AfterFunc(fault.duration, func() {
 			c.Heal()
-			victim.Start()
+			faultyHost.Start()
 			close(ended)
 		})
 	})
@@ -104,8 +104,8 @@ func injectAtStep(c *Cluster, operation stepOperation, partyIndex int, fault ste
 	c.SetWorkload(subjectVM, IdleWorkload)
 	if trigger.HasFired() {
 		<-ended
-		// A cordon outlasts a restart, and the victim may have been down when run lifted it.
-		setCordoned(c, false, victim)
+		// A cordon outlasts a restart, and faultyHost may have been down when run lifted it.
+		setCordoned(c, false, faultyHost)
 	}
 	restoreCluster(c)
 	// Without a heartbeat in between, two short outages would be one long one.

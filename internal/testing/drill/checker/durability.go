@@ -183,7 +183,7 @@ func (c *checker) wasRepaired(vm *vmHistory, period interval) bool {
 // findUncarriedData reports whether, at the notice of r, every holder of the VM's disk was under
 // notice or crashed, and the holders' links could not carry all the disks in that position.
 func (c *checker) findUncarriedData(vm *vmHistory, r *revocation) string {
-	holders := c.listDoomedHolders(vm, r.notice)
+	holders := c.listHolderRevocations(vm, r.notice)
 	if len(holders) == 0 {
 		return ""
 	}
@@ -192,7 +192,7 @@ func (c *checker) findUncarriedData(vm *vmHistory, r *revocation) string {
 		capacityBytes += holder.host.getLinkCapacity(interval{r.notice, holder.deadline})
 	}
 	for _, other := range c.vms {
-		if other.client != nil && slices.ContainsFunc(c.listDoomedHolders(other, r.notice), func(holder *revocation) bool { return slices.Contains(holders, holder) }) {
+		if other.client != nil && slices.ContainsFunc(c.listHolderRevocations(other, r.notice), func(holder *revocation) bool { return slices.Contains(holders, holder) }) {
 			dataBytes += float64(other.client.SeededBlockCount * blockBytes)
 		}
 	}
@@ -202,9 +202,9 @@ func (c *checker) findUncarriedData(vm *vmHistory, r *revocation) string {
 	return fmt.Sprintf("at %s all holders of its disk were under notice, with %.0f bytes to save over links that could carry %.0f", c.formatTime(r.notice), dataBytes, capacityBytes)
 }
 
-// listDoomedHolders returns the revocations of the disk's holders at t, or nil if a running holder
+// listHolderRevocations returns the revocations of the disk's holders at t, or nil if a running holder
 // is not under notice.
-func (c *checker) listDoomedHolders(vm *vmHistory, t history.Time) []*revocation {
+func (c *checker) listHolderRevocations(vm *vmHistory, t history.Time) []*revocation {
 	var holders []*revocation
 	for _, host := range c.listAgents() {
 		isDown := slices.ContainsFunc(host.outages, func(o *outage) bool {

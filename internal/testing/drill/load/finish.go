@@ -37,7 +37,7 @@ func (s *session) finishSession() {
 	}
 	s.stopLoad()
 	s.loadGoroutines.Wait()
-	s.monitorWakeup.notify()
+	s.monitorWakeup.Notify()
 	retransmitted := s.predictLastRetransmission()
 
 	if s.role == rolePrimary && s.setupError == nil {

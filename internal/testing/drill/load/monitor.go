@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -45,7 +46,7 @@ func (s *session) monitorGuest() {
 		s.monitorPool.resizePool(1)
 		s.sampleGuest()
 		// The minimum interval bounds the polling that a burst of wakeups causes.
-		sleepFor(s.monitorContext, probingMonitorInterval)
+		workqueue.SleepWhileActive(s.monitorContext, probingMonitorInterval)
 		if s.role == roleProbe || !s.getGuest().filled {
 			timer.Reset(0)
 		} else {
@@ -84,7 +85,7 @@ func (s *session) sampleGuest() {
 				markAnswered()
 			}
 		})
-		sleepFor(ctx, retryInterval)
+		workqueue.SleepWhileActive(ctx, retryInterval)
 	}
 	attempts.Wait()
 }
@@ -130,7 +131,7 @@ func (s *session) recordSample(answer reply, sent, replied history.Time) {
 // of the epoch.
 func (s *session) checkAfterMoves() {
 	checkedEpoch := s.getGuest().epoch
-	for sleepFor(s.loadContext, 500*time.Millisecond) {
+	for workqueue.SleepWhileActive(s.loadContext, 500*time.Millisecond) {
 		guest := s.getGuest()
 		age := history.Now().Sub(guest.epochSeen)
 		if guest.epoch == checkedEpoch || age < probeStopDelay || s.isProbing() && age < maxMoveCheckDelay {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -118,7 +119,7 @@ func (p *pool) dialSlots() {
 			c.onRetire = func() { p.vacateSlot(slot, c) }
 		}
 		if c == nil || !p.session.startConnection(c) {
-			sleepFor(p.session.dialContext, retryInterval)
+			workqueue.SleepWhileActive(p.session.dialContext, retryInterval)
 			p.mu.Lock()
 			p.dialQueue, p.dialerLimit = append(p.dialQueue, slot), 1
 			p.mu.Unlock()
@@ -190,7 +191,7 @@ func (p *pool) callCommand(ctx context.Context, values ...any) (callResult, erro
 		if result.err == nil {
 			return result, nil
 		}
-		if !sleepFor(ctx, retryInterval) {
+		if !workqueue.SleepWhileActive(ctx, retryInterval) {
 			return result, fmt.Errorf("%s: %w", arguments[0], context.Cause(ctx))
 		}
 	}
@@ -216,22 +217,10 @@ func (p *pool) attemptCommand(ctx context.Context, arguments [][]byte) callResul
 	}
 }
 
-// sleepFor returns false if ctx ended first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return ctx.Err() == nil
-	}
-}
-
 // waitUntil polls condition. It returns false if ctx ended first.
 func waitUntil(ctx context.Context, condition func() bool) bool {
 	for interval := time.Millisecond; !condition(); interval = min(2*interval, retryInterval) {
-		if !sleepFor(ctx, interval) {
+		if !workqueue.SleepWhileActive(ctx, interval) {
 			return false
 		}
 	}

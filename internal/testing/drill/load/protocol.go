@@ -3,6 +3,8 @@ package load
 import (
 	"sync"
 	"time"
+
+	"evac/internal/base/workqueue"
 )
 
 // The Generator writes one JSON command per line to a worker. The worker answers with lines that
@@ -61,32 +63,20 @@ func (s sessionSpec) getConnectionCount() int {
 	return max(0, min(s.RankCount, s.VM.Load.Connections-s.FirstRank))
 }
 
-// signal is a coalescing notification for one receiver.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // queue is an unbounded FIFO queue with one consumer, so that producers never wait for a pipe.
 type queue[Item any] struct {
 	mu       sync.Mutex
 	items    []Item
-	nonEmpty signal
+	nonEmpty workqueue.Signal
 }
 
-func newQueue[Item any]() *queue[Item] { return &queue[Item]{nonEmpty: newSignal()} }
+func newQueue[Item any]() *queue[Item] { return &queue[Item]{nonEmpty: workqueue.NewSignal()} }
 
 func (q *queue[Item]) push(item Item) {
 	q.mu.Lock()
 	q.items = append(q.items, item)
 	q.mu.Unlock()
-	q.nonEmpty.notify()
+	q.nonEmpty.Notify()
 }
 
 // popAll waits for items. It returns false when done is closed.

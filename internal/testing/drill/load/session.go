@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -55,7 +56,7 @@ type session struct {
 
 	monitorPool, commandPool, loadPool *pool
 	disk                               *diskClient // nil unless role is rolePrimary
-	monitorWakeup                      signal
+	monitorWakeup                      workqueue.Signal
 	// ready is closed when the load has started, or when setupError is set.
 	ready      chan struct{}
 	setupError error
@@ -75,7 +76,7 @@ type session struct {
 func startSession(ctx context.Context, w *worker, spec sessionSpec) *session {
 	s := &session{
 		worker: w, vm: spec.VM, role: spec.Role, seed: spec.Seed, index: spec.Index, spec: spec,
-		monitorWakeup: newSignal(), ready: make(chan struct{}), specChanged: make(chan struct{}),
+		monitorWakeup: workqueue.NewSignal(), ready: make(chan struct{}), specChanged: make(chan struct{}),
 		connections: map[*connection]struct{}{}, reportedMessages: map[string]bool{},
 	}
 	s.monitorContext, s.stopMonitor = context.WithCancel(ctx)
@@ -154,7 +155,7 @@ func (s *session) updateSpec(spec sessionSpec) {
 	s.spec = spec
 	close(s.specChanged)
 	s.specChanged = make(chan struct{})
-	s.monitorWakeup.notify()
+	s.monitorWakeup.Notify()
 }
 
 // getSpec returns the spec and a channel that is closed when it changes.
@@ -234,7 +235,7 @@ func (s *session) startConnection(c *connection) bool {
 func (s *session) removeConnection(c *connection, record history.Connection) {
 	s.worker.appendRecord(record)
 	if record.End == history.EndBroken {
-		s.monitorWakeup.notify()
+		s.monitorWakeup.Notify()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -288,13 +289,13 @@ func (s *session) observeGuestLocked(bootID history.BootID, epoch uint64, now hi
 		})
 	}
 	s.guest.bootID, s.guest.epoch, s.guest.epochSeen = bootID, epoch, now
-	s.monitorWakeup.notify()
+	s.monitorWakeup.Notify()
 }
 
 // visitConnections calls visit for each connection, at most 5,000 times per second.
 func (s *session) visitConnections(ctx context.Context, visit func(*connection)) {
 	for index, c := range s.listConnections() {
-		if index%50 == 49 && !sleepFor(ctx, 10*time.Millisecond) {
+		if index%50 == 49 && !workqueue.SleepWhileActive(ctx, 10*time.Millisecond) {
 			return
 		}
 		visit(c)

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 )
 
@@ -134,7 +135,7 @@ func (s *session) runProbe() {
 			// All probes send at the same instants, which saves wake-ups and lets a gateway pack the
 			// probes of one host into one datagram.
 			interval := history.Time(spec.ProbeInterval)
-			for next := (history.Now()/interval + 1) * interval; s.isProbing() && sleepFor(s.loadContext, next.Sub(history.Now())); next = next.Add(spec.ProbeInterval) {
+			for next := (history.Now()/interval + 1) * interval; s.isProbing() && workqueue.SleepWhileActive(s.loadContext, next.Sub(history.Now())); next = next.Add(spec.ProbeInterval) {
 				s.sendOnSlot(0, history.KindProbe, next, s.getCheckPayload())
 			}
 			s.loadPool.resizePool(0)

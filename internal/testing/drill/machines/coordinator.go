@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/api/client"
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/scenario"
 	"evac/internal/testing/drill/testbed"
@@ -116,7 +117,7 @@ func (c *Coordinator) Close() error {
 	defer cancel()
 	var err error
 	if ctx.Err() == nil {
-		err = forEachMachine(listIndexes(len(c.connections)), func(index int) error { return c.sendMessage(ctx, index, "EndDrill", Empty{}) })
+		err = workqueue.RunForEach(listIndexes(len(c.connections)), func(index int) error { return c.sendMessage(ctx, index, "EndDrill", Empty{}) })
 	}
 	c.cancel()
 	c.watchers.Wait()
@@ -162,17 +163,6 @@ func listIndexes(count int) []int {
 	return indexes
 }
 
-// forEachMachine calls function for all machineIndexes concurrently and joins the errors.
-func forEachMachine(machineIndexes []int, function func(machineIndex int) error) error {
-	errs := make([]error, len(machineIndexes))
-	var group sync.WaitGroup
-	for index, machineIndex := range machineIndexes {
-		group.Go(func() { errs[index] = function(machineIndex) })
-	}
-	group.Wait()
-	return errors.Join(errs...)
-}
-
 // forEachOwner calls function concurrently for each machine that owns some of names, with those names.
 func forEachOwner(names []string, getOwner func(name string) int, function func(machineIndex int, names []string) error) error {
 	groups := map[int][]string{}
@@ -180,7 +170,7 @@ func forEachOwner(names []string, getOwner func(name string) int, function func(
 		owner := getOwner(name)
 		groups[owner] = append(groups[owner], name)
 	}
-	return forEachMachine(slices.Sorted(maps.Keys(groups)), func(machineIndex int) error { return function(machineIndex, groups[machineIndex]) })
+	return workqueue.RunForEach(slices.Sorted(maps.Keys(groups)), func(machineIndex int) error { return function(machineIndex, groups[machineIndex]) })
 }
 
 func (c *Coordinator) getNodeMachine(name string) int { return c.layout.nodeMachines[name] }
@@ -207,7 +197,7 @@ func (c *Coordinator) InitializeCluster(ctx context.Context, name string) (clien
 	}
 	return secrets.Credentials, errors.Join(
 		secrets.Credentials.Save(c.server.service.getDataPath(testbed.CredentialsFileName)),
-		forEachMachine(listIndexes(len(c.connections)), func(index int) error { return c.sendMessage(ctx, index, "SaveJoinToken", secrets.JoinToken) }),
+		workqueue.RunForEach(listIndexes(len(c.connections)), func(index int) error { return c.sendMessage(ctx, index, "SaveJoinToken", secrets.JoinToken) }),
 	)
 }
 
@@ -255,7 +245,7 @@ func (c *Coordinator) startFault(method string, request FaultRequest) (func() er
 		return err
 	})
 	endFault := func() error {
-		return forEachMachine(slices.Collect(maps.Keys(faults)), func(index int) error { return c.sendMessage(c.ctx, index, "EndFault", faults[index]) })
+		return workqueue.RunForEach(slices.Collect(maps.Keys(faults)), func(index int) error { return c.sendMessage(c.ctx, index, "EndFault", faults[index]) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, endFault())

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/load"
 	"evac/internal/testing/drill/scenario"
@@ -31,7 +32,7 @@ type distributedLoad struct {
 // StartLoad starts the clients. Their records reach writer in Finish.
 func (c *Coordinator) StartLoad(ctx context.Context, writer *history.Writer) (load.Driver, error) {
 	d := &distributedLoad{Coordinator: c, history: writer, machineIndexes: c.layout.listGatewayMachines(), clocks: make([]history.Clock, len(c.connections))}
-	return d, forEachMachine(d.machineIndexes, func(index int) (err error) {
+	return d, workqueue.RunForEach(d.machineIndexes, func(index int) (err error) {
 		d.clocks[index].MachineIndex = index
 		if d.clocks[index].First, err = d.sampleClock(ctx, index); err != nil {
 			return err
@@ -82,7 +83,7 @@ func (d *distributedLoad) StopProbes(names ...string) {
 }
 
 func (d *distributedLoad) Finish(ctx context.Context) error {
-	return forEachMachine(d.machineIndexes, func(index int) error {
+	return workqueue.RunForEach(d.machineIndexes, func(index int) error {
 		return errors.Join(d.sendMessage(ctx, index, "FinishLoad", Empty{}), d.mergeHistory(ctx, index))
 	})
 }

@@ -156,7 +156,7 @@ func receiveHello(socket *net.UnixConn) (driver.Mapping, error) {
 		return driver.Mapping{}, errors.New("hello has no userfaultfd")
 	}
 	// O_NONBLOCK is set after os.NewFile, which would otherwise add the descriptor to the network
-	// poller while it still reports EPOLLERR for want of UFFDIO_API.
+	// poller while it still reports EPOLLERR because UFFDIO_API has not been called.
 	mapping := driver.Mapping{Userfaultfd: os.NewFile(uintptr(descriptors[0]), "userfaultfd")}
 	if err := unix.SetNonblock(descriptors[0], true); err != nil {
 		return mapping, fmt.Errorf("make the userfaultfd non-blocking: %w", err)
