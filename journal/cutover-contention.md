@@ -69,7 +69,7 @@ credit defect was found:
 - A pre-copy that was continued after such a slow round trip judged itself stalled before it had sent a page, and chose post-copy.
   It now runs one more round first.
 - A remainder of under 100 ms that converges no longer goes to post-copy because of earlier waste. At first that rule had
-  no bound and preceded the deadline check. A review found that a target 40 times slower than its source then kept a pre-copy running for
+  no bound and preceded the deadline check. A review by a model found that a target 40 times slower than its source then kept a pre-copy running for
   30 s, past its deadline, because the sender assumes at least a quarter of its own link. It now ends at a waste of 50%, or near the deadline.
 
 Six hosts and a gateway on separate machines of 2 cores, 24 VMs of 32 MiB, two zones revoked in turn, 20 or 21 migrations per run,

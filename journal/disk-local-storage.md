@@ -17,7 +17,7 @@ batch, for about a hundred 100 GiB replicas per host.
 
 ## Measurements
 
-`go test ./internal/blockstore -run '^$' -bench . -benchtime 1s` on a shared 32-core AMD EPYC VM
+`go test ./internal/disk/blockstore -run '^$' -bench . -benchtime 1s` on a shared 32-core AMD EPYC VM
 with a load average of 12 to 20. Three hosts run in one process and **share one ext4 virtual
 disk**; the network is in memory, with TLS and no latency. Writes are random 4 KiB blocks in the
 first 256 MiB of a 100 GiB disk. Each cell lists three runs.

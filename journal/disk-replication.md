@@ -53,7 +53,7 @@ Each safeguard was removed in turn, and the package's tests were run with 40 ran
 
 The guess that 40 random seeds would find each of them was wrong: most need a narrow interleaving,
 and the scripted tests carry that load. With all safeguards, 500 seeds passed
-(`go test ./internal/blockstore -run Random -first-seed 1000 -seed-count 500`).
+(`go test ./internal/disk/blockstore -run Random -first-seed 1000 -seed-count 500`).
 
 ## Not built
 

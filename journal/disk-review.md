@@ -1,6 +1,6 @@
 # Review of the disk engine
 
-The code of replica format 2 and of the new replica-set rules was read line by line for lost writes, wrong data,
+A model read the code of replica format 2 and of the new replica-set rules line by line for lost writes, wrong data,
 disks that stay unavailable, and costs that appear only at real size. The seeded tests passed throughout. Each finding
 below has a test that failed before its fix.
 

@@ -59,7 +59,7 @@ the life of the failed boot.
 One `repeated-waves` run failed the byte cross-check with 34.9 GB reported against 24.9 GB counted. Polls
 of one host that were 0.03 to 7 ms apart had been recorded in the wrong order, and each small decrease
 was taken for a restart of the counter. The limits are unchanged. The first fix ignored every fall of less
-than half; a review found that too lenient, so the samples must also be within 100 ms.
+than half; a review by a model found that too lenient, so the samples must also be within 100 ms.
 
 One shortened `full-size` run on an overloaded machine missed its deadline, and five old connections had not ended 80 s
 after the restart. Each had a backlog of 128 disk operations, enough to close the guest's window. A direct test showed that a

@@ -112,7 +112,7 @@ Seed 805 had converged, and was stopped during its final checks.
 
 ## Seeds 1201 to 1205 at 80b5179
 
-The same method, with `vmstat` beside each run, by a reader who wrote none of the code. No run was repeated, and none had
+The same method, with `vmstat` beside each run, by a model that wrote none of the code. No run was repeated, and none had
 a violation. 10,000 simulation seeds from 1200000 passed, in 11 core-hours.
 
 | Scenario | Passed | Restart, s | Pause p99, ms | Longest write of a stationary VM | Mean CPU steal, % |

@@ -27,7 +27,7 @@ network poller and makes raw non-blocking system calls, because by our reading o
 blocking call keeps the monitor thread polling; that alternative was not measured. The worker has
 normal priority, since a pause waits for it.
 
-`go test ./internal/driver/process -run '^$' -bench Workload -benchtime 3x`, one run, on 32 vCPUs
+`go test ./internal/vm/driver/process -run '^$' -bench Workload -benchtime 3x`, one run, on 32 vCPUs
 with a load average that rose from 50 to 180:
 
 | Requested dirty rate | Achieved | CPU | Context switches/s | Threads |

@@ -22,7 +22,7 @@ in guest memory fails them.
 ## Measurements
 
 Linux clients through a TUN device, on a 32-vCPU machine shared with other builds and tests.
-`go test -v ./internal/driver/process` logs the latencies; each row is one run of 100 pauses.
+`go test -v ./internal/vm/driver/process` logs the latencies; each row is one run of 100 pauses.
 
 | Case | Pause p50 / p99 | Resume until a reply, p50 / p99 |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 The drill was written with the product, so both can share a blind spot. `test/promises` was written from the
-requirements and `docs/` alone. Its author read neither the product nor, until it was finished, the drill's checker.
+requirements and `docs/` alone. The model that wrote it read neither the product nor, until it was finished, the drill's checker.
 
 ## Design
 
@@ -33,20 +33,20 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 12 | fd4106a | 11 machines | A rehearsal: 2 revocations, gateway freezes and restarts, a partition, 2 power losses; 98 migrations, 26 restarts | Passed. Pause p99 129 ms of 34. |
 | 13 | 01b2ab7 | 11 machines | Full schedule; 160 migrations, 67 restarts | Passed. Pause p99 179 ms of 98. Three VMs and 8 catalog shards waited for the withheld host (C). |
 | 14 | 80b5179 | 11 machines | Full schedule, and faults around the failure timeout; 184 migrations, 75 restarts | **Failed.** Pause p99 204 ms of 116 (H). Nine VMs and 10 catalog shards waited for the withheld host (C). All else held. |
-| 15 | 90c95fb | 11 machines | As run 14, but operated by the product's author; 190 migrations, 82 restarts | Passed. Pause p99 107 ms of 119. |
+| 15 | 90c95fb | 11 machines | As run 14, but operated by the model that wrote the product; 190 migrations, 82 restarts | Passed. Pause p99 107 ms of 119. |
 | 16 | 2f7e35e | 11 machines of half the size | A shorter schedule with 9 VMs; 134 migrations, 34 restarts | Passed. Pause p99 196 ms of 123 (I). |
 
-Runs 11 to 13 used the same clients and checker. Another reader, who wrote a few small fixes of the product before
+Runs 11 to 13 used the same clients and checker. Another model, which wrote a few small fixes of the product before
 them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
 during a notice. So 238 and 179 ms are one run each of similar schedules, and no measurement of a gain. In run 13 an agent
 took 2 to 67 s to exit after SIGTERM.
 
-Run 14 is the first with the [suspension of addresses](failover-time.md). A third reader, who wrote none of the product,
+Run 14 is the first with the [suspension of addresses](failover-time.md). A third model, which wrote none of the product,
 reused the scripts of run 13 and added faults that end while an address may be suspended. Four freezes of 2 s, one of 3 s
 and a partition of 2.5 s restarted nothing. A freeze of 4.2 s restarted 2 VMs of its host, and a partition of 5 s
 restarted 4. No instance answered after its successor. The slowest restart after a host failure fell from 8.6 to 5.4 s.
 
-Run 15 had the machines and the schedule of run 14, and unchanged clients and checker. The product's author operated it,
+Run 15 had the machines and the schedule of run 14, and unchanged clients and checker. The model that wrote the product operated it,
 so it is not independent. It had no violation in 473,396 writes and 1,438,956 reads. The pause was 45 ms at p50, 107 ms at
 p99 and at most 135 ms, and no migration used post-copy. Each restart had its event, and the slowest took 5.5 s.
 
@@ -108,10 +108,12 @@ not applied. With the port and the source address above, these are fixed.
 
 ## Review of test changes
 
+A model reviewed each change.
+
 | Change | Finding | Outcome |
 |---|---|---|
 | 924e428, token-bucket bound | The allowance called the code under test, so an oversized burst raised its own limit. | A literal since 4a979df. Approved. A sustained excess is caught from 5.2% at 3 MB/s and 1.9% at 12 MB/s (5% before); at 300 kB/s only from up to 46%, but there the old bound failed correct code. |
 | 664ce1d, reordered polls | Any fall of a counter by up to half, at any interval, was hidden. | Limited to samples 100 ms apart in 4a979df. Approved. |
 | bc61ae6, the capture ignores the tunnel | The predicate is about packets that pass a gateway. Every machine with a gateway captures, and a dropped packet or an epoch without packets still fails the drill. | Approved. |
-| 40ae661, one postponed summary in four clusters | **Less strict.** With the postponement disabled it failed 20 of 20 runs, but one that works half of the time would pass 94%. | bef328d restores the original assertions, on a network of constant latency. Its author saw no failure in 2,115 runs, against 1 in 600 without. Approved. |
+| 40ae661, one postponed summary in four clusters | **Less strict.** With the postponement disabled it failed 20 of 20 runs, but one that works half of the time would pass 94%. | bef328d restores the original assertions, on a network of constant latency. It had no failure in 2,115 runs, against 1 in 600 without. Approved. |
 | 500eb74, the final wait includes the next window probe | The wait keeps its cap of 120 s plus 15 s, and the checker is unchanged. It has no regression test, and the cause that it addresses is inferred. | Approved. |

@@ -29,7 +29,7 @@ queue delays all of them. Kernel receive timestamps remove the scheduling delay 
 
 ## Measurements
 
-`go test ./internal/transport -run '^$' -bench Link -benchtime 1x`, as root. Six namespaces on a bridge
+`go test ./internal/network/transport -run '^$' -bench Link -benchtime 1x`, as root. Six namespaces on a bridge
 in one process, HTB in both directions, MTU 1500, BBR, Linux 7.3, a shared 32-core machine. Six migration
 streams and two repair streams to or from four peers; an empty call to a fifth peer every 2 ms. One run
 of 2 s each.
@@ -82,7 +82,7 @@ changed route or a neighbor's traffic, would have done that.
 
 **The first rule (90c95fb) was wrong.** If the throughput halved while the delay stayed within a quarter of its value, it added
 the delay to the baselines and restored the earlier rate. I had assumed that the next shorter round trip would correct a wrong verdict.
-A review with the unit test's link model found both kinds of error:
+A review by a language model, with the unit test's link model, found both kinds of error:
 
 - A bounded queue that is full also has a constant delay. When the link collapsed twice within 0.5 s, 45 of 60 timings ended at 5 to 20
   times the link rate. The sender then kept the queue full, so no shorter round trip came.
@@ -104,7 +104,7 @@ after a delay of 300 ms, against 0.93 without a preemption. Intervals with suspe
 | Preemptions for 400 of every 500 ms | The estimate froze, at 0.09 or at 10 times | They block only decreases, and only for 0.6 s. |
 
 All three now end within 1.13 of the link rate. The lesson of both rounds is that a rule which raises a baseline needs a way back
-that does not depend on the queue draining. The review also noticed that I had overwritten a test file; the test is restored.
+that does not depend on the queue draining. The review also noticed that a test file had been overwritten; the test is restored.
 
 Not solved: a latency to all peers that keeps varying by more than 3 ms, slower than an interval, still counts as a queue. So does
 a rise while unpaced traffic takes over 70% of the link.

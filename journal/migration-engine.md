@@ -17,7 +17,7 @@ never finishes on such a guest, and plain post-copy exposes every guest to the l
 
 ## Each switch alone
 
-`go test ./internal/migration -run StaysNearLinkRate -v`: simulated guests in virtual time, a
+`go test ./internal/memory/migration -run StaysNearLinkRate -v`: simulated guests in virtual time, a
 12 MB/s link, two consecutive hops (first / second). Ratio is duration / (non-zero bytes / link);
 headers and handshakes account for about 0.08 of it. Gap is the longest time between the replies of
 a thread that serves a request every 10 ms, so 10 ms is the minimum.
@@ -50,7 +50,7 @@ a thread that serves a request every 10 ms, so 10 ms is the minimum.
 
 ## Real processes at 16 GiB
 
-`go test ./internal/migration -run xxx -bench MigrateProcess/16GiB -benchtime 3x`: loopback, TLS,
+`go test ./internal/memory/migration -run xxx -bench MigrateProcess/16GiB -benchtime 3x`: loopback, TLS,
 paced at 25 Gbit/s (5.50 s for the memory alone), incompressible pages, both hosts in one process,
 32 shared vCPUs at a load of 15 to 27. The pause runs from the request to pause until the target's
 writers have started, without a commit.

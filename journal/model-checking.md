@@ -3,7 +3,7 @@
 ## Problem
 
 Seeded simulation runs the real code but samples interleavings. The fences of these three protocols
-matter only in rare ones, so `test/models` also checks hand-written Promela models of the code with
+matter only in rare ones, so `test/models` also checks separately written Promela models of the code with
 spin, exhaustively at small size:
 
     go test -tags cluster ./test/models

@@ -1,13 +1,13 @@
 # Review of the code against its dependencies and its own caveats
 
-A reader who had not written the code read the agent, supervisor, host control, reconciler, provisioning,
+All reviews on this page were done by models. One that had not written the code read the agent, supervisor, host control, reconciler, provisioning,
 catalog, placement, API server, consensus, block store, membership, liveness, route leases, memory,
 notices, NBD, the QEMU driver and the guest's TCP stack. Not read: migration, standby, evacuation, link
 scheduling, overlay, most of the transport, the CLI and the drill.
 
 ## Sources
 
-A second reader checked what the first had compared with memory only, and the assumptions of the later changes. The
+A second model checked what the first had compared with memory only, and the assumptions of the later changes. The
 RFC and the kernel's newer headers were read as copies in other repositories and in patches. No cloud was contacted.
 
 | Dependency | Compared with | Result |
@@ -69,9 +69,9 @@ It covered the gateway's confirmations, fence socket and queues, group creation,
 learners, delayed replacement, the journal's bulk share, standby throttling and removal, page tables, pooled buffers
 and the shared window. It found no defect of safety, and the one of liveness above.
 
-It misjudged another. The reader saw that a starved gateway reads confirmations too late, but argued without a
-measurement that holding packets is cheap enough to drain the backlog. The author then measured a
-[collapse](route-leases.md) and replaced the design.
+It misjudged another. It saw that a starved gateway reads confirmations too late, but argued without a
+measurement that holding packets is cheap enough to drain the backlog. A measurement then showed a
+[collapse](route-leases.md), and the design was replaced.
 
 | Test change | Finding |
 |---|---|

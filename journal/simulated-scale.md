@@ -7,7 +7,7 @@ Evacuation time and control traffic per host should stay within 1.5x from 100 to
 ## Method
 
     EVAC_SIMULATION_HOST_COUNTS=100,400,1000 GOMEMLIMIT=27GiB \
-        go test ./internal/simulation -run TestWaveCost -v -timeout 0
+        go test ./internal/testing/simulation -run TestWaveCost -v -timeout 0
 
 Real agents run on a virtual clock, with 15 VMs per host, two gateways and paced links of 2 MB/s.
 A guest has 192 KiB of non-zero memory. A tenth of the hosts, all in one zone, get a notice at one

@@ -8,7 +8,7 @@ step that lasts a millisecond.
 
 ## Design
 
-`internal/simulation` runs `agent.StartNode` under `testing/synctest`. Only guests, the overlay's
+`internal/testing/simulation` runs `agent.StartNode` under `testing/synctest`. Only guests, the overlay's
 packet path and gossip are simulated.
 
 - **Steps, not times.** A sweep over fault times wastes nearly all runs in a failover, which is 7 s
@@ -84,7 +84,7 @@ run, because the leaders' positions vary. A planted loss of dirty bits fails the
 The sweep of every step, fault and party ran once and broke no invariant. One of its cases failed the test's
 own precondition: after many faults, the final undisturbed handoff of the pre-copy sweep chose post-copy.
 The kind of migration is now checked on the cluster before its first fault.
-A review found that weaker than before: later handoffs may be of either kind. It also narrowed two earlier
+A review by a model found that weaker than before: later handoffs may be of either kind. It also narrowed two earlier
 exemptions. Only the random test lets VMs wait for room, and only a group's latest configuration can excuse a
 restart in a partition.
 

@@ -34,7 +34,7 @@ still need everybody, so five became the default, with `evac cluster set` for ex
 
 ## Wrong guess: witnesses are unnecessary
 
-They are, under the assumption of one rollback per group, and the first version deleted them. The reproduction of the erased directory
+They are, under the assumption of one rollback per group, and the first version deleted them. The test of the erased directory
 passed, because its old copies predate the VM. With old copies that contain the VM, all three holders agreed with each other and the guest
 read old blocks, with three voters and with five. The erasure had prevented that.
 
@@ -52,7 +52,7 @@ asked. The host now asks agents as they appear, for 1 s. Until then it counts as
 
 ## Model
 
-`test/models/consensus` extends the design's model with any sequence of voter sets, groups of three and four, replicas that are created
+`test/models/consensus` extends an earlier, smaller model with any sequence of voter sets, groups of three and four, replicas that are created
 from snapshots or lost in a rollback, and configurations learned from tombstones. Each of 25 removals of a rule or an assumption gives its
 expected violation. The searches without `-long` take about a minute of CPU.
 
