@@ -46,5 +46,6 @@ The scripted failures came from running the whole package repeatedly, which foun
 | Seed 25287 lost three of five voters. The budget had ignored one that an earlier episode erased. | It counts. |
 | A fault of a stopped host hit another that ran on its directory, and a group moved its majority during a partition. | The permission to restart follows the ID and the current voters. |
 | A recovery from a stale survivor revived a VM whose disk was deleted. | The episode deletes it again if it reports `disk_lost`. |
+| A rebalancing move closed a disk during the final read of all blocks. | The check is repeated on the new guest. |
 | A path that dropped packets above 1,400 bytes was repaired by smaller segments, at about the time of the expected abort. | The limit is 500 bytes. |
 | After an erasure, removals needed only one other copy for at least 40 s. That allowance was meant for latent damage. | It ends at the next convergence, as does that for a failed deletion. |

@@ -49,12 +49,11 @@ func (c *Cluster) WaitUntilConverged() {
 		if err != nil && c.stepCount.Load() > stepLimit {
 			c.RequireNoError(fmt.Errorf("livelock: after %d steps per host: %w", maxStepsPerHost, err))
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return snapshot.verifyGuests()
 	})
-	for _, g := range snapshot.guests {
-		g.verifyMemory()
-		c.RequireNoError(g.verifyDisk())
-	}
 	c.oracle.recordConvergence(snapshot.records)
 	c.clearLateDeletions()
 	c.Logf("converged")
@@ -77,6 +76,24 @@ type clusterSnapshot struct {
 	records      []vmrecord.Record
 	guests       []*guest
 	diskReplicas map[ids.HostID][]ids.VMID
+}
+
+// verifyGuests returns an error if a guest has ended since the snapshot, as after a move that rebalances the
+// fleet. Any other failed read is fatal.
+func (s *clusterSnapshot) verifyGuests() error {
+	s.t.Helper()
+	for _, g := range s.guests {
+		g.verifyMemory()
+		err := g.verifyDisk()
+		s.oracle.mu.Lock()
+		isRunning := g.isRunningLocked()
+		s.oracle.mu.Unlock()
+		if !isRunning {
+			return errors.Join(fmt.Errorf("the guest of VM %s stopped running during its verification", g.config.Name), err)
+		}
+		s.RequireNoError(err)
+	}
+	return nil
 }
 
 func (c *Cluster) takeSnapshot() *clusterSnapshot {

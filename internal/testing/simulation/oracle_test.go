@@ -158,3 +158,16 @@ func TestOracleReportsFailedStartThatIsNoRefusal(t *testing.T) {
 		requireViolations(c, func() { (&episode{Cluster: c}).startUnlessRefused(host) }, "unchanged: false")
 	})
 }
+
+func TestGuestThatMigratesAfterSnapshotIsVerifiedAgain(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		snapshot := c.takeSnapshot()
+		c.RequireNoError(snapshot.findDrift())
+		c.RequireNoError(getAPIHost(c).MigrateVM(subjectVM, nil))
+		if snapshot.verifyGuests() == nil {
+			t.Error("verifyGuests accepted a guest that has ended")
+		}
+		c.WaitUntilConverged()
+	})
+}
