@@ -57,15 +57,11 @@ updates and that episode's changes of intent, but no acknowledged VM.
 `oracle_test.go` plants a fault for each new check. Faults planted in the product failed these numbers of 14 seeds: no check
 of the VM ID 4, no block checksum 5, no check of volumes 1, removal without evidence 1.
 
-## Open failures
+## The first large batch
 
 With the fixes up to bug 29, 41 of about 11,100 seeds failed, at 3.8 CPU seconds each. About 15 were false reports of the new
-checks, which are corrected. [Former copies](former-copies.md) has the disk failures. These remain:
-
-| Seeds | Symptom | Cause |
-|---|---|---|
-| 11302, 12745, 13029, 25464 | A healthy owner is evicted after a network fault, once 176 times in a row. | In 11302 the silence preceded the ownership. |
-| 15359, 23201, 25287 | No convergence. | Not traced. |
+checks, which are corrected. [Former copies](former-copies.md) has the disk failures. [Stale liveness](stale-liveness.md) has the others,
+and the later batches.
 
 ## Repeating a failure
 
