@@ -88,4 +88,5 @@ abort instead, and the units restart after every status: a configuration file ca
 A host without `disks` keeps its ID and can be refilled. When the volumes of all holders then returned, their old replicas agreed with each
 other, and the guest read old data. Refusing a returning volume would need an operator for the harmless case too. Raising the record's stamp
 at each promotion would miss a disk that was idle until then. A replica whose fence is older than its host's addition to the set now counts
-as no witness. Copies of `disks` from the same membership, restored on several holders beside current Raft stores, still go unnoticed.
+as no witness. Copies of `disks` from the same membership, restored on several holders beside current Raft stores, still went unnoticed;
+see [volume snapshots](volume-snapshots.md).

@@ -39,6 +39,7 @@ hosts were empty after 56 to 101 s.
 
 - **The pause.** At scales 1024, 1536 and 2048 the longest was 227, 682 and 791 ms against 200 ms, so the drill still fails.
   The cause is inferred: one logged handoff had 56 dirty pages, which take 375 ms of a 610 kB/s link, and pages do not shrink with the scale.
+  [Patches](page-deltas.md) addressed that later.
 - A VM that is already in post-copy when its target begins to receive a last copy waits for that copy: once for 44 s.
 - While the drill waits for convergence, its own queries take about 100 kB/s of each link, a third of what repair gets at scale 2048.
   There, one third copy was unfinished after the drill's ten minutes.

@@ -6,7 +6,7 @@ The scheduler cancels a running transfer that no longer fits if a waiting VM doe
 sender's progress, and a waiting VM from its standby status. If the first estimate is much higher, a canceled VM fits again
 at once, and the next VM is canceled for it.
 
-A review found three such differences:
+A review by a model found three such differences:
 
 | Cause | Evidence | Change |
 |---|---|---|
