@@ -22,29 +22,31 @@ import (
 )
 
 func TestConcurrentCreationsNeverExceedCapacity(t *testing.T) {
-	engine := openEngine(t, vfs.NewMem())
-	defer engine.Close()
-	var successCount atomic.Int64
-	var calls sync.WaitGroup
-	for index := range 32 {
-		calls.Go(func() {
-			var err error
-			if index%2 == 0 {
-				_, err = engine.CreateReplica(t.Context(), ids.VMID(index+1), testSizeBytes, State{})
-			} else {
-				_, err = engine.ReserveSpace(testSizeBytes)
-			}
-			if err == nil {
-				successCount.Add(1)
-			} else if !errors.Is(err, ErrNoCapacity) {
-				t.Error(err)
-			}
-		})
-	}
-	calls.Wait()
-	if successCount.Load() != 16 || engine.GetUsedBytes() != 16*testSizeBytes {
-		t.Fatalf("%d requests succeeded and use %d bytes, expected 16", successCount.Load(), engine.GetUsedBytes())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		engine := openEngine(t, vfs.NewMem())
+		defer engine.Close()
+		var successCount atomic.Int64
+		var calls sync.WaitGroup
+		for index := range 32 {
+			calls.Go(func() {
+				var err error
+				if index%2 == 0 {
+					_, err = engine.CreateReplica(t.Context(), ids.VMID(index+1), testSizeBytes, State{})
+				} else {
+					_, err = engine.ReserveSpace(testSizeBytes)
+				}
+				if err == nil {
+					successCount.Add(1)
+				} else if !errors.Is(err, ErrNoCapacity) {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+		if successCount.Load() != 16 || engine.GetUsedBytes() != 16*testSizeBytes {
+			t.Fatalf("%d requests succeeded and use %d bytes, expected 16", successCount.Load(), engine.GetUsedBytes())
+		}
+	})
 }
 
 func TestEngineRecoversAfterFullDisk(t *testing.T) {
@@ -155,17 +157,19 @@ func TestWholeExtentsBypassJournalAndSpaceIsReturned(t *testing.T) {
 }
 
 func TestDeletedReplicaLeavesNoReadableBytes(t *testing.T) {
-	replica := createTestReplica(t, State{})
-	writeBatches(t, replica, makeBatch(1, 200), makeBatch(2, listIndexes(0, ExtentBlockCount)...))
-	d := replica.engine.directory
-	key := readFiles(t, d)[getIndexName(replica.identity.FileID, 1)][:journalKeySize]
-	requireError(t, replica.Delete(t.Context(), func(Status) (removal.Permit, error) { return removal.Permit{}, nil }), removal.ErrNoEvidence)
-	requireNoError(t, deleteReplica(t, replica))
-	for name, content := range readFiles(t, d) {
-		if bytes.Contains(content, []byte("guest/io")) || bytes.Contains(content, key) {
-			t.Errorf("%s contains data or the journal key of the deleted replica", name)
+	synctest.Test(t, func(t *testing.T) {
+		replica := createTestReplica(t, State{})
+		writeBatches(t, replica, makeBatch(1, 200), makeBatch(2, listIndexes(0, ExtentBlockCount)...))
+		d := replica.engine.directory
+		key := readFiles(t, d)[getIndexName(replica.identity.FileID, 1)][:journalKeySize]
+		requireError(t, replica.Delete(t.Context(), func(Status) (removal.Permit, error) { return removal.Permit{}, nil }), removal.ErrNoEvidence)
+		requireNoError(t, deleteReplica(t, replica))
+		for name, content := range readFiles(t, d) {
+			if bytes.Contains(content, []byte("guest/io")) || bytes.Contains(content, key) {
+				t.Errorf("%s contains data or the journal key of the deleted replica", name)
+			}
 		}
-	}
+	})
 }
 
 // A failed writeback can leave blocks that read correctly until they leave the page cache.

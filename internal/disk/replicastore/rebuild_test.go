@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -23,18 +24,20 @@ func startRebuild(t *testing.T, source *Replica, batch Batch) (target *Replica, 
 }
 
 func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
-	source := createTestReplica(t, State{})
-	writeBatches(t, source, makeBatch(1, 0, 1, 2))
-	target, generation := startRebuild(t, source, makeBatch(2, 1))
-	// The target has not received this batch, which may be discarded.
-	writeBatches(t, source, makeBatch(3, 2))
-	copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptCorruptBlocks)
-	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2}; !maps.Equal(actual, expected) {
-		t.Fatalf("blocks are %v, expected %v", actual, expected)
-	}
-	requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
-	writeBatches(t, target, makeBatch(4, 1))
-	requireError(t, target.FinishRebuild(t.Context(), generation), ErrChanged)
+	synctest.Test(t, func(t *testing.T) {
+		source := createTestReplica(t, State{})
+		writeBatches(t, source, makeBatch(1, 0, 1, 2))
+		target, generation := startRebuild(t, source, makeBatch(2, 1))
+		// The target has not received this batch, which may be discarded.
+		writeBatches(t, source, makeBatch(3, 2))
+		copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptCorruptBlocks)
+		if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2}; !maps.Equal(actual, expected) {
+			t.Fatalf("blocks are %v, expected %v", actual, expected)
+		}
+		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+		writeBatches(t, target, makeBatch(4, 1))
+		requireError(t, target.FinishRebuild(t.Context(), generation), ErrChanged)
+	})
 }
 
 // createFailingReplica returns a replica whose data files return EIO while isUnreadable is set.
@@ -49,132 +52,146 @@ func createFailingReplica(t *testing.T) (replica *Replica, isUnreadable *atomic.
 }
 
 func TestRebuildStoresNoReadErrorAndOnlyAcceptedCorruption(t *testing.T) {
-	source, isUnreadable := createFailingReplica(t)
-	writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
-	target, generation := startRebuild(t, source, makeBatch(2, 200))
-	corruptBlock(t, source, 3)
-	for _, step := range []struct {
-		isUnreadable         bool
-		policy               LossPolicy
-		expectedMissingCount int
-	}{{true, AcceptCorruptBlocks, ExtentBlockCount}, {false, AcceptNoLoss, 1}, {false, AcceptCorruptBlocks, 0}} {
-		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
-		isUnreadable.Store(step.isUnreadable)
-		if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, step.policy); missingCount != step.expectedMissingCount {
-			t.Fatalf("%d blocks are missing after step %+v", missingCount, step)
+	synctest.Test(t, func(t *testing.T) {
+		source, isUnreadable := createFailingReplica(t)
+		writeBatches(t, source, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
+		target, generation := startRebuild(t, source, makeBatch(2, 200))
+		corruptBlock(t, source, 3)
+		for _, step := range []struct {
+			isUnreadable         bool
+			policy               LossPolicy
+			expectedMissingCount int
+		}{{true, AcceptCorruptBlocks, ExtentBlockCount}, {false, AcceptNoLoss, 1}, {false, AcceptCorruptBlocks, 0}} {
+			requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+			isUnreadable.Store(step.isUnreadable)
+			if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, step.policy); missingCount != step.expectedMissingCount {
+				t.Fatalf("%d blocks are missing after step %+v", missingCount, step)
+			}
 		}
-	}
-	requireNoError(t, target.FinishRebuild(t.Context(), generation))
-	if !slices.EqualFunc(readAllBlocks(t, target), readAllBlocks(t, source), isSameBlock) || getStatus(t, target).DamagedExtentCount != 1 {
-		t.Fatalf("the target has status %+v or differs from the source", getStatus(t, target))
-	}
+		requireNoError(t, target.FinishRebuild(t.Context(), generation))
+		if !slices.EqualFunc(readAllBlocks(t, target), readAllBlocks(t, source), isSameBlock) || getStatus(t, target).DamagedExtentCount != 1 {
+			t.Fatalf("the target has status %+v or differs from the source", getStatus(t, target))
+		}
+	})
 }
 
 func TestResyncVerifiesTheBlocksThatItKeeps(t *testing.T) {
-	source, target := createTestReplica(t, State{}), createTestReplica(t, State{})
-	writeBatches(t, source, makeBatch(1, 0, 200))
-	writeBatches(t, target, makeBatch(1, 0, 200))
-	corruptBlock(t, target, 200)
-	requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
-	generation := getStatus(t, target).Generation
-	pending, err := target.PlanRebuild(t.Context(), generation, summarizeReplica(t, source))
-	requireNoError(t, err)
-	for extent, expected := range []bool{true, false} {
-		if isIntact, err := target.VerifyExtent(generation, int64(extent)); err != nil || isIntact != expected || !pending[extent].IsEqual {
-			t.Fatalf("extent %+v is intact: %t, expected %t: %v", pending[extent], isIntact, expected, err)
+	synctest.Test(t, func(t *testing.T) {
+		source, target := createTestReplica(t, State{}), createTestReplica(t, State{})
+		writeBatches(t, source, makeBatch(1, 0, 200))
+		writeBatches(t, target, makeBatch(1, 0, 200))
+		corruptBlock(t, target, 200)
+		requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
+		generation := getStatus(t, target).Generation
+		pending, err := target.PlanRebuild(t.Context(), generation, summarizeReplica(t, source))
+		requireNoError(t, err)
+		for extent, expected := range []bool{true, false} {
+			if isIntact, err := target.VerifyExtent(generation, int64(extent)); err != nil || isIntact != expected || !pending[extent].IsEqual {
+				t.Fatalf("extent %+v is intact: %t, expected %t: %v", pending[extent], isIntact, expected, err)
+			}
 		}
-	}
-	requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+	})
 }
 
 func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
-	target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
-	writeBatches(t, target, makeBatch(1, 3, 4), makeBatch(2, 3, 4))
-	corruptBlock(t, target, 3)
-	corruptBlock(t, target, 4)
-	for _, step := range []struct {
-		batches              []Batch
-		expectedMissingCount int
-	}{{[]Batch{makeBatch(1, 3, 4)}, 2}, {[]Batch{makeBatch(2, 3, 4), makeBatch(3, 4)}, 1}} {
-		writeBatches(t, source, step.batches...)
-		if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptNoLoss); missingCount != step.expectedMissingCount {
-			t.Fatalf("%d blocks are missing, expected %d", missingCount, step.expectedMissingCount)
+	synctest.Test(t, func(t *testing.T) {
+		target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
+		writeBatches(t, target, makeBatch(1, 3, 4), makeBatch(2, 3, 4))
+		corruptBlock(t, target, 3)
+		corruptBlock(t, target, 4)
+		for _, step := range []struct {
+			batches              []Batch
+			expectedMissingCount int
+		}{{[]Batch{makeBatch(1, 3, 4)}, 2}, {[]Batch{makeBatch(2, 3, 4), makeBatch(3, 4)}, 1}} {
+			writeBatches(t, source, step.batches...)
+			if missingCount := copyAllExtents(t, target, source, diskrecord.Stamp{}, AcceptNoLoss); missingCount != step.expectedMissingCount {
+				t.Fatalf("%d blocks are missing, expected %d", missingCount, step.expectedMissingCount)
+			}
 		}
-	}
-	writeBatches(t, target, makeBatch(3, 4))
-	requireEqualReplicas(t, target, source)
+		writeBatches(t, target, makeBatch(3, 4))
+		requireEqualReplicas(t, target, source)
+	})
 }
 
 func TestFetchFillsOnlyAbsentBlocks(t *testing.T) {
-	checkpoint, target := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
-	writeBatches(t, checkpoint, makeBatch(1, 0, 1, 2, 260))
-	writeBatches(t, target, makeBatch(1, 7)) // It belongs to another chain.
-	requireNoError(t, target.ResetToCheckpoint(t.Context(), testVersion, makeStamp(1)))
-	writeBatches(t, target, makeBatch(2, 1), makeDiscard(3, 2, 1))
-	target = reopenReplica(t, target)
-	for _, block := range readAllBlocks(t, target) {
-		if block.Corrupt || block.Unavailable == (block.Index == 1 || block.Index == 2) {
-			t.Fatalf("block %d is corrupt: %t, unavailable: %t", block.Index, block.Corrupt, block.Unavailable)
+	synctest.Test(t, func(t *testing.T) {
+		checkpoint, target := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
+		writeBatches(t, checkpoint, makeBatch(1, 0, 1, 2, 260))
+		writeBatches(t, target, makeBatch(1, 7)) // It belongs to another chain.
+		requireNoError(t, target.ResetToCheckpoint(t.Context(), testVersion, makeStamp(1)))
+		writeBatches(t, target, makeBatch(2, 1), makeDiscard(3, 2, 1))
+		target = reopenReplica(t, target)
+		for _, block := range readAllBlocks(t, target) {
+			if block.Corrupt || block.Unavailable == (block.Index == 1 || block.Index == 2) {
+				t.Fatalf("block %d is corrupt: %t, unavailable: %t", block.Index, block.Corrupt, block.Unavailable)
+			}
 		}
-	}
-	copyAllExtents(t, target, checkpoint, makeStamp(1), AcceptNoLoss)
-	if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2, 260: 1}; !maps.Equal(actual, expected) || target.engine.GetDetectedDamageCount() > 0 {
-		t.Fatalf("blocks are %v, expected %v and no damage", actual, expected)
-	}
+		copyAllExtents(t, target, checkpoint, makeStamp(1), AcceptNoLoss)
+		if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2, 260: 1}; !maps.Equal(actual, expected) || target.engine.GetDetectedDamageCount() > 0 {
+			t.Fatalf("blocks are %v, expected %v and no damage", actual, expected)
+		}
+	})
 }
 
 // The inventory of an unreadable entry page has only upper bounds on the stamps.
 func TestResyncAfterReadErrorOfTargetKeepsNoOldBlock(t *testing.T) {
-	source := createTestReplica(t, State{})
-	target, isUnreadable := createFailingReplica(t)
-	for _, replica := range []*Replica{source, target} {
-		writeBatches(t, replica, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
-	}
-	requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
-	writeBatches(t, source, makeBatch(2, 5), makeBatch(3, 200))
-	writeBatches(t, target, makeBatch(3, 200))
-	isUnreadable.Store(true)
-	staged := stageFrom(t, target, source, 0, diskrecord.Stamp{}, AcceptNoLoss)
-	isUnreadable.Store(false)
-	for _, replica := range []*Replica{source, target} {
-		writeBatches(t, replica, makeBatch(4, 6))
-	}
-	requireNoError(t, target.CommitExtents(t.Context(), staged))
-	if len(staged[0].Missing) > 0 {
-		t.Fatalf("%d blocks are missing, expected none", len(staged[0].Missing))
-	}
-	requireEqualReplicas(t, target, source)
+	synctest.Test(t, func(t *testing.T) {
+		source := createTestReplica(t, State{})
+		target, isUnreadable := createFailingReplica(t)
+		for _, replica := range []*Replica{source, target} {
+			writeBatches(t, replica, makeBatch(1, listIndexes(0, ExtentBlockCount)...))
+		}
+		requireNoError(t, target.BeginRebuild(t.Context(), testVersion))
+		writeBatches(t, source, makeBatch(2, 5), makeBatch(3, 200))
+		writeBatches(t, target, makeBatch(3, 200))
+		isUnreadable.Store(true)
+		staged := stageFrom(t, target, source, 0, diskrecord.Stamp{}, AcceptNoLoss)
+		isUnreadable.Store(false)
+		for _, replica := range []*Replica{source, target} {
+			writeBatches(t, replica, makeBatch(4, 6))
+		}
+		requireNoError(t, target.CommitExtents(t.Context(), staged))
+		if len(staged[0].Missing) > 0 {
+			t.Fatalf("%d blocks are missing, expected none", len(staged[0].Missing))
+		}
+		requireEqualReplicas(t, target, source)
+	})
 }
 
 func TestRemovedReplicaRepairsBlockThatRebuildStoredAsCorrupt(t *testing.T) {
-	source, removed, target := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
-	writeBatches(t, removed, makeBatch(1, 3, 4))
-	writeBatches(t, source, makeBatch(1, 3, 4), makeBatch(2, 4), makeBatch(3, 5))
-	writeBatches(t, target, makeBatch(3, 5))
-	corruptBlock(t, source, 3)
-	corruptBlock(t, source, 4)
-	copyAllExtents(t, target, source, makeStamp(0), AcceptCorruptBlocks)
-	requireNoError(t, target.FinishRebuild(t.Context(), getStatus(t, target).Generation))
-	copyAllExtents(t, target, removed, makeStamp(0), AcceptNoLoss)
-	if blocks := readAllBlocks(t, target); !isSameBlock(blocks[3], makeBlock(3, makeStamp(1))) || !blocks[4].Corrupt {
-		t.Fatalf("block 3 is intact: %t, and block 4: %t; expected only the one that no later batch wrote", blocks[3].IsIntact(), blocks[4].IsIntact())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		source, removed, target := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
+		writeBatches(t, removed, makeBatch(1, 3, 4))
+		writeBatches(t, source, makeBatch(1, 3, 4), makeBatch(2, 4), makeBatch(3, 5))
+		writeBatches(t, target, makeBatch(3, 5))
+		corruptBlock(t, source, 3)
+		corruptBlock(t, source, 4)
+		copyAllExtents(t, target, source, makeStamp(0), AcceptCorruptBlocks)
+		requireNoError(t, target.FinishRebuild(t.Context(), getStatus(t, target).Generation))
+		copyAllExtents(t, target, removed, makeStamp(0), AcceptNoLoss)
+		if blocks := readAllBlocks(t, target); !isSameBlock(blocks[3], makeBlock(3, makeStamp(1))) || !blocks[4].Corrupt {
+			t.Fatalf("block 3 is intact: %t, and block 4: %t; expected only the one that no later batch wrote", blocks[3].IsIntact(), blocks[4].IsIntact())
+		}
+	})
 }
 
 func TestRepairLowersBoundWithoutUndoingConcurrentRepair(t *testing.T) {
-	target, peer, former := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{})
-	lost := makeDiscard(2, 0, 1)
-	lost.Ranges[0].Corrupt = true
-	writeBatches(t, target, makeBatch(1, 0), lost)
-	writeBatches(t, peer, makeBatch(1, 0), makeBatch(2))
-	writeBatches(t, former, makeBatch(1, 0))
-	corruptBlock(t, peer, 0)
-	if staged := stageFrom(t, target, former, 0, makeStamp(0), AcceptNoLoss)[0]; !staged.HasUnprovenBlocks || len(staged.Missing) != 1 {
-		t.Fatalf("staged extent is %+v, expected one missing block with an unproven value", staged)
-	}
-	delayed := stageFrom(t, target, peer, 0, makeStamp(0), AcceptNoLoss)
-	copyAllExtents(t, target, peer, makeStamp(0), AcceptNoLoss)
-	copyAllExtents(t, target, former, makeStamp(0), AcceptNoLoss)
-	requireNoError(t, target.CommitExtents(t.Context(), delayed))
-	requireEqualReplicas(t, target, former)
+	synctest.Test(t, func(t *testing.T) {
+		target, peer, former := createTestReplica(t, State{}), createTestReplica(t, State{}), createTestReplica(t, State{})
+		lost := makeDiscard(2, 0, 1)
+		lost.Ranges[0].Corrupt = true
+		writeBatches(t, target, makeBatch(1, 0), lost)
+		writeBatches(t, peer, makeBatch(1, 0), makeBatch(2))
+		writeBatches(t, former, makeBatch(1, 0))
+		corruptBlock(t, peer, 0)
+		if staged := stageFrom(t, target, former, 0, makeStamp(0), AcceptNoLoss)[0]; !staged.HasUnprovenBlocks || len(staged.Missing) != 1 {
+			t.Fatalf("staged extent is %+v, expected one missing block with an unproven value", staged)
+		}
+		delayed := stageFrom(t, target, peer, 0, makeStamp(0), AcceptNoLoss)
+		copyAllExtents(t, target, peer, makeStamp(0), AcceptNoLoss)
+		copyAllExtents(t, target, former, makeStamp(0), AcceptNoLoss)
+		requireNoError(t, target.CommitExtents(t.Context(), delayed))
+		requireEqualReplicas(t, target, former)
+	})
 }

@@ -70,60 +70,64 @@ func createVersion1Directory(t *testing.T) directory {
 }
 
 func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
-	memory, random := createVersion1Directory(t).fs.(*vfs.MemFS), rand.New(rand.NewPCG(1, 0))
-	var (
-		mu      sync.Mutex
-		crashes []*vfs.MemFS
-	)
-	openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			crashes = append(crashes, losePower(t, memory, random))
-		}
-		return nil
-	}))).Close()
-	for _, crashed := range append(crashes, memory) {
-		engine := openEngine(t, crashed)
-		replicas := engine.ListReplicas()
-		expectedState := State{Fence: testVersion, Progress: makeStamp(2), Acknowledged: makeStamp(1)}
-		if len(replicas) != 1 || len(engine.ListOrphans()) > 0 || getStatus(t, replicas[0]).State != expectedState {
-			t.Fatalf("%d replicas and the orphans %v, expected disk 1 with state %+v", len(replicas), engine.ListOrphans(), expectedState)
-		}
-		for name, content := range readFiles(t, engine.directory) {
-			if name != getReplicaName(1) && bytes.Contains(content, []byte("guest/io")) {
-				t.Fatalf("%s contains a copy of a block", name)
+	synctest.Test(t, func(t *testing.T) {
+		memory, random := createVersion1Directory(t).fs.(*vfs.MemFS), rand.New(rand.NewPCG(1, 0))
+		var (
+			mu      sync.Mutex
+			crashes []*vfs.MemFS
+		)
+		openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				crashes = append(crashes, losePower(t, memory, random))
 			}
+			return nil
+		}))).Close()
+		for _, crashed := range append(crashes, memory) {
+			engine := openEngine(t, crashed)
+			replicas := engine.ListReplicas()
+			expectedState := State{Fence: testVersion, Progress: makeStamp(2), Acknowledged: makeStamp(1)}
+			if len(replicas) != 1 || len(engine.ListOrphans()) > 0 || getStatus(t, replicas[0]).State != expectedState {
+				t.Fatalf("%d replicas and the orphans %v, expected disk 1 with state %+v", len(replicas), engine.ListOrphans(), expectedState)
+			}
+			for name, content := range readFiles(t, engine.directory) {
+				if name != getReplicaName(1) && bytes.Contains(content, []byte("guest/io")) {
+					t.Fatalf("%s contains a copy of a block", name)
+				}
+			}
+			writeBatches(t, replicas[0], makeBatch(3, 0, 256))
+			if actual, expected := readSequences(t, replicas[0]), map[int64]uint64{0: 3, 1: 2, 128: 1, 129: 2, 256: 3}; !maps.Equal(actual, expected) {
+				t.Fatalf("blocks are %v, expected %v", actual, expected)
+			}
+			engine.Close()
 		}
-		writeBatches(t, replicas[0], makeBatch(3, 0, 256))
-		if actual, expected := readSequences(t, replicas[0]), map[int64]uint64{0: 3, 1: 2, 128: 1, 129: 2, 256: 3}; !maps.Equal(actual, expected) {
-			t.Fatalf("blocks are %v, expected %v", actual, expected)
-		}
-		engine.Close()
-	}
+	})
 }
 
 // Version 1 read a zeroed entry as a block that was never written.
 func TestDamageFromBeforeMigrationIsFoundAndRepaired(t *testing.T) {
-	d := createVersion1Directory(t)
-	content := readFiles(t, d)[getReplicaName(1)]
-	clear(content[:2*BlockSize])
-	requireNoError(t, d.replaceFile(getReplicaName(1), content))
-	replica, peer := openEngine(t, d.fs).ListReplicas()[0], createTestReplica(t, State{})
-	writeBatches(t, peer, makeBatch(1, 0, 1, 128), makeBatch(2, 1, 129), makeBatch(3, 128))
+	synctest.Test(t, func(t *testing.T) {
+		d := createVersion1Directory(t)
+		content := readFiles(t, d)[getReplicaName(1)]
+		clear(content[:2*BlockSize])
+		requireNoError(t, d.replaceFile(getReplicaName(1), content))
+		replica, peer := openEngine(t, d.fs).ListReplicas()[0], createTestReplica(t, State{})
+		writeBatches(t, peer, makeBatch(1, 0, 1, 128), makeBatch(2, 1, 129), makeBatch(3, 128))
 
-	mismatches, limit, err := replica.ListMismatches(summarizeReplica(t, peer))
-	if err != nil || !slices.Equal(mismatches, []PendingExtent{{Extent: 0}}) || limit != makeStamp(2) {
-		t.Fatalf("mismatches up to %s are %v, expected extent 0: %v", limit, mismatches, err)
-	}
-	copyAllExtents(t, peer, replica, limit, AcceptNoLoss) // The intact side takes nothing.
-	copyAllExtents(t, replica, peer, limit, AcceptNoLoss)
-	if actual, expected := readSequences(t, replica), map[int64]uint64{0: 1, 1: 2, 128: 1, 129: 2}; !maps.Equal(actual, expected) {
-		t.Fatalf("blocks are %v, expected %v", actual, expected)
-	}
-	if zeroed := new(page); !markInvalidEntries(zeroed, diskrecord.Stamp{}) || !zeroed.getEntry(0).describeBlock(0).Corrupt {
-		t.Fatal("a zeroed entry page of a written extent is not damaged")
-	}
+		mismatches, limit, err := replica.ListMismatches(summarizeReplica(t, peer))
+		if err != nil || !slices.Equal(mismatches, []PendingExtent{{Extent: 0}}) || limit != makeStamp(2) {
+			t.Fatalf("mismatches up to %s are %v, expected extent 0: %v", limit, mismatches, err)
+		}
+		copyAllExtents(t, peer, replica, limit, AcceptNoLoss) // The intact side takes nothing.
+		copyAllExtents(t, replica, peer, limit, AcceptNoLoss)
+		if actual, expected := readSequences(t, replica), map[int64]uint64{0: 1, 1: 2, 128: 1, 129: 2}; !maps.Equal(actual, expected) {
+			t.Fatalf("blocks are %v, expected %v", actual, expected)
+		}
+		if zeroed := new(page); !markInvalidEntries(zeroed, diskrecord.Stamp{}) || !zeroed.getEntry(0).describeBlock(0).Corrupt {
+			t.Fatal("a zeroed entry page of a written extent is not damaged")
+		}
+	})
 }
 
 func TestOverwrittenMigratedReplicaStaysWithinItsSize(t *testing.T) {
