@@ -33,8 +33,11 @@ The rejected ones were not built.
 - A former copy with an unproven value is not deleted. Only a second copy may overwrite it, because without one the guest cannot even
   overwrite the damage.
 - While the tail holder is silent or leaving, the source reads its changed extents before the last former copy is resynchronized.
-- If the most advanced replica is damaged, the lagging ones are trusted without it, and it is replaced. That a single one has reached
-  its [witness](volume-snapshots.md) is enough, because the comparison tolerates one storage fault and has found it.
+- If the most advanced replica is damaged, the lagging ones are trusted without it, and it is replaced. They must confirm each other, or
+  have kept running. The first version also trusted a single one that had reached its [witness](volume-snapshots.md), and served old
+  data when that host's whole directory had been rolled back by one batch.
+- A source whose last batch is the first of an unfinished takeover counts only up to that takeover's head. Its stamp exceeds
+  those of the batches that it lacks, so the first version repaired a block with its old value.
 - A damaged replica that is behind is replaced too, if no writer follows. The others may have overwritten the value that it needs. The
   first version missed this, which 1 of 2,536 seeds showed.
 
@@ -59,3 +62,4 @@ holders. The blocks then fail to read.
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
 - The tail holder is gone for more than 30 s, and the last former copy is needed as the second one.
+- The writer and one holder are gone, and the other has restarted without the last batch. Nothing distinguishes that from a rollback.

@@ -175,6 +175,9 @@ func (f *copyFlow) receiveExtent() error {
 	if !f.queue.acceptResponse(claim) {
 		return nil
 	}
+	if limit, isLimited := f.progressLimits[f.sources[f.sourceIndex].host]; isLimited {
+		sourceProgress = limit
+	}
 	staged, err := f.replica.StageExtent(inventory, blocks, sourceProgress, f.selectLossPolicy(claim))
 	if err != nil {
 		f.queue.completeTask(claim, []replicastore.Block{{Unavailable: true}})

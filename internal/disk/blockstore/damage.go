@@ -105,7 +105,8 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	for _, host := range subtractHosts(result.current, s.host) {
 		sources = append(sources, copySource{host, result.statuses[host].Generation})
 	}
-	err := (&extentCopy{worker: w, replica: replica, sources: sources, rank: repairRank}).repairExtents(ctx)
+	limits := computeProgressLimits(result.statuses, result.statuses[s.host])
+	err := (&extentCopy{worker: w, replica: replica, sources: sources, progressLimits: limits, rank: repairRank}).repairExtents(ctx)
 	remainingCount := replica.GetDamagedExtentCount()
 	if remainingCount == 0 {
 		s.config.Logger.Info("repaired disk replica", "disk", w.disk, "extents", extentCount)
@@ -168,13 +169,13 @@ func (s survey) isIrreparable(host ids.HostID) bool {
 	return s.statuses[host].DamagedExtentCount > 0 && len(others) >= diskrecord.MinCopyCount
 }
 
-// excludeDamagedHosts compares the replicas other than those on hosts. The storage fault that the comparison
-// tolerates is then on hosts, so a current replica that has reached its own witness was not rolled back.
+// excludeDamagedHosts compares the replicas other than those on hosts. A trusted one stays trusted. The witness
+// of a lagging one proves nothing, because it may have been rolled back with the replica.
 func (s survey) excludeDamagedHosts(record diskrecord.Record, hosts ...ids.HostID) survey {
 	statuses := make(map[ids.HostID]replicastore.Status)
 	for host, status := range s.statuses {
 		if !slices.Contains(hosts, host) {
-			status.Verified = status.Verified || slices.Contains(s.current, host) && hasReachedWitness(status, status.Witness)
+			status.Verified = status.Verified || slices.Contains(s.trusted, host)
 			statuses[host] = status
 		}
 		if slices.Contains(record.ListCompleteHosts(), host) && !slices.Contains(s.current, host) {

@@ -38,6 +38,28 @@ func canSupplyBlocks(status replicastore.Status) bool {
 	return status.First.IsZero() && !status.Progress.IsZero()
 }
 
+// computeProgressLimits returns the stamps that replace the progress of some sources. The first batch of an
+// attachment that never finished has a later stamp than the batches that it would have discarded, and
+// local may have those. Such a source counts only up to the head that the attachment chose.
+func computeProgressLimits(sources map[ids.HostID]replicastore.Status, local replicastore.Status) map[ids.HostID]diskrecord.Stamp {
+	survivors := append(local.WriterEnds[:], local.Base, local.Acknowledged, local.Progress)
+	mayBeAbandoned := func(stamp diskrecord.Stamp) bool {
+		return stamp.Sequence%(1<<replicastore.WriterShift) == 0 &&
+			!slices.ContainsFunc(survivors, func(survivor diskrecord.Stamp) bool { return replicastore.IsSameWriter(stamp, survivor) })
+	}
+	limits := make(map[ids.HostID]diskrecord.Stamp)
+	for host, source := range sources {
+		switch {
+		case source.Acknowledged == source.Progress || !mayBeAbandoned(source.Progress):
+		case mayBeAbandoned(source.Acknowledged):
+			limits[host] = diskrecord.Stamp{}
+		default:
+			limits[host] = source.Acknowledged
+		}
+	}
+	return limits
+}
+
 // isGone reports whether a watched host is no longer expected to return.
 func (s *Store) isGone(host ids.HostID) bool {
 	return s.config.Liveness.GetStatus(host).Silence >= lossTimeout
@@ -103,7 +125,15 @@ func (s *Store) handleOfferRepair(ctx context.Context, _ ids.HostID, request rep
 	if worker == nil {
 		return false, fmt.Errorf("disk %s: %w", request.Disk, replicastore.ErrNotFound)
 	}
-	copier := &extentCopy{worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank}
+	local, localErr := replica.GetStatus()
+	source, err := callHost(ctx, s, sealMethod, request.Source, sealRequest{Disk: request.Disk})
+	if err := cmp.Or(localErr, err); err != nil {
+		return false, err
+	}
+	copier := &extentCopy{
+		worker: worker, replica: replica, sources: []copySource{{request.Source, request.Generation}}, rank: repairRank,
+		progressLimits: computeProgressLimits(map[ids.HostID]replicastore.Status{request.Source: source}, local),
+	}
 	if err = copier.repairExtents(ctx); errors.Is(err, replicastore.ErrIncomplete) && copier.queue.isExhausted(copier.getAllSources()) {
 		err = nil
 	}

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
 )
 
 // loseTable restarts host without its stored table. Every block is then corrupt, and its last batch is the
@@ -163,6 +166,27 @@ func TestFormerCopyIsKeptButNotServedUnlessProvenCurrent(t *testing.T) {
 		c.fillDisk(device, 1)
 		c.requireIntactDisk()
 		c.waitUntil("no copy is quarantined", func() bool { return len(c.hosts[3].store.GetUsage().Quarantined) == 0 })
+	})
+}
+
+// Host 3 has only the first batch of a takeover that would have discarded the write. The next takeover keeps it.
+func TestFormerCopyOfAbandonedTakeoverRepairsOnlyBlocksUpToItsHead(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		interruptWrite(c, 2)
+		status, err := c.getTestReplica(3).GetStatus()
+		requireNoError(t, err)
+		stamp := diskrecord.Stamp{Epoch: 2, Sequence: 1 << replicastore.WriterShift}
+		requireNoError(t, c.getTestReplica(3).CatchUp(t.Context(), replicastore.Batch{Stamp: stamp, Previous: status.Progress, Acknowledged: status.Progress}))
+		c.crashHost(3)
+		device := c.attachDisk(1, 3)
+		c.requireBlock(device, 0, 2)
+		for index := range int64(2) {
+			c.corruptBlock(1, index)
+			c.corruptBlock(2, index)
+		}
+		c.startHost(3)
+		c.requireBlock(device, 1, 1)
+		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
 	})
 }
 

@@ -125,7 +125,7 @@ func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 		a.worker.remainingBytes.Store(sumPendingBytes(extents) + max(summary.StoredBytes-summarizedBytes, 0))
 		copier := &extentCopy{
 			worker: a.worker, replica: a.replica, sources: slices.Concat(a.sources, a.search.formerSources),
-			rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy,
+			rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy, progressLimits: a.search.progressLimits,
 		}
 		err = copier.copyExtents(ctx, extents)
 		a.search.recordCopy(copier, err)

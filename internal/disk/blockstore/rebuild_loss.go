@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
 
@@ -25,6 +26,7 @@ type copySearch struct {
 	isNeeded, hasCorruptBatch bool
 	// formerSources are set for the one pass between the survey of the former hosts and the end of the search.
 	formerSources           []copySource
+	progressLimits          map[ids.HostID]diskrecord.Stamp
 	hasSurveyed, isFinished bool
 	// isExhaustive reports that every other copy was asked, and hasTimedOut that the rebuild has waited
 	// lossTimeout for those that were not.
@@ -48,11 +50,17 @@ func (a *rebuildAttempt) advanceSearch(ctx context.Context) {
 	statuses, hasSilentHost := s.surveyFormerHosts(ctx, w.disk, a.record)
 	delete(statuses, a.mergeSource)
 	sourceCount := len(a.sources)
+	search.progressLimits = computeProgressLimits(statuses, local)
 	for host, status := range statuses {
+		progress, isLimited := search.progressLimits[host]
+		if !isLimited {
+			progress = status.Progress
+		}
 		switch source := (copySource{host, status.Generation}); {
 		case search.hasCorruptBatch && a.mergeSource == 0 && w.getTail(a.record, local).canMergeWith(status):
 			a.mergeSource, a.sources = host, append(a.sources, source)
-		case !status.Progress.IsBefore(local.Base):
+			delete(search.progressLimits, host)
+		case !progress.IsBefore(local.Base):
 			search.formerSources = append(search.formerSources, source)
 		}
 	}

@@ -1,7 +1,7 @@
 package blockstore
 
 import (
-	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -110,29 +110,35 @@ func TestSnapshotsOfCompleteAndRebuildingReplicaAreMergedOnlyByOperator(t *testi
 	})
 }
 
-// Host 2 has restarted, and the only replica to compare it with is damaged and one batch ahead.
-func TestWitnessConfirmsReplicaBehindDamagedOneUnlessItIsOld(t *testing.T) {
-	for _, isRolledBack := range []bool{false, true} {
-		runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
-			device := c.attachDisk(1, 1)
-			c.writeBlock(device, 0, 1)
-			oldFiles := c.copyDiskFiles(2)
-			if time.Sleep(2 * witnessInterval); isRolledBack {
-				c.writeBlock(device, 0, 2)
-				time.Sleep(witnessInterval)
-			}
-			c.crashHost(2)
-			if !isRolledBack {
-				requireError(t, device.WriteAt(c.newContext(time.Second), makeBlock(2), 0), context.DeadlineExceeded)
-			}
-			c.loseTable(1)
-			c.hosts[2].diskFS = oldFiles
-			c.startHost(2)
-			if device = c.attachDisk(2, 2); isRolledBack {
-				requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
-			} else {
-				c.requireBlock(device, 0, 1)
-			}
-		})
+// Host 2 has restarted, and the only replica to compare it with is damaged.
+func TestWitnessDoesNotConfirmReplicaBehindDamagedOne(t *testing.T) {
+	for _, test := range []struct{ hasOldReplica, hasOldWitness bool }{{false, false}, {true, false}, {true, true}} {
+		// The delay lets the controller compare the replicas before the takeover does.
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			t.Run(fmt.Sprintf("%+v,delay=%v", test, delay), func(t *testing.T) {
+				runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
+					device := c.attachDisk(1, 1)
+					c.writeBlock(device, 0, 1)
+					time.Sleep(2 * witnessInterval)
+					oldFiles, oldGroupFiles := c.copyDiskFiles(2), c.hosts[2].groupFS.CrashClone(vfs.CrashCloneCfg{})
+					c.writeBlock(device, 0, 2)
+					time.Sleep(witnessInterval)
+					c.crashHost(2)
+					if c.loseTable(1); test.hasOldReplica {
+						c.hosts[2].diskFS = oldFiles
+					}
+					if test.hasOldWitness {
+						c.hosts[2].groupFS = oldGroupFiles
+					}
+					c.startHost(2)
+					time.Sleep(delay)
+					if device = c.attachDisk(2, 2); test.hasOldReplica {
+						requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
+					} else {
+						c.requireBlock(device, 0, 2)
+					}
+				})
+			})
+		}
 	}
 }
