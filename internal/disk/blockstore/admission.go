@@ -240,7 +240,7 @@ func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequ
 	}
 	defer release()
 	for {
-		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true}, request.GroupHosts)
+		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true, IsFirstCopy: true}, request.GroupHosts)
 		if !request.IsUrgent || !errors.Is(err, ErrNoCapacity) || !s.displaceThirdCopy(ctx, request) {
 			return err
 		}

@@ -22,6 +22,8 @@ type survey struct {
 	// missing lists the hosts that answered that they have no replica.
 	missing       []ids.HostID
 	hasAllAnswers bool
+	// hasConfirmingReplica reports that a new rebuilding replica has answered in place of a second complete one.
+	hasConfirmingReplica bool
 	// latest is the highest progress of any replica.
 	latest diskrecord.Stamp
 	// committed is the highest stamp that is known to have reached all recorded replicas.
@@ -139,8 +141,11 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 	}
 	// A new replica is at or after the last acknowledged batch from its first one on, so it exposes a rollback too.
 	for host, status := range statuses {
-		if answerCount == 1 && !slices.Contains(completeHosts, host) && status.Verified && !status.Progress.IsZero() {
+		// If a restarted one has been rolled back itself, then the complete one has not.
+		isNew := status.Verified || status.IsFirstCopy && !isBehindWitness(record, statuses, host)
+		if answerCount == 1 && !slices.Contains(completeHosts, host) && isNew && !status.Progress.IsZero() {
 			answerCount++
+			result.hasConfirmingReplica = true
 		}
 	}
 	slices.SortStableFunc(result.current, func(a, b ids.HostID) int { return statuses[b].Progress.Compare(statuses[a].Progress) })
@@ -167,7 +172,7 @@ func (s survey) findHeadSource() (source ids.HostID, ok bool) {
 	followers := s.trusted
 	if ok = len(followers) > 0; ok {
 		source = followers[0]
-	} else if followers = s.current; len(followers) == 0 || !s.hasAllAnswers {
+	} else if followers = s.current; len(followers) == 0 || !s.hasAllAnswers && !s.hasConfirmingReplica {
 		return 0, false
 	}
 	for host, status := range s.statuses {

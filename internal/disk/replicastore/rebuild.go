@@ -18,6 +18,7 @@ func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) 
 			r.isVerified.Store(false) // The replica has missed the batches since its removal.
 		}
 		status.Fence, status.Rebuilding, status.HasLostRecords, status.Generation = version, true, false, ids.New[uint64]()
+		status.IsFirstCopy = false
 		return true, err
 	})
 }
@@ -98,6 +99,7 @@ func (r *Replica) FinishRebuild(ctx context.Context, generation uint64) error {
 			return false, fmt.Errorf("disk %s: %d extents are not rebuilt: %w", r.GetDisk(), missingCount, ErrIncomplete)
 		}
 		status.Rebuilding, status.HasLostRecords, status.First, status.Base = false, false, diskrecord.Stamp{}, diskrecord.Stamp{}
+		status.IsFirstCopy = false
 		clear(status.WriterEnds[:])
 		return true, nil
 	})

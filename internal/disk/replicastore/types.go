@@ -109,6 +109,8 @@ type State struct {
 	// WriterEnds has the last batches of the writers that were replaced during the rebuild and since its last gap,
 	// latest first.
 	WriterEnds [4]diskrecord.Stamp `cbor:"8,keyasint,omitzero"`
+	// IsFirstCopy reports that the rebuild began with the creation of the replica, and is therefore no resync.
+	IsFirstCopy bool `cbor:"9,keyasint,omitempty"`
 }
 
 // HasAncestor reports whether stamp is known to be on the chain that ends at s.Progress.
