@@ -81,3 +81,17 @@ transfer with a target of its own starts early under any notice that fits. The s
 The gap between the two lowest probe delays of an interval has about the mean of the lowest one if there is no queue, and a slow peer does not affect it.
 It now raises the noise threshold. A loss of 8% of the probes, apart from those to the worst peer, lowers the rate as a queue does. Both are tested on
 the link model from 3 Mbit/s to 100 Gbit/s, and neither on a real network. A policer that drops less remains unseen.
+
+## Moves that nobody saw coming
+
+With rebalancing, `wave` (seed 101, seven machines) failed its evidence check: 3 of 31 optional moves had no pause sample.
+A move that adopts a resident copy ends between two polls of its host, so the drill started its probe too late. Any other
+client of the API has the same problem, because no notice or request precedes such a move.
+
+| Option | Verdict |
+|---|---|
+| Excuse optional moves from the check | Leaves their pauses unmeasured |
+| Probe every VM, or poll every host each 50 ms | 63,000 more requests or 840 calls per second in `wave` (arithmetic), and polling still races |
+| List the move in the host's status 3 s ahead | Chosen. It delays only moves without a deadline, and the check is unchanged |
+
+Moves that make room for a large VM have a deadline, so they are not announced and can still escape the probe.

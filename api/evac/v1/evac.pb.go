@@ -863,6 +863,8 @@ type Host struct {
 	Released bool `protobuf:"varint,22,opt,name=released,proto3" json:"released,omitempty"`
 	// Migrations from and to this host.
 	Migrations []*Migration `protobuf:"bytes,23,rep,name=migrations,proto3" json:"migrations,omitempty"`
+	// The VMs that the host moves to rebalance the fleet or to restore anti-affinity, from 3 s before the move.
+	AnnouncedMoves []string `protobuf:"bytes,101,rep,name=announced_moves,json=announcedMoves,proto3" json:"announced_moves,omitempty"`
 	// The version of the host's binary, and the range of cluster versions that it supports.
 	Release           string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
 	MinClusterVersion uint32 `protobuf:"varint,41,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
@@ -1071,6 +1073,13 @@ func (x *Host) GetReleased() bool {
 func (x *Host) GetMigrations() []*Migration {
 	if x != nil {
 		return x.Migrations
+	}
+	return nil
+}
+
+func (x *Host) GetAnnouncedMoves() []string {
+	if x != nil {
+		return x.AnnouncedMoves
 	}
 	return nil
 }
@@ -4985,7 +4994,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xf2\t\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x9b\n" +
+	"\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5014,7 +5024,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\breleased\x18\x16 \x01(\bR\breleased\x122\n" +
 	"\n" +
 	"migrations\x18\x17 \x03(\v2\x12.evac.v1.MigrationR\n" +
-	"migrations\x12\x18\n" +
+	"migrations\x12'\n" +
+	"\x0fannounced_moves\x18e \x03(\tR\x0eannouncedMoves\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12.\n" +
 	"\x13min_cluster_version\x18) \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18* \x01(\rR\x11maxClusterVersion\x127\n" +

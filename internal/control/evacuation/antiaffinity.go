@@ -12,11 +12,8 @@ import (
 func (e *Evacuator) repairAntiAffinity() {
 	for e.instancesChanged.Wait(e.ctx, 0) {
 		for failureCount := 0; ; {
-			e.mu.Lock()
-			leaving := e.leaving
-			e.mu.Unlock()
 			colocated := listColocated(e.Supervisor.ListInstances())
-			if leaving || len(colocated) == 0 {
+			if e.isLeaving() || len(colocated) == 0 {
 				break
 			}
 			if failureCount++; slices.ContainsFunc(colocated, e.moveColocated) {
@@ -59,5 +56,5 @@ func (e *Evacuator) moveColocated(instance supervisor.InstanceStatus) bool {
 		return false
 	}
 	e.Logger.Info("moving VM to restore anti-affinity", "vm", record.Spec.Name, "group", record.Spec.AntiAffinityGroup, "target", target.Name)
-	return e.moveQuietly(instance.Key, target)
+	return e.announceAndMove(instance, target)
 }

@@ -56,6 +56,8 @@ type Evacuator struct {
 	migrations   map[migration.Key]*managedMigration
 	shortages    map[migration.Key]string
 	stoppedVMs   []string
+	// announcedMoves holds VM names.
+	announcedMoves []string
 	// retargetCounts counts the changes of target that slow transfers have caused.
 	retargetCounts map[migration.Key]int
 	preemptedBytes map[migration.Key]int64

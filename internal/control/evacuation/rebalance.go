@@ -26,10 +26,7 @@ func (e *Evacuator) rebalanceVMs() {
 }
 
 func (e *Evacuator) isQuiet() bool {
-	e.mu.Lock()
-	leaving := e.leaving
-	e.mu.Unlock()
-	return !leaving && !e.Liveness.IsAnyHostMigrating() && !e.Supervisor.Ledger.IsExpectingDisplacedVM() &&
+	return !e.isLeaving() && !e.Liveness.IsAnyHostMigrating() && !e.Supervisor.Ledger.IsExpectingDisplacedVM() &&
 		!slices.ContainsFunc(e.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool {
 			return instance.Incoming != nil || instance.Outgoing != nil
 		})
@@ -64,7 +61,7 @@ func (e *Evacuator) relieveHost() bool {
 		return false
 	}
 	e.Logger.Info("moving VM to rebalance the fleet", "vm", record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
-	return e.moveQuietly(instance.Key, target)
+	return e.announceAndMove(instance, target)
 }
 
 // compareForQuietMove puts the lowest priority first, and then the smallest VM.

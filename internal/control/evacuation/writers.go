@@ -53,5 +53,5 @@ func (e *Evacuator) moveBusyWriter() bool {
 		return false
 	}
 	e.Logger.Info("moving VM to spread busy writers", "vm", record.Spec.Name, "target", target.Name)
-	return e.moveQuietly(instance.Key, target)
+	return e.announceAndMove(instance, target)
 }

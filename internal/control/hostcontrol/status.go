@@ -54,6 +54,7 @@ type Status struct {
 	// VMsAtExpectedRisk holds the VMs that would not leave within the expected notice, unless the host is leaving.
 	// It disregards the VMs whose first standby copy is being filled.
 	VMsAtExpectedRisk []string `cbor:"95,keyasint,omitempty"`
+	AnnouncedMoves    []string `cbor:"96,keyasint,omitempty"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -131,6 +132,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	forecast := c.Evacuator.ForecastEvacuation(instances, notice)
 	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
+	status.AnnouncedMoves = c.Evacuator.ListAnnouncedMoves()
 	status.UnplacedVMs, status.StoppedVMs = forecast.UnplacedVMs, c.Evacuator.ListStoppedVMs()
 	if len(forecast.VMsAtRisk) > 0 {
 		status.Slack = min(status.Slack, 0)

@@ -105,7 +105,7 @@ func convertHost(report clusterstate.Host) *evacv1.Host {
 	host.VmCount, host.DiskReplicaCount = int32(status.VMCount), int32(status.DiskReplicaCount)
 	host.RaftReplicaCount, host.RaftLeaderCount = int32(status.RaftReplicaCount), int32(status.RaftLeaderCount)
 	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)
-	host.VmsEvacuated, host.Released = status.VMsEvacuated, status.Released
+	host.VmsEvacuated, host.Released, host.AnnouncedMoves = status.VMsEvacuated, status.Released, status.AnnouncedMoves
 	if status.Revoked {
 		host.TimeToDeadline, host.VmsAtRisk, host.StoppedVms = durationpb.New(status.TimeToDeadline), status.VMsAtRisk, status.StoppedVMs
 	}

@@ -175,14 +175,17 @@ func (r *runner) recordUsages(hosts []*node) ([]history.HostUsage, error) {
 	return usages, err
 }
 
-// updateProbes probes the VMs that are migrating or on a host with a notice or a partial fault, stops the
-// other probes of previous, and returns the new set.
+// updateProbes probes the VMs that are migrating, about to, or on a host with a notice or a partial fault,
+// stops the other probes of previous, and returns the new set.
 func (r *runner) updateProbes(ctx context.Context, previous map[string]bool) map[string]bool {
 	current := map[string]bool{}
 	r.mu.Lock()
 	for _, n := range r.nodes {
 		for _, migration := range n.status.GetHost().GetMigrations() {
 			current[migration.Vm] = true
+		}
+		for _, name := range n.status.GetHost().GetAnnouncedMoves() {
+			current[name] = true
 		}
 		if n.notice != nil || n.partialFaultCount > 0 {
 			for _, instance := range n.status.GetDetail().GetInstances() {

@@ -88,7 +88,20 @@ func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
 		waitUntilReleased(c, testNotice, source)
 		source.Terminate()
 		c.AddHost()
-		time.Sleep(5 * time.Minute)
+		announcedPollCount := 0
+		for range 5 * 60 {
+			time.Sleep(time.Second)
+			for _, host := range c.ListHosts() {
+				status, err := host.GetNode().API.GetHost(t.Context(), &evacv1.GetHostRequest{})
+				c.RequireNoError(err)
+				if len(status.Host.AnnouncedMoves) == 1 && len(status.Host.Migrations) == 0 {
+					announcedPollCount++
+				}
+			}
+		}
+		if announcedPollCount < 2 {
+			t.Errorf("%d polls showed the announcement before the move, expected at least 2", announcedPollCount)
+		}
 		c.WaitUntilConverged()
 		epochSum := 0
 		for _, host := range c.ListHosts() {

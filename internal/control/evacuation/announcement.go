@@ -1,0 +1,43 @@
+package evacuation
+
+import (
+	"slices"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/supervisor"
+)
+
+// announcementPeriod lets a client that polls the host's status once per second learn of an optional move
+// before its pause. No notice or request precedes such a move, and it can end within a fraction of a second.
+const announcementPeriod = 3 * time.Second
+
+// ListAnnouncedMoves returns the names of the VMs that this host is about to move, or is moving, of its own accord.
+func (e *Evacuator) ListAnnouncedMoves() []string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.announcedMoves)
+}
+
+// announceAndMove reports whether instance has left. If the host starts leaving during announcementPeriod,
+// the evacuation plans the VM instead, and the reservation on target expires.
+func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target vmrecord.Owner) bool {
+	name := instance.Record.Spec.Name
+	e.mu.Lock()
+	e.announcedMoves = append(e.announcedMoves, name)
+	e.mu.Unlock()
+	defer func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		index := slices.Index(e.announcedMoves, name)
+		e.announcedMoves = slices.Delete(e.announcedMoves, index, index+1)
+	}()
+	return workqueue.Sleep(e.ctx, announcementPeriod) == nil && !e.isLeaving() && e.moveQuietly(instance.Key, target)
+}
+
+func (e *Evacuator) isLeaving() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.leaving
+}
