@@ -210,9 +210,10 @@ func (m *Manager) dropCopy(id copyID, reason string) {
 	}
 }
 
-// expireCopies drops the copies whose lease has ended, and others while the disk is too full.
+// expireCopies drops the copies whose lease has ended, and others while the disk is too full, lowest share first.
+// The repairs after a notice fill disks just when the copies of leaving owners are needed, so those go last.
 func (m *Manager) expireCopies() {
-	usage := m.config.Disks.GetUsage()
+	usage, byShare := m.config.Disks.GetUsage(), m.listByShare()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, held := range m.held {
@@ -220,9 +221,12 @@ func (m *Manager) expireCopies() {
 			m.dropCopyLocked(held, "its lease has ended")
 		}
 	}
-	for _, held := range m.held {
-		if float64(usage.UsedBytes-m.removingBytes) > evictionDiskFraction*float64(usage.CapacityBytes) {
-			m.dropCopyLocked(held, "the disk is nearly full")
+	for _, isOwnerLeaving := range [...]bool{false, true} {
+		for _, held := range slices.Backward(byShare) {
+			isFull := float64(usage.UsedBytes-m.removingBytes) > evictionDiskFraction*float64(usage.CapacityBytes)
+			if owner, _ := m.config.Members.GetMember(held.owner); isFull && m.held[held.ID] == held && owner.Leaving == isOwnerLeaving {
+				m.dropCopyLocked(held, "the disk is nearly full")
+			}
 		}
 	}
 }

@@ -277,6 +277,23 @@ func TestFileIsRemoved(t *testing.T) {
 	}
 }
 
+func TestFullDiskDropsCopiesOfLeavingOwnersLast(t *testing.T) {
+	runCluster(t, 3, defaultOptions, func(t *testing.T, c *testCluster) {
+		holder := c.hosts[3]
+		for index, owner := range []ids.HostID{1, 2, 2, 2, 2, 2, 2, 2} {
+			request := copyRequest{ID: copyID(index), VM: ids.VMID(index), Name: fmt.Sprint(index), PageCount: testPageCount, Share: float64(index)}
+			_, err := holder.handleCreate(t.Context(), owner, request)
+			requireSuccess(t, err)
+		}
+		c.hosts[1].startLeaving()
+		holder.disk.usedBytes.Add(16 * testSizeBytes)
+		time.Sleep(maintenanceInterval + time.Second)
+		if names := fmt.Sprint(holder.ListHeldCopies()); names != "[0 7]" {
+			t.Errorf("the holder has kept %s, expected the leaving owner's copy 0 and the highest share 7", names)
+		}
+	})
+}
+
 func TestDisabledHostsSendNothingAhead(t *testing.T) {
 	runCluster(t, 2, Options{Disabled: true}, func(t *testing.T, c *testCluster) {
 		guest := c.bootGuest(1)
