@@ -48,3 +48,27 @@ That costs 3% of the guest's size once, and needs no bitmap in the cutover.
 
 ## Measurements
 
+`short-notice-heaps`, unchanged, seed 1, on four machines of 8 cores, one run per row. The first release's figure is from 13 machines.
+
+| Version | Live | Hosts of wave 1, s | Hosts of wave 2, s |
+|---|---|---|---|
+| First release | 33 of 62 | | |
+| This refresh | 61 of 64 | 24.2, 27.6 | 18.7, **missed** |
+| With [spread loads](standby-holders.md#the-zone-has-no-room) | 57 of 57 | 12.1, 13.9 | 17.9, **25.2** |
+
+The goal was 22 s. In the last run the three fills ended after about 7 minutes. In the minute before the notice, hosts projected 8 to
+15 s, and standby traffic took 6.7% of the links and 186 GB per host and day between zones ($3.73). The rate was still rising; after
+an hour of simulation it is 11%. The pause p99 was 99 ms. **The run failed its convergence check,** and with it the final memory and
+evidence checks: it stopped waiting while eight hosts were rebalancing VMs to one replacement host.
+
+The 25.2 s had one cause. Two seconds after the notice, disk repairs took a holder from 56 to 93% of its disk, and it dropped 29 of
+46 copies at random. One VM's other holder was revoked, and its cold copy had been lost in wave 1, so it was sent whole, in 10 s.
+Copies of leaving owners are now dropped last. The drill was not repeated after that change.
+
+**Processor time is a miss.** The goal is one core per 100 GiB of guests. One VM of 4 GiB at scale 1, with the same write rate per
+GiB and one copy in a file, ran beside the same drill without standby on a busy virtual machine. Over three minutes, owner and holder used
+5.6% of a core more: 1.4 cores per 100 GiB for each copy, three quarters of it on the holder. The holder read 18 MB/s and wrote 10 MB/s,
+which is 460 and 240 MB/s per 100 GiB. It reads each block twice, for the query and for the write. Keeping the first read, or
+a log of patches beside the file, would reduce both; neither was built. Resident copies were not measured.
+
+Not run: a warm-up of 30 minutes, a range of notices, and a whole zone on a real cluster.
