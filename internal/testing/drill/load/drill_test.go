@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,8 @@ import (
 )
 
 const testMemoryBytes = 16 << 20
+
+var integerReplyPattern = regexp.MustCompile(`^:\d+\r\n`)
 
 // updateChecksums recomputes the IPv4 and TCP checksums of a packet without IP options.
 func updateChecksums(packet []byte) {
@@ -133,10 +136,10 @@ func TestPlantedFaultsAreDetected(t *testing.T) {
 		"counter changed": {func(f *fixture) {
 			f.alterPacket(func(packet []byte) bool {
 				payload := getTCPPayload(packet)
-				if !bytes.HasPrefix(payload, []byte(":")) || len(payload) < 4 || payload[2] != '\r' {
+				if !integerReplyPattern.Match(payload) {
 					return false
 				}
-				payload[1] = '0'
+				payload[bytes.IndexByte(payload, '\r')-1] ^= 1
 				return true
 			})
 		}, []string{"Memory: INCR on connection"}},

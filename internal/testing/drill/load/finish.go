@@ -48,19 +48,19 @@ func (s *session) finishSession() {
 	}
 	s.stopDialing()
 	s.visitConnections(ctx, (*connection).retireConnection)
-	hasNoConnections := func() bool { return len(s.listConnections()) == 0 }
-	waitForPendingCalls(ctx, retransmitted, hasNoConnections)
+	countConnections := func() int64 { return int64(len(s.listConnections())) }
+	waitForPendingCalls(ctx, retransmitted, countConnections)
 
 	s.stopMonitor()
 	s.monitorGoroutines.Wait()
-	waitUntil(context.WithoutCancel(ctx), hasNoConnections)
+	waitUntil(context.WithoutCancel(ctx), func() bool { return countConnections() == 0 })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.flushRequestsLocked()
 }
 
 func (s *session) runFinalChecks(ctx context.Context, retransmitted history.Time) error {
-	waitForPendingCalls(ctx, retransmitted, func() bool { return s.disk.inFlightCount.Load() == 0 })
+	waitForPendingCalls(ctx, retransmitted, s.disk.inFlightCount.Load)
 	diskError := s.disk.checkDisk(ctx)
 	ctx, cancel := context.WithTimeout(ctx, longCallTimeout)
 	defer cancel()
@@ -81,10 +81,15 @@ func (s *session) predictLastRetransmission() history.Time {
 	return now.Add(min(backoff, maxRetransmissionTimeout))
 }
 
-// waitForPendingCalls waits for condition until silenceTimeout after now or after retransmitted,
-// whichever is later.
-func waitForPendingCalls(ctx context.Context, retransmitted history.Time, condition func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout+max(0, retransmitted.Sub(history.Now())))
-	defer cancel()
-	waitUntil(ctx, condition)
+// waitForPendingCalls waits until countPending returns zero. It gives up silenceTimeout after the last
+// decrease or after retransmitted, whichever is later. A fixed timeout would let the backlog of a slow
+// guest change blocks between their final read and their hash.
+func waitForPendingCalls(ctx context.Context, retransmitted history.Time, countPending func() int64) {
+	for pendingCount := countPending(); pendingCount > 0; pendingCount = countPending() {
+		ctx, cancel := context.WithTimeout(ctx, silenceTimeout+max(0, retransmitted.Sub(history.Now())))
+		hasDecreased := waitUntil(ctx, func() bool { return countPending() < pendingCount })
+		if cancel(); !hasDecreased {
+			return
+		}
+	}
 }
