@@ -68,7 +68,7 @@ func (a *admission) recordStorageFailure() {
 		a.storageBackoff = backoff{}
 	}
 	if !a.storageBackoff.isActive() {
-		a.storageBackoff = a.storageBackoff.extend(minStorageBackoff)
+		a.storageBackoff = a.storageBackoff.extend(minStorageBackoff, maxBackoff)
 	}
 }
 

@@ -19,9 +19,10 @@ const (
 	// A host that was just tried is skipped for a time that doubles between these bounds, so that
 	// a host which the owner cannot reach, or whose disk stalls, does not stall writes repeatedly.
 	minAdditionBackoff = 2 * time.Second
-	// The search for a better placement is repeated at intervals that double from this one.
+	maxBackoff         = time.Minute
+	// The search for a better placement is repeated at intervals that double between these bounds.
 	minRebalanceBackoff = 5 * time.Second
-	maxBackoff          = time.Minute
+	maxRebalanceBackoff = 30 * time.Second
 	// prepareTimeout bounds the wait for a new replica's host, which may have crashed unnoticed.
 	prepareTimeout = time.Second
 )
@@ -32,8 +33,8 @@ type backoff struct {
 	until time.Time
 }
 
-func (b backoff) extend(minDelay time.Duration) backoff {
-	delay := min(max(2*b.delay, minDelay), maxBackoff)
+func (b backoff) extend(minDelay, maxDelay time.Duration) backoff {
+	delay := min(max(2*b.delay, minDelay), maxDelay)
 	return backoff{delay: delay, until: time.Now().Add(delay)}
 }
 
@@ -135,7 +136,7 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 			Disk: c.disk, SizeBytes: record.SizeBytes, Version: record.GetVersion(), GroupHosts: info.Voters,
 			IsUrgent: responsiveCount+index < minStableReplicaCount,
 		}
-		c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff)
+		c.backoffs[host] = c.backoffs[host].extend(minAdditionBackoff, maxBackoff)
 		go func() {
 			if err := s.prepareHost(ctx, initial, host, request); err != nil {
 				s.config.Logger.Debug("host refused a disk replica", "disk", c.disk, "error", err)
@@ -194,7 +195,7 @@ func (c *controller) improvePlacement(ctx context.Context, record diskrecord.Rec
 	}
 	// The first search is delayed, so that it does not coincide with a change of leader.
 	isFirstCall := c.rebalance.delay == 0
-	c.rebalance = c.rebalance.extend(minRebalanceBackoff)
+	c.rebalance = c.rebalance.extend(minRebalanceBackoff, maxRebalanceBackoff)
 	if isFirstCall {
 		return c.rebalance.delay
 	}

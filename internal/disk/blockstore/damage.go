@@ -119,7 +119,7 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	if w.repair.backoff.delay > minRepairBackoff && w.repair.latest == result.latest && !errors.Is(err, errSourceBusy) && result.isIrreparable(s.host) {
 		w.replaceDivergedReplica(replica)
 	}
-	w.repair.backoff, w.repair.latest = w.repair.backoff.extend(minRepairBackoff), result.latest
+	w.repair.backoff, w.repair.latest = w.repair.backoff.extend(minRepairBackoff, maxBackoff), result.latest
 	return false
 }
 

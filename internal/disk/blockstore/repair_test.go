@@ -258,3 +258,17 @@ func TestWaitingRebuildsMoveToFreeLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestZoneSpreadReturnsWithin30SecondsOfLongCordon(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		c.hosts[6].directory.UpdateLocal(func(member *membership.Member) { member.Cordoned = true })
+		c.setLeaving(3, true)
+		time.Sleep(85 * time.Second)
+		c.hosts[6].directory.UpdateLocal(func(member *membership.Member) { member.Cordoned = false })
+		time.Sleep(31 * time.Second)
+		if c.hosts[6].store.GetUsage().UsedBytes == 0 {
+			t.Error("the only usable host of the third zone has no replica")
+		}
+	})
+}
