@@ -37,7 +37,7 @@ func (r *replica) handleTick() {
 	}
 	r.raw.Tick()
 	if r.isLeader() {
-		r.leadership.probeSent = false
+		r.leadership.probeSent, r.leadership.voterProbeSent = false, false
 	} else if !r.isVoter() && r.awakeTicks > 2*electionTicks {
 		// A learner has no election timeout.
 		_ = r.raw.ForgetLeader()
@@ -78,6 +78,7 @@ func (r *replica) reevaluatePeers() {
 	case r.removed:
 	case r.isLeader():
 		clear(r.leadership.answered)
+		r.leadership.voterProbeSent = false
 	case r.leaderID == 0:
 		r.probeMembers()
 		if r.isActive() && r.campaignTicks == 0 {

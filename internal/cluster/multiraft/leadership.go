@@ -29,8 +29,9 @@ type leadership struct {
 
 	target        membershipTarget
 	changePending bool
-	// probeSent limits the probes of prospective learners to one round per tick.
-	probeSent bool
+	// probeSent limits the probes of prospective learners to one round per tick, and voterProbeSent the
+	// heartbeats before a joint configuration. One replacement needs both within a tick.
+	probeSent, voterProbeSent bool
 
 	// transferStart is zero unless a transfer to transferee is in progress.
 	transferStart    time.Time

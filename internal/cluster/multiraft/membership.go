@@ -141,10 +141,10 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 	case isOutdated || !next.hasQuorum(isCurrent):
 	case next.hasQuorum(func(m member) bool { return m.ID == r.id || l.answered[m.ID] }):
 		r.proposeConfiguration(next)
-	case !l.probeSent:
+	case !l.voterProbeSent:
 		// A voter may have crashed without being suspect yet. The entry would then stay in the log, and commit
 		// when the outgoing voters return.
-		l.probeSent = true
+		l.voterProbeSent = true
 		for _, m := range next.Members {
 			if m.ID != r.id && isCurrent(m) && !l.answered[m.ID] {
 				r.sendHeartbeat(m.ID, kindRaft)
