@@ -33,11 +33,12 @@ Resuming now takes a round trip within the current watch.
 | 214493 | The guest of a failed creation ran for 25 s. | Its creator was cut off, and purged only itself. | It leaves the entry while most live voters do not answer. |
 | 121021 | A deleted VM kept its name for good. | A restarted leader restored its entry in a recovered catalog, and then applied the destruction from its log. | A linearizable read precedes the restoration. |
 | 15359, 100988 | The clock stopped (4 of 7,200 seeds). | The stale-instance failpoint repeated an accepted write without a delay. The first guess, probes of a lost disk, was wrong. | Once per tick: 970 blocks per second became at most 60. |
+| 702206, 714123 | A disk stayed in two zones for over 120 s. | The third zone's host was avoided for 70 s after its restarts, and the search for a better placement ran once a minute. | It runs every 30 s. |
 | Scripted | A leaving host kept a removed replica for ten minutes. | It missed all three notices while heartbeats still passed. | A leaving host audits its replicas every 20 s. Acknowledged notices would need state per removal. |
 | Scripted | Returning voters learned of a recovery 1 s late. | They asked one random host, which had just crashed. | Another is asked every 100 ms, up to four. |
 
 Each has a scripted test, because a seed seldom repeats its failure: three that had stopped the clock passed 49 further runs.
-The scripted failures came from running the whole package repeatedly, which found more per CPU hour than new seeds did.
+The scripted failures came from running the whole package repeatedly.
 
 ## Errors in the tests
 
@@ -49,3 +50,20 @@ The scripted failures came from running the whole package repeatedly, which foun
 | A rebalancing move closed a disk during the final read of all blocks. | The check is repeated on the new guest. |
 | A path that dropped packets above 1,400 bytes was repaired by smaller segments, at about the time of the expected abort. | The limit is 500 bytes. |
 | After an erasure, removals needed only one other copy for at least 40 s. That allowance was meant for latent damage. | It ends at the next convergence, as does that for a failed deletion. |
+
+## Batches
+
+Each batch had new seeds, and the fixes for most earlier failures. A seed takes 4 to 4.6 CPU seconds. The modified draws use the same
+episodes with more network faults and requests, or with more damage and storage faults.
+
+| Commit | Failed seeds | More network faults | More storage faults |
+|---|---|---|---|
+| a18a382 | 4 of 4,200 | | |
+| dd68d48 | 2 of 3,000 | | |
+| 3bd8b2b | 1 of 2,400 | | |
+| f848ed7, without 9d027e1 | 1 of 1,539 | | |
+| 525c678 | 2 of 2,536 | | |
+| 6b11053 | 2 of 2,137 | 3 of 1,307 | 2 of 2,272 |
+| 859c533 | 1 of 1,581 | 1 of 1,016 | 0 of 1,457 |
+| Two drafts of bd048f8 | 1 of 1,633 | 1 of 3,031 | 0 of 880 |
+| cfba5ef | 2 of 4,263 | | |
