@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/memory"
@@ -26,6 +29,13 @@ func TestGuestRunsOnAdoptedStandbyCopy(t *testing.T) {
 			usages, err := f.testbed.GetUsages([]string{holder})
 			requireNoError(t, err)
 			return expect(usages[0].MemoryFileBytes > guestBytes*4/5, "it has %d of %d bytes", usages[0].MemoryFileBytes, guestBytes)
+		})
+		waitUntil(t, "most pages of the copy are current", func() error {
+			plan, err := f.api.PlanEvacuation(t.Context(), &evacv1.PlanEvacuationRequest{Hosts: []string{sourceHost}, Notice: durationpb.New(time.Minute)})
+			if err != nil {
+				return err
+			}
+			return expect(plan.Hosts[0].TransferBytes < guestBytes/3, "the plan for %d bytes is %v", guestBytes, plan)
 		})
 		f.runEvac(0, "vm", "migrate", g.vm.Spec.Name, "--to", holder)
 		f.requireLiveMigration(g)
