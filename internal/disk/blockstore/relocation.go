@@ -129,8 +129,9 @@ func (c *controller) startRelocation(record diskrecord.Record, groupHosts []ids.
 	if !slices.ContainsFunc(completeHosts, s.isStable) {
 		interval = urgentRelocationInterval
 	}
-	// Without a source, a rebuilding replica may hold the only copy of a batch.
-	if time.Since(c.relocationTime) < interval || record.Lost || len(filterHosts(completeHosts, s.isSuspect)) == len(completeHosts) {
+	// Without a trusted source, a rebuilding replica may hold the only copy of a batch, or confirm a restarted one.
+	hasSource := !record.Lost && c.untrustedTime.IsZero() && len(filterHosts(completeHosts, s.isSuspect)) < len(completeHosts)
+	if time.Since(c.relocationTime) < interval || !hasSource {
 		return
 	}
 	c.relocationTime = time.Now()

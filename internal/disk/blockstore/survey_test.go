@@ -106,3 +106,26 @@ func (c *testCluster) requireUnavailableDisk(host hostNumber) {
 		c.t.Fatalf("the attachment succeeded under record %+v, expected no trusted replica", c.readRecord())
 	}
 }
+
+// A move would remove the rebuilding replica that the takeover needs.
+func TestNoRebuildMovesWhileNoReplicaIsTrusted(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.writeBlock(c.attachDisk(1, 1), 0, 1)
+		c.crashHosts(1, 2, 3)
+		diskController := newController(c.getObserver(), testDisk)
+		monitor := c.getObserver().config.Liveness
+		diskController.watches.setHosts(monitor, c.getIDs(1, 2, 3))
+		defer diskController.watches.setHosts(monitor, nil)
+		for _, host := range []hostNumber{1, 2} {
+			c.startHost(host)
+			time.Sleep(5 * time.Second)
+			record, err := c.getObserver().readRecord(t.Context(), testDisk)
+			requireNoError(t, err)
+			diskController.removeReplicas(t.Context(), record)
+			diskController.startRelocation(record, nil)
+			if hasSearched := !diskController.relocationTime.IsZero(); hasSearched != (host == 2) {
+				t.Fatalf("hasSearched is %v with %d restarted replicas", hasSearched, host)
+			}
+		}
+	})
+}

@@ -18,7 +18,8 @@ func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) 
 			r.isVerified.Store(false) // The replica has missed the batches since its removal.
 		}
 		status.Fence, status.Rebuilding, status.HasLostRecords, status.Generation = version, true, false, ids.New[uint64]()
-		status.IsFirstCopy = false
+		// A controller and its successor may both prepare a new replica.
+		status.IsFirstCopy = status.IsFirstCopy && status.Progress.IsZero()
 		return true, err
 	})
 }
