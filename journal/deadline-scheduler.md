@@ -95,3 +95,9 @@ client of the API has the same problem, because no notice or request precedes su
 | List the move in the host's status 3 s ahead | Chosen. It delays only moves without a deadline, and the check is unchanged |
 
 Moves that make room for a large VM have a deadline, so they are not announced and can still escape the probe.
+
+In `short-notice-heaps`, eight hosts then rebalanced onto one replacement host at once, and the moves outlasted the drill's wait
+for convergence, which counted only disk bytes as progress. A target now takes one optional move at a time, and the wait counts
+memory too. No wait can exclude a move during the final checks, because hosts look again every 30 to 60 s. Cordoning every host
+would, but it also changes the placement of disks and voters. The drill therefore uses a cluster setting that pauses
+rebalancing, which an operator needs for a change freeze anyway.

@@ -243,9 +243,13 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		}
 		return records
 	})
+	provisioner := &provision.Provisioner{
+		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer,
+		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
+	}
 	evacuator := evacuation.Start(evacuation.Config{
 		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
-		WakeSignal: instancesChanged, Logger: logger,
+		IsRebalancingPaused: provisioner.IsRebalancingPaused, WakeSignal: instancesChanged, Logger: logger,
 	})
 	// The evacuator waits for its migrations, which a parked one ends only with its instance.
 	n.cleanup.pushCloser(evacuator.Close)
@@ -260,10 +264,6 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Health.Start(n.Controller.ApplyConditions)
 	placement.Serve(t, local, ledger, n.Controller.GetLoad)
 
-	provisioner := &provision.Provisioner{
-		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer,
-		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
-	}
 	n.Reconciler = reconciler.Start(reconciler.Config{
 		Transport: t, Groups: n.Groups, Liveness: monitor, Placer: placer, Catalog: catalogClient,
 		Provisioner: provisioner, Logger: logger,

@@ -33,6 +33,7 @@ func newClusterSetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set", Short: "Change settings while the cluster runs", Args: cobra.NoArgs}
 	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
 	acceptsDiskRisk := command.Flags().Bool("accept-disk-risk", false, acceptDiskRiskUsage+"; undo it with =false")
+	pausesRebalancing := command.Flags().Bool("pause-rebalancing", false, "start no move that only balances the fleet; undo it with =false")
 	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
 		request := &evacv1.UpdateSettingsRequest{}
 		if command.Flags().Changed("group-size") {
@@ -40,6 +41,9 @@ func newClusterSetCommand() *cobra.Command {
 		}
 		if command.Flags().Changed("accept-disk-risk") {
 			request.AcceptDiskRisk = acceptsDiskRisk
+		}
+		if command.Flags().Changed("pause-rebalancing") {
+			request.PauseRebalancing = pausesRebalancing
 		}
 		if proto.Size(request) == 0 {
 			return newExitError(exitUsage, "no setting was given; see evac cluster set --help")
@@ -55,4 +59,5 @@ func newClusterSetCommand() *cobra.Command {
 func printSettings(table io.Writer, settings *evacv1.Settings) {
 	printLine(table, "Group size:\t%d", settings.GetGroupSize())
 	printLine(table, "Accept disk risk:\t%t", settings.GetAcceptDiskRisk())
+	printLine(table, "Pause rebalancing:\t%t", settings.GetPauseRebalancing())
 }

@@ -4022,8 +4022,10 @@ type Settings struct {
 	GroupSize int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
 	// Admits disks that have no copy on an on-demand host and cannot leave within the expected notice.
 	AcceptDiskRisk bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3" json:"accept_disk_risk,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Keeps hosts from moving VMs in order to balance the fleet.
+	PauseRebalancing bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3" json:"pause_rebalancing,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -4066,6 +4068,13 @@ func (x *Settings) GetGroupSize() int32 {
 func (x *Settings) GetAcceptDiskRisk() bool {
 	if x != nil {
 		return x.AcceptDiskRisk
+	}
+	return false
+}
+
+func (x *Settings) GetPauseRebalancing() bool {
+	if x != nil {
+		return x.PauseRebalancing
 	}
 	return false
 }
@@ -4156,8 +4165,10 @@ type UpdateSettingsRequest struct {
 	GroupSize *int32 `protobuf:"varint,1,opt,name=group_size,json=groupSize,proto3,oneof" json:"group_size,omitempty"`
 	// Disks that are in use are not affected.
 	AcceptDiskRisk *bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3,oneof" json:"accept_disk_risk,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Moves that have been announced continue.
+	PauseRebalancing *bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3,oneof" json:"pause_rebalancing,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
@@ -4200,6 +4211,13 @@ func (x *UpdateSettingsRequest) GetGroupSize() int32 {
 func (x *UpdateSettingsRequest) GetAcceptDiskRisk() bool {
 	if x != nil && x.AcceptDiskRisk != nil {
 		return *x.AcceptDiskRisk
+	}
+	return false
+}
+
+func (x *UpdateSettingsRequest) GetPauseRebalancing() bool {
+	if x != nil && x.PauseRebalancing != nil {
+		return *x.PauseRebalancing
 	}
 	return false
 }
@@ -5236,20 +5254,23 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"S\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\x80\x01\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
-	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\"\x14\n" +
+	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\x12+\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x8e\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xd6\x01\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
-	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01B\r\n" +
+	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01\x120\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01B\r\n" +
 	"\v_group_sizeB\x13\n" +
-	"\x11_accept_disk_risk\"G\n" +
+	"\x11_accept_disk_riskB\x14\n" +
+	"\x12_pause_rebalancing\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
 	"\x10GetStatusRequest\"\xc2\v\n" +

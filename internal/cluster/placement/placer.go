@@ -47,7 +47,8 @@ type Load struct {
 	// UnusableDrivers cannot start guests on the host.
 	UnusableDrivers []string `cbor:"71,keyasint,omitempty"`
 	// RefreshLoad is the part of the highest standby refresh rate that the guests' writes require.
-	RefreshLoad float64 `cbor:"95,keyasint,omitempty"`
+	RefreshLoad            float64 `cbor:"95,keyasint,omitempty"`
+	IncomingMigrationCount int     `cbor:"96,keyasint,omitempty"`
 }
 
 // isLinkBusy ignores short copies, which are no reason to give up anti-affinity or a standby holder.

@@ -29,6 +29,8 @@ type Config struct {
 	Liveness   *liveness.Monitor
 	Transport  *transport.Transport
 	Link       *linksched.Scheduler
+	// IsRebalancingPaused must not block.
+	IsRebalancingPaused func() bool
 	// WakeSignal has a buffer of one. The supervisor notifies it of changes.
 	WakeSignal chan struct{}
 	Logger     *slog.Logger

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 )
@@ -20,7 +21,7 @@ const rebalanceInterval = 30 * time.Second
 func (e *Evacuator) rebalanceVMs() {
 	for wasQuiet := false; workqueue.Sleep(e.ctx, rebalanceInterval+rand.N(rebalanceInterval)) == nil; wasQuiet = e.isQuiet() {
 		for hasMoved := wasQuiet; hasMoved; {
-			hasMoved = e.isQuiet() && (e.relieveHost() || e.moveBusyWriter())
+			hasMoved = !e.IsRebalancingPaused() && e.isQuiet() && (e.relieveHost() || e.moveBusyWriter())
 		}
 	}
 }
@@ -48,20 +49,32 @@ func (e *Evacuator) relieveHost() bool {
 	}
 	instance := slices.MinFunc(instances, compareForQuietMove)
 	record := instance.Record
-	target, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, false), local.ID, e.reservations.listExcluded(record, true)...)
-	if err != nil {
-		return false
-	}
 	// A small gain would not be worth a migration, and could be undone by the next one.
-	isMuchFaster := func(candidate placement.Candidate) bool {
-		return computeLinkTime(candidate.Load.Memory.UsedBytes, goalFraction*float64(candidate.Load.LinkBytesPerSecond)) <= computeLinkTime(usedBytes, float64(local.LinkBytesPerSecond))
-	}
-	if !usesReserve && !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isMuchFaster), isMuchFaster) {
-		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
+	target, isReserved := e.reserveForRebalancing(record, func(load placement.Load) bool {
+		return usesReserve || computeLinkTime(load.Memory.UsedBytes, goalFraction*float64(load.LinkBytesPerSecond)) <= computeLinkTime(usedBytes, float64(local.LinkBytesPerSecond))
+	})
+	if !isReserved {
 		return false
 	}
 	e.Logger.Info("moving VM to rebalance the fleet", "vm", record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
 	return e.announceAndMove(instance, target)
+}
+
+// reserveForRebalancing reserves memory on a host whose load, the VM included, satisfies isSuitable. That host
+// must await no other VM: all hosts prefer the same empty one, and would divide its link until no pre-copy converges.
+func (e *Evacuator) reserveForRebalancing(record vmrecord.Record, isSuitable func(placement.Load) bool) (target vmrecord.Owner, isReserved bool) {
+	target, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, false), e.Transport.GetHost(), e.reservations.listExcluded(record, true)...)
+	if err != nil {
+		return target, false
+	}
+	isAcceptable := func(candidate placement.Candidate) bool {
+		return candidate.Load.IncomingMigrationCount+len(candidate.Load.Memory.Reservations) <= 1 && isSuitable(candidate.Load)
+	}
+	if !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, isAcceptable), isAcceptable) {
+		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
+		return target, false
+	}
+	return target, true
 }
 
 // compareForQuietMove puts the lowest priority first, and then the smallest VM.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 )
@@ -41,15 +40,10 @@ func (e *Evacuator) moveBusyWriter() bool {
 		return false
 	}
 	record := instance.Record
-	target, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, false), local.ID, e.reservations.listExcluded(record, true)...)
-	if err != nil {
-		return false
-	}
-	hasBudget := func(candidate placement.Candidate) bool {
-		return candidate.Load.RefreshLoad+instance.Standby.RefreshLoad <= maxTargetRefreshLoad
-	}
-	if !slices.ContainsFunc(e.Placer.FetchLoads(e.ctx, []membership.Member{{ID: target.Host}}, hasBudget), hasBudget) {
-		e.Placer.CancelReservation(e.ctx, target.Host, record.ID)
+	target, isReserved := e.reserveForRebalancing(record, func(load placement.Load) bool {
+		return load.RefreshLoad+instance.Standby.RefreshLoad <= maxTargetRefreshLoad
+	})
+	if !isReserved {
 		return false
 	}
 	e.Logger.Info("moving VM to spread busy writers", "vm", record.Spec.Name, "target", target.Name)

@@ -1,6 +1,7 @@
 package hostcontrol
 
 import (
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -103,8 +104,9 @@ func (c *Controller) GetLoad() placement.Load {
 	return placement.Load{
 		Memory: c.Ledger.GetMemoryLoad(), DiskBytes: usage.CapacityBytes, DiskUsedBytes: usage.UsedBytes,
 		LinkBytesPerSecond: c.Transport.GetScheduler().GetRate(), UnplacedBytes: c.Evacuator.GetUnplacedBytes(), RefreshLoad: c.Standby.GetRefreshLoad(),
-		UrgentCopyTime: c.Transport.GetScheduler().GetOffer(linksched.Lease{Class: linksched.ClassMigration}).Delay,
-		IsDegraded:     local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
+		IncomingMigrationCount: len(slices.DeleteFunc(c.Supervisor.ListInstances(), func(instance supervisor.InstanceStatus) bool { return instance.Incoming == nil })),
+		UrgentCopyTime:         c.Transport.GetScheduler().GetOffer(linksched.Lease{Class: linksched.ClassMigration}).Delay,
+		IsDegraded:             local.IsDegraded(), UnusableDrivers: c.Health.ListUnusableDrivers(),
 	}
 }
 

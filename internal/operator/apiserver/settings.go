@@ -17,7 +17,11 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 		return nil, err
 	}
 	acceptsDiskRisk, err := s.Provisioner.ReadDiskRiskAcceptance(ctx)
-	return &evacv1.Settings{GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk}, err
+	if err != nil {
+		return nil, err
+	}
+	isRebalancingPaused, err := s.Provisioner.ReadRebalancingPause(ctx)
+	return &evacv1.Settings{GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused}, err
 }
 
 // GetSettings implements the API call of the same name.
@@ -36,6 +40,11 @@ func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSetti
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		if err := s.Provisioner.SetGroupSize(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	if request.PauseRebalancing != nil {
+		if err := s.Provisioner.SetRebalancingPause(ctx, request.GetPauseRebalancing()); err != nil {
 			return nil, err
 		}
 	}

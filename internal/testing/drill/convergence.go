@@ -20,27 +20,39 @@ import (
 
 const (
 	maxConvergenceTime = 10 * time.Minute
-	// repairStallTimeout ends the wait if no problem is resolved and no repair data moves for this long.
+	// repairStallTimeout ends the wait if no problem is resolved and no disk or memory data moves for this long.
 	repairStallTimeout = time.Minute
 	// minRepairProgressBytes is more than the retries of a stalled repair send.
 	minRepairProgressBytes = 1 << 20
 )
 
-// waitUntilConverged waits while repair makes progress, and records the final state.
+// pauseRebalancing keeps optional moves from starting during the final checks, which need VMs that stay on their
+// hosts. If the cluster cannot commit the setting, those checks report the cause.
+func (r *runner) pauseRebalancing(ctx context.Context) {
+	if _, err := callCluster(ctx, r, callTimeout, (*client.Client).UpdateSettings, &evacv1.UpdateSettingsRequest{PauseRebalancing: new(true)}); err != nil {
+		r.progress.printLine("pause rebalancing: %v", err)
+	}
+}
+
+// waitUntilConverged waits while repair or a migration makes progress, and records the final state.
 func (r *runner) waitUntilConverged(ctx context.Context) error {
 	r.progress.setPhase("converging", time.Time{})
+	r.pauseRebalancing(ctx)
 	startTime := time.Now()
 	progressTime := startTime
 	minProblemCount, progressBytes := math.MaxInt, int64(0)
 	for {
 		state := r.gatherFinalState(ctx)
 		problems := checker.ListConvergenceProblems(r.plan.GroupSize, &state)
-		var repairBytes int64
-		for _, host := range state.Hosts {
-			repairBytes += host.Counters.DiskRepairBytes
+		for _, host := range r.listNodes(func(n *node) bool { return n.isRunning && len(n.status.GetHost().GetAnnouncedMoves()) > 0 }) {
+			problems = append(problems, fmt.Sprintf("host %s has announced a move", host.name))
 		}
-		if len(problems) < minProblemCount || repairBytes >= progressBytes+minRepairProgressBytes {
-			progressTime, progressBytes, minProblemCount = time.Now(), repairBytes, min(minProblemCount, len(problems))
+		var sentBytes int64
+		for _, host := range state.Hosts {
+			sentBytes += host.Counters.DiskRepairBytes + host.Counters.MigrationBytes
+		}
+		if len(problems) < minProblemCount || sentBytes >= progressBytes+minRepairProgressBytes {
+			progressTime, progressBytes, minProblemCount = time.Now(), sentBytes, min(minProblemCount, len(problems))
 		}
 		if len(problems) == 0 || time.Since(progressTime) > repairStallTimeout || time.Since(startTime) > maxConvergenceTime {
 			r.history.Append(state)

@@ -87,7 +87,17 @@ func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
 		c.RequireNoError(source.Revoke(testNotice))
 		waitUntilReleased(c, testNotice, source)
 		source.Terminate()
-		c.AddHost()
+		setRebalancingPause := func(isPaused bool) {
+			_, err := getAPIHost(c).GetNode().API.UpdateSettings(t.Context(), &evacv1.UpdateSettingsRequest{PauseRebalancing: &isPaused})
+			c.RequireNoError(err)
+		}
+		setRebalancingPause(true)
+		replacement := c.AddHost()
+		time.Sleep(3 * time.Minute)
+		if vmCount := len(replacement.GetNode().Supervisor.ListInstances()); vmCount != 0 {
+			t.Fatalf("the replacement received %d VMs while rebalancing was paused", vmCount)
+		}
+		setRebalancingPause(false)
 		announcedPollCount := 0
 		for range 5 * 60 {
 			time.Sleep(time.Second)
@@ -113,6 +123,31 @@ func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
 		}
 		if moveCount := epochSum - len(names); moveCount != 2 {
 			t.Errorf("VMs moved %d times, expected 2", moveCount)
+		}
+	})
+}
+
+func TestReplacementHostReceivesOneOptionalMoveAtATime(t *testing.T) {
+	options := Options{GroupSize: 3, HostCount: 6, MemoryBytes: 6 * DefaultMemoryBytes, LinkBytesPerSecond: 1e6, ConfigureNode: disableStandby}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		createVMs(c, 30)
+		source := c.ListHosts()[5]
+		c.RequireNoError(source.Revoke(2 * time.Minute))
+		waitUntilReleased(c, 2*time.Minute, source)
+		source.Terminate()
+		replacement := c.AddHost()
+		countReceivedVMs := func() int { return len(replacement.GetNode().Supervisor.ListInstances()) }
+		for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline) && countReceivedVMs() < 3; time.Sleep(500 * time.Millisecond) {
+			var moves []string
+			for _, host := range c.ListHosts() {
+				moves = append(moves, host.GetNode().Controller.Evacuator.ListAnnouncedMoves()...)
+			}
+			if len(moves) > 1 {
+				t.Fatalf("VMs %v move at once, expected at most one", moves)
+			}
+		}
+		if vmCount := countReceivedVMs(); vmCount < 2 {
+			t.Errorf("the replacement has %d VMs, expected at least 2", vmCount)
 		}
 	})
 }
