@@ -296,6 +296,10 @@ func TestSlackAllowsForACordonedStandbyHolder(t *testing.T) {
 			return c.owner.GetNode().Controller.GetStatus(hostcontrol.StatusRequest{Notice: notice})
 		}
 		c.WaitUntil(5*time.Minute, func() error {
+			// The slack is also high before the first scan of the guest's memory.
+			if instance := c.owner.GetNode().Supervisor.ListInstances()[0]; instance.Standby.CurrentBytes == 0 || c.getVM().StandbyHolder == "" {
+				return fmt.Errorf("VM %s has no standby copy", vmName)
+			}
 			if slack := getStatus().Slack; slack < notice/2 {
 				return fmt.Errorf("the standby copy leaves a slack of only %v", slack)
 			}
