@@ -67,3 +67,7 @@ episodes with more network faults and requests, or with more damage and storage 
 | 859c533 | 1 of 1,581 | 1 of 1,016 | 0 of 1,457 |
 | Two drafts of bd048f8 | 1 of 1,633 | 1 of 3,031 | 0 of 880 |
 | cfba5ef | 2 of 4,263 | | |
+| df27e60 | 1 of the first 8,047 | | |
+
+That failure, seed 806592, is open and loses seven blocks. One of three holders was removed while it was cut off, and the index of
+the second was truncated. The third reported damage just after its restart, and a rebuild then overwrote the removed copy.
