@@ -62,4 +62,12 @@ holders. The blocks then fail to read.
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
 - The tail holder is gone for more than 30 s, and the last former copy is needed as the second one.
-- The writer and one holder are gone, and the other has restarted without the last batch. Nothing distinguishes that from a rollback.
+
+## Open
+
+Distrusting the witness has a cost, which the log of seed 806592 shows. Of two recorded replicas, one is a batch ahead and loses its
+table. The other has restarted, and the writer is gone. Nothing distinguishes that from a rollback, so the takeover copies the corrupt
+batch over intact blocks. Two remedies were not built:
+
+- Keep the lagging replica, and report the disk as lost until `evac vm recover` trusts it.
+- Store outside the table which blocks the unacknowledged batches wrote. Only those would then be corrupt.
