@@ -43,3 +43,10 @@ hosts were empty after 56 to 101 s.
 - A VM that is already in post-copy when its target begins to receive a last copy waits for that copy: once for 44 s.
 - While the drill waits for convergence, its own queries take about 100 kB/s of each link, a third of what repair gets at scale 2048.
   There, one third copy was unfinished after the drill's ten minutes.
+
+## Two changes of target were not enough
+
+`filled-disks` with seed 2042 lost no write, but 2 of 18 VMs missed the deadline. Each had changed its target twice within 26 s,
+because the urgent copies were still choosing their receivers. The limit of two changes then held each on its third target for over
+90 s, beside nine idle hosts from 60 s on. That limit exists for slowness whose cause may be local. A delay that the target
+itself reports is not of that kind, so it now neither counts nor is limited.

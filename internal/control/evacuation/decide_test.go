@@ -58,6 +58,8 @@ func newSnapshot(notice time.Duration, vms ...*VM) *Snapshot {
 }
 
 // Each rule has a case in which it acts, and one that differs only in its condition.
+func setRetargeted(vm *VM) { vm.RetargetCount = maxRetargetCount }
+
 func TestDecideActions(t *testing.T) {
 	setArriving := func(vm *VM) { vm.Incoming = &supervisor.MigrationStatus{} }
 	setEarly := func(vm *VM) { vm.IsEarly = true }
@@ -111,6 +113,8 @@ func TestDecideActions(t *testing.T) {
 		"an urgent copy":           {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
 		"a restart takes longer":   {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
 		"an operator's target":     {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
+		"a third urgent copy":      {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
+		"starved a third time":     {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
 		"degraded":                 {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
 		"degraded without time":    {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
 		"starved":                  {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},

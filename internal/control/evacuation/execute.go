@@ -72,7 +72,7 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 	case ActionRetarget:
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		if m := e.migrations[vm.Key]; m != nil && e.retargetCounts[vm.Key] < maxRetargetCount && time.Since(m.retargetTime) > linksched.LeaseLifetime {
+		if m := e.migrations[vm.Key]; m != nil && time.Since(m.retargetTime) > linksched.LeaseLifetime {
 			m.retargetTime = time.Now()
 			e.group.Go(func() { e.replaceTarget(vm, action.Reason) })
 		}
@@ -148,9 +148,11 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	if errors.Is(err, placement.ErrLinkBusy) {
 		return
 	}
-	e.mu.Lock()
-	e.retargetCounts[vm.Key]++
-	e.mu.Unlock()
+	if !errors.Is(reason, errUrgentCopy) {
+		e.mu.Lock()
+		e.retargetCounts[vm.Key]++
+		e.mu.Unlock()
+	}
 	if status, err := e.Supervisor.GetInstanceStatus(vm.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == vm.Outgoing.Epoch {
 		_ = e.Supervisor.CancelMigration(vm.Key, reason)
 	}

@@ -39,7 +39,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
 	}
 	for _, vm := range s.VMs {
-		vm.PreemptedBytes = e.preemptedBytes[vm.Key]
+		vm.PreemptedBytes, vm.RetargetCount = e.preemptedBytes[vm.Key], e.retargetCounts[vm.Key]
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue

@@ -11,7 +11,10 @@ import (
 	"evac/internal/network/linksched"
 )
 
-var errPreempted = errors.New("the link is needed for VMs that can still be saved")
+var (
+	errPreempted  = errors.New("the link is needed for VMs that can still be saved")
+	errUrgentCopy = errors.New("an urgent disk copy")
+)
 
 // reviewTransfer ends a migration that should not go on. Before its cutover, that costs only what it has sent.
 func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
@@ -42,7 +45,9 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	case !vm.IsManaged: // An operator has chosen the target.
 		return
 	case target.Delay > restartCost+linksched.LeaseLifetime:
-		action.Reason = fmt.Errorf("host %s receives an urgent disk copy for %v", target.Name, target.Delay.Round(time.Second))
+		action.Reason = fmt.Errorf("host %s receives %w for %v", target.Name, errUrgentCopy, target.Delay.Round(time.Second))
+	case vm.RetargetCount >= maxRetargetCount:
+		return
 	case target.IsDegraded && slack-StopMargin > 2*restartCost:
 		// A VM that reaches a degraded host keeps its memory, so this change needs time to spare.
 		action.Reason = errTargetDegraded

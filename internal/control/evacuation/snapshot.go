@@ -39,6 +39,8 @@ type VM struct {
 	PacketRate float64
 	// PreemptedBytes is the highest estimateTotalBytes with which a transfer of the VM was preempted, or zero.
 	PreemptedBytes int64
+	// RetargetCount omits the changes of target for an urgent disk copy, whose cause cannot be local.
+	RetargetCount int
 }
 
 // Target describes the host to which a VM moves.
