@@ -35,6 +35,10 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 14 | 80b5179 | 11 machines | Full schedule, and faults around the failure timeout; 184 migrations, 75 restarts | **Failed.** Pause p99 204 ms of 116 (H). Nine VMs and 10 catalog shards waited for the withheld host (C). All else held. |
 | 15 | 90c95fb | 11 machines | As run 14, but operated by the model that wrote the product; 190 migrations, 82 restarts | Passed. Pause p99 107 ms of 119. |
 | 16 | 2f7e35e | 11 machines of half the size | A shorter schedule with 9 VMs; 134 migrations, 34 restarts | Passed. Pause p99 196 ms of 123 (I). |
+| 17 | 6fcf4f1 | 11 machines | The schedule of the page, with used disks; 43 restarts | Passed. Pause p99 191 ms of 171. Its logs exposed a path to old data (J). |
+| 18 | ba2d18a | 11 machines | A harsher schedule (K); 50 restarts | **Failed.** One VM waited 44 s for a withheld host (L). Pause p99 153 ms of 60. All else held. |
+| 19 | 06b6761 and the change of 0fd4218 | 11 machines | The fault of L five times; 44 restarts | **Failed.** Two VMs waited for the withheld host (L). The recorders were killed while they waited for the second, so the history lacks the events and 11 final reads. None of 242,420 reads was wrong. |
+| 20 | b9b51c9 and the change of 7cc9813 | 11 machines | As run 17, with canceled migrations and the fault of L; 180 migrations, 39 restarts | Passed. Pause p99 128 ms of 150. Two disks were in the state of L. One pass does not show that run 19 cannot recur. |
 
 Runs 11 to 13 used the same clients and checker. Another model, which wrote a few small fixes of the product before
 them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
@@ -55,6 +59,10 @@ and left the clients and the checker unchanged. The budget allowed one attempt, 
 vCPU instead of two and the load was halved beforehand. The withheld host and the short partitions were left out, and the
 creates past capacity came first. Random migrations between the faults raised the sample above 100. The scripts had one
 rehearsal in namespaces, with an earlier build and a light load, which passed.
+
+Runs 17 to 20 check version 2. The model that operated them had written none of the product, but it read the disk code and wrote
+the fixes of J and L; other models reviewed those. It added 257 MiB of ranges to each disk, which the client overwrites and hashes itself, and
+page writes of 64 to 512 bytes. The checker got one fault kind, `degraded`, which permits no restart. Its limits are unchanged.
 
 **A. The client's fault.** After a reconnect each writer read all its 256 blocks before it wrote. That took 20 s on the
 overloaded machine, and no write was attempted. A writer now reads each block just before it overwrites it, and sweeps
@@ -99,6 +107,38 @@ explain the 57 to 97 ms outside the source's pause. Waiting for the CPU is the s
 43% over the run, but it was not measured at those cutovers. A second gap over 200 ms would have failed the run. During
 notices and shutdowns the longest was 131 ms. Machines, load and commit all differ from run 15, so 107 and 196 ms are no
 measurement of a regression.
+
+**J. A controller with an outdated record.** After a power loss of all hosts, two controllers logged that they discarded a replica
+whose removal had been committed before it. The first guess was a lost Raft commit. But a controller reads its local record,
+also on a new leader that has not applied its log again. Its commands are compare-and-swaps; its verifications were not. A unit test
+gave a controller such a record: it took a removed replica for the witness of a rolled-back one, and a read returned old data.
+Since 87c3f2e a verification carries the record's version. No run had the rollback that this needs. That the two records were outdated is inferred from the code.
+
+**K. The harsher schedule** had 16 MiB/s of page writes per VM, and 10 migrations used post-copy.
+
+| Fault | Result |
+|---|---|
+| 46 canceled migrations, mostly to the standby holder, each repeated | No wrong page |
+| Power loss of the source, and of the target, of a migration with the `cutover` failpoint | A restart, and an abort |
+| Four power losses of all hosts within 25 s, the first during the rebuilds of three revoked holders | No loss |
+| Snapshots of `disks` on all nine hosts, then the current ones | All 27 old replicas were refused, and the VMs were `pending` until the current ones returned |
+| A zone's file systems full, then the others, then a power loss of all | Live migrations; the VMs restarted before the filler was removed |
+| Two zones revoked with 30 s, returning empty | Released after 16 s |
+| 2% loss, 2% duplicates and 5% reordering; one disk at 30 IOPS | No restart; gaps up to 434 ms |
+
+**L. A revocation, a power loss and a lost host.** A revoked holder leaves as soon as a rebuild has begun. If all hosts then lose
+power and another holder stays away, one complete replica remains, and nothing rules out its rollback. The rebuilding replica
+could, but only memory recorded that it was new. `disks.md` stated that limit, and the VM was `pending` with the reason; the table of guarantees promised a restart.
+
+| Change | Evidence |
+|---|---|
+| `State.IsFirstCopy` stores that the replica is new. If it was rolled back itself, the complete one was not. It may also supply the batches in flight. | 1,228 seeds of the disk simulation and 95 of the cluster simulation passed. In run 19 such disks recovered, except two. |
+| No rebuild moves while no replica is trusted. | In run 19 a move removed the confirming replica before the VM's takeover began. |
+| A repeated preparation keeps the flag while the replica has no batch. | **A guess** for the other VM of run 19, whose replica was added late, as after a change of the leader. Its state was not captured. |
+
+One test expected no attachment after a rollback of exactly the last batch. The new replica now supplies that batch, so the test requires
+the new value, and keeps its assertion for two lost writes. The model has no takeover from a rebuilding replica. A VM still waits if the
+rebuild is a resync, or has stored no batch.
 
 ## Deployment page
 
