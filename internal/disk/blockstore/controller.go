@@ -136,21 +136,21 @@ func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.D
 	for _, host := range hosts {
 		delay = max(delay, s.config.Liveness.GetReplacementDelay(host, uint64(c.disk)))
 	}
-	if delay == 0 || !slices.Contains(hosts, s.host) || !s.isQuickToCopy(c.disk) {
+	if delay == 0 || !s.isQuickToCopy(c.disk, filterHosts(hosts, s.isStable)) {
 		return 0
 	}
 	return delay
 }
 
-// isQuickToCopy reports whether the local replica of disk is known to need at most maxDelayedCopyTime of the link.
-func (s *Store) isQuickToCopy(disk ids.VMID) bool {
-	replica, err := s.engine.GetReplica(disk)
-	if err != nil {
-		return false
+// isQuickToCopy reports whether disk is known to need at most maxDelayedCopyTime of the link. It asks holders,
+// because the leader of a group of five may have no replica.
+func (s *Store) isQuickToCopy(disk ids.VMID, holders []ids.HostID) bool {
+	loads, storedBytes := s.fetchCopyLoads(s.ctx, disk, holders), int64(blockSize)
+	for _, load := range loads {
+		storedBytes = max(storedBytes, load.StoredBytes)
 	}
-	storedBytes, err := replica.GetStoredBytes()
-	copyTime := s.estimateLinkTime(max(storedBytes, blockSize))
-	return err == nil && copyTime > 0 && copyTime <= maxDelayedCopyTime
+	copyTime := s.estimateLinkTime(storedBytes)
+	return len(loads) == len(holders) && copyTime > 0 && copyTime <= maxDelayedCopyTime
 }
 
 func (c *controller) isAtFullStrength(record diskrecord.Record) bool {

@@ -24,22 +24,24 @@ func TestRepairYieldsToMigrationsOnlyForSmallDiskWithTwoSafeReplicas(t *testing.
 		"two notices":       {func(c *testCluster) { revokeHost(c, 2) }, 2 * testSizeBytes, notice, 0, 0},
 		"notice and crash":  {func(c *testCluster) { c.crashHost(2) }, 2 * testSizeBytes, notice, 0, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 5, linkRate: scenario.linkRate}, func(t *testing.T, c *testCluster) {
-				c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
-				time.Sleep(time.Second)
-				version, monitor := c.readRecord().SetVersion, c.hosts[1].monitor
-				monitor.SetMigrating(scenario.migrationTime > 0)
-				defer time.AfterFunc(scenario.migrationTime, func() { monitor.SetMigrating(false) }).Stop()
-				revokeHost(c, 1)
-				scenario.applyFault(c)
-				if time.Sleep(scenario.minDelay); scenario.minDelay > 0 && c.readRecord().SetVersion != version {
-					t.Errorf("the record has changed within %s", scenario.minDelay)
-				}
-				if time.Sleep(scenario.maxDelay - scenario.minDelay + checkTime); c.readRecord().SetVersion == version {
-					t.Errorf("the record is unchanged %s after the notice", scenario.maxDelay+checkTime)
-				}
+		for leader, pinsGroups := range map[string]bool{"leader with a replica": false, "leader without a replica": true} {
+			t.Run(name+"/"+leader, func(t *testing.T) {
+				runCluster(t, clusterOptions{hostCount: 5, linkRate: scenario.linkRate, pinsGroups: pinsGroups}, func(t *testing.T, c *testCluster) {
+					c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
+					time.Sleep(time.Second)
+					version, monitor := c.readRecord().SetVersion, c.hosts[1].monitor
+					monitor.SetMigrating(scenario.migrationTime > 0)
+					defer time.AfterFunc(scenario.migrationTime, func() { monitor.SetMigrating(false) }).Stop()
+					revokeHost(c, 1)
+					scenario.applyFault(c)
+					if time.Sleep(scenario.minDelay); scenario.minDelay > 0 && c.readRecord().SetVersion != version {
+						t.Errorf("the record has changed within %s", scenario.minDelay)
+					}
+					if time.Sleep(scenario.maxDelay - scenario.minDelay + checkTime); c.readRecord().SetVersion == version {
+						t.Errorf("the record is unchanged %s after the notice", scenario.maxDelay+checkTime)
+					}
+				})
 			})
-		})
+		}
 	}
 }
