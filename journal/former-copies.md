@@ -63,11 +63,11 @@ holders. The blocks then fail to read.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
 - The tail holder is gone for more than 30 s, and the last former copy is needed as the second one.
 
-## Open
+## A single lagging replica
 
-Distrusting the witness has a cost, which the log of seed 806592 shows. Of two recorded replicas, one is a batch ahead and loses its
-table. The other has restarted, and the writer is gone. Nothing distinguishes that from a rollback, so the takeover copies the corrupt
-batch over intact blocks. Two remedies were not built:
+Distrusting the witness had a cost, which the log of seed 806592 showed. Of two recorded replicas, one was a batch ahead and lost its
+table. The other had restarted, and the writer was gone. Nothing distinguishes that from a rollback, so the takeover copied the corrupt
+batch over the last intact blocks. Now the lagging replica is neither written nor discarded. After 30 s the disk is reported lost,
+until another replica or an operator confirms it.
 
-- Keep the lagging replica, and report the disk as lost until `evac vm recover` trusts it.
-- Store outside the table which blocks the unacknowledged batches wrote. Only those would then be corrupt.
+Not built: storing outside the table which blocks the unacknowledged batches wrote. Only those would then be in doubt.

@@ -43,7 +43,7 @@ type controller struct {
 	// lagTime is when a lagging replica was first seen under lagVersion.
 	lagVersion diskrecord.Version
 	lagTime    time.Time
-	// untrustedTime is when the inspections began to find no trusted replica, or zero.
+	// untrustedTime is when the inspections began to find no trusted replica or only corrupt heads, or zero.
 	untrustedTime time.Time
 	// backoffs delays the repeated addition of a host.
 	backoffs map[ids.HostID]backoff
@@ -190,7 +190,8 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 	}
 
 	result := c.inspectReplicas(ctx, record)
-	if isLost := c.isLost(record, result); isLost != record.Lost {
+	needsOperator := s.hasOnlyCorruptHeads(ctx, c.disk, record, result)
+	if isLost := c.isLost(record, result, needsOperator); isLost != record.Lost {
 		s.config.Logger.Warn("disk loss status changed", "disk", c.disk, "lost", isLost)
 		c.proposeChange(ctx, diskrecord.SetLost(record.GetVersion(), isLost))
 		return true
@@ -199,7 +200,7 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 	if len(result.trusted) == 0 {
 		return false
 	}
-	if c.advanceLaggingReplicas(ctx, record, result) {
+	if c.advanceLaggingReplicas(ctx, record, result) || needsOperator {
 		return true
 	}
 	if len(result.invalid) > 0 {
@@ -287,13 +288,16 @@ func (c *controller) inspectReplicas(ctx context.Context, record diskrecord.Reco
 }
 
 // isLost keeps the recorded value while the evidence is inconclusive.
-func (c *controller) isLost(record diskrecord.Record, result survey) bool {
-	if len(result.trusted) > 0 {
+func (c *controller) isLost(record diskrecord.Record, result survey, needsOperator bool) bool {
+	if len(result.trusted) > 0 && !needsOperator {
 		c.untrustedTime = time.Time{}
 		return false
 	}
 	if c.untrustedTime.IsZero() {
 		c.untrustedTime = time.Now()
+	}
+	if needsOperator {
+		return record.Lost || time.Since(c.untrustedTime) >= lossTimeout
 	}
 	// A rebuilding replica gets as long to replace an invalid one by a merge as a silent host gets to return.
 	mayMerge := len(record.ListCompleteHosts()) < len(record.Replicas) && time.Since(c.untrustedTime) < lossTimeout

@@ -15,7 +15,7 @@ const lagTimeout = 2 * callTimeout
 // after a power loss. They are not trusted without those batches, and a resync would leave the disk with
 // one copy until it has read every block. It reports whether they must not be discarded yet.
 func (c *controller) advanceLaggingReplicas(ctx context.Context, record diskrecord.Record, result survey) bool {
-	s, lagging, version := c.store, subtractHosts(result.current, result.trusted...), record.GetVersion()
+	s, lagging, version := c.store, result.listLaggingHosts(), record.GetVersion()
 	if len(lagging) == 0 {
 		return false
 	}

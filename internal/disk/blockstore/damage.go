@@ -184,3 +184,29 @@ func (s survey) excludeDamagedHosts(record diskrecord.Record, hosts ...ids.HostI
 	}
 	return compareReplicas(record, statuses, s.missing)
 }
+
+// listLaggingHosts returns the current replicas that are not trusted, most advanced first.
+func (s survey) listLaggingHosts() []ids.HostID { return subtractHosts(s.current, s.trusted...) }
+
+// corruptsLaggingReplica reports whether the merged batch would replace a value that an operator can still trust.
+func (s survey) corruptsLaggingReplica(batch replicastore.Batch) bool {
+	return slices.ContainsFunc(s.listLaggingHosts(), func(host ids.HostID) bool { return batch.SpreadsCorruption(s.statuses[host].Progress) })
+}
+
+// hasOnlyCorruptHeads reports whether every head that a takeover could choose would corrupt a lagging replica.
+// That replica may have been rolled back, or have the last copy of those blocks. Only an operator can tell.
+func (s *Store) hasOnlyCorruptHeads(ctx context.Context, disk ids.VMID, record diskrecord.Record, surveyed survey) bool {
+	for result, hasCorruptHead := surveyed, false; ; hasCorruptHead = true {
+		source, hasSource := result.findHeadSource()
+		if !hasSource {
+			return hasCorruptHead
+		}
+		if len(surveyed.listLaggingHosts()) == 0 || result.statuses[source].DamagedExtentCount == 0 {
+			return false
+		}
+		if batch, _, err := s.fetchChanges(ctx, source, changesRequest{Disk: disk}); err == nil && !surveyed.corruptsLaggingReplica(batch) {
+			return false
+		}
+		result = result.excludeDamagedHosts(record, source)
+	}
+}

@@ -89,7 +89,7 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 			batches.removeRound(batches.rounds[0])
 			batches.headRejectionCount++
 		}
-		if _, hasSource := result.findHeadSource(); !hasSource && record.Lost {
+		if _, hasSource := result.findHeadSource(); record.Lost && (!hasSource || d.store.hasOnlyCorruptHeads(d.ctx, d.disk, record, result)) {
 			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
 		}
 		d.changed.Wait(d.ctx, attachRetryInterval)
@@ -106,7 +106,7 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 		source, hasSource := result.findHeadSource()
 		if !hasSource {
 			// Its corrupt blocks may have been acknowledged, so older values must not be read.
-			return selected, ok && !d.expectsIntactHead(record, surveyed, selected)
+			return selected, ok && !surveyed.corruptsLaggingReplica(selected) && !d.expectsIntactHead(record, surveyed, selected)
 		}
 		head := result.statuses[source].Progress
 		if isEveryReplicaAt(record, surveyed, head) {

@@ -136,6 +136,41 @@ func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
 	}
 }
 
+// Host 1 is a batch ahead and has lost every block, host 2 has restarted, and host 3 is absent.
+func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) {
+	for _, test := range []struct{ isRemoved, hasSpareHost bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
+				device := c.attachDisk(1, 1)
+				c.fillDisk(device, 1)
+				if c.crashHost(3); test.isRemoved {
+					c.writeBlock(device, 0, 1)
+				}
+				c.crashHost(2)
+				requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
+				c.loseTable(1)
+				if c.startHost(2); test.hasSpareHost {
+					c.startHost(4)
+				}
+				if test.isRemoved {
+					c.startHost(3)
+				}
+				requireError(t, c.hosts[2].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*time.Minute)), ErrDiskLost)
+				time.Sleep(time.Minute)
+				if c.requireValueOnHosts(1, 2); test.isRemoved {
+					requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
+				} else {
+					c.startHost(3)
+				}
+				c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+				c.requireBlock(c.attachDisk(2, 3), 0, 1)
+				c.requireIntactDisk()
+			})
+		})
+	}
+}
+
 // The others have overwritten the value of block 0 that host 1 has lost.
 func TestDamagedReplicaThatIsBehindIsReplaced(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {

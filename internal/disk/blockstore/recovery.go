@@ -148,6 +148,9 @@ func (s *Store) ForceRecoverDisk(ctx context.Context, disk ids.VMID) error {
 			return fmt.Errorf("read record of disk %s: %w", disk, err)
 		}
 		result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
+		if record.Lost && s.hasOnlyCorruptHeads(ctx, disk, record, result) {
+			result.current = result.listLaggingHosts()
+		}
 		if len(result.current) > 0 {
 			if err = s.trustReplica(ctx, disk, record, result); err == nil {
 				return nil

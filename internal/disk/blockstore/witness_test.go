@@ -132,7 +132,9 @@ func TestWitnessDoesNotConfirmReplicaBehindDamagedOne(t *testing.T) {
 					}
 					c.startHost(2)
 					time.Sleep(delay)
-					if device = c.attachDisk(2, 2); test.hasOldReplica {
+					if test.hasOldWitness {
+						c.requireUnavailableDisk(2)
+					} else if device = c.attachDisk(2, 2); test.hasOldReplica {
 						requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrCorrupt)
 					} else {
 						c.requireBlock(device, 0, 2)
