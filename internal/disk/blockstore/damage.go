@@ -201,10 +201,12 @@ func (s *Store) hasOnlyCorruptHeads(ctx context.Context, disk ids.VMID, record d
 		if !hasSource {
 			return hasCorruptHead
 		}
-		if len(surveyed.listLaggingHosts()) == 0 || result.statuses[source].DamagedExtentCount == 0 {
+		if len(surveyed.listLaggingHosts()) == 0 {
 			return false
 		}
-		if batch, _, err := s.fetchChanges(ctx, source, changesRequest{Disk: disk}); err == nil && !surveyed.corruptsLaggingReplica(batch) {
+		// A restart resets DamagedExtentCount, so only a read shows that the batch is intact.
+		batch, _, err := s.fetchChanges(ctx, source, changesRequest{Disk: disk})
+		if err == nil && !surveyed.corruptsLaggingReplica(batch) || err != nil && result.statuses[source].DamagedExtentCount == 0 {
 			return false
 		}
 		result = result.excludeDamagedHosts(record, source)

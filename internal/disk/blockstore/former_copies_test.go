@@ -171,6 +171,30 @@ func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) 
 	}
 }
 
+// The restart of host 1 resets its DamagedExtentCount after lagTimeout has expired for host 2.
+func TestReplicaBehindCorruptBatchIsKeptWhenDamagedHostRestarts(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHosts(2, 3)
+		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(2), 0), context.DeadlineExceeded)
+		for range 2 { // The first replay commits the table.
+			c.crashHost(1)
+			c.startHost(1)
+		}
+		c.corruptBlock(1, 0)
+		c.startHost(2)
+		time.Sleep((lagTimeout + lossTimeout) / 2)
+		c.crashHost(1)
+		c.startHost(1)
+		time.Sleep(2 * lossTimeout)
+		c.requireValueOnHosts(1, 2)
+		c.startHost(3)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		c.requireBlock(c.attachDisk(2, 2), 0, 1)
+	})
+}
+
 // The others have overwritten the value of block 0 that host 1 has lost.
 func TestDamagedReplicaThatIsBehindIsReplaced(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
