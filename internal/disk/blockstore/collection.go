@@ -144,6 +144,7 @@ func (s *Store) collectOrphan(ctx context.Context, orphan replicastore.Orphan) e
 	case err != nil:
 		return err
 	default:
+		s.engine.SetOrphanDiskSize(orphan.Disk, record.SizeBytes)
 		redundancy := removal.Redundancy{Disk: orphan.Disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts()}
 		result := s.surveyReplicas(ctx, orphan.Disk, record, diskrecord.Version{})
 		redundancy.VerifiedHosts = filterHosts(result.listWritableHosts(), func(host ids.HostID) bool { return result.statuses[host].DamagedExtentCount == 0 })

@@ -228,8 +228,8 @@ func (e *Engine) getUsedBytesLocked() int64 {
 		usedBytes += replica.GetSizeBytes()
 	}
 	for _, orphan := range e.orphans {
-		// An orphan's disk once fit. Its size is unknown, and its files include metadata, which no replica is charged.
-		usedBytes += min(orphan.StoredBytes, max(e.config.CapacityBytes-usedBytes, 0))
+		// An orphan's disk once fit. Its size may be unknown, and its files include metadata, which no replica is charged.
+		usedBytes += min(orphan.StoredBytes, cmp.Or(orphan.diskSizeBytes, orphan.StoredBytes), max(e.config.CapacityBytes-usedBytes, 0))
 	}
 	return usedBytes
 }

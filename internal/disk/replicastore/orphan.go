@@ -23,6 +23,8 @@ type Orphan struct {
 	Names       []string
 	StoredBytes int64
 	fileID      fileID
+	// diskSizeBytes is zero until SetOrphanDiskSize.
+	diskSizeBytes int64
 }
 
 // findOrphans returns the replica files that do not belong to one of replicas.
@@ -57,6 +59,17 @@ func (e *Engine) ListOrphans() []Orphan {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return slices.Clone(e.orphans)
+}
+
+// SetOrphanDiskSize limits the capacity that each orphan of disk uses to what a replica of it would.
+func (e *Engine) SetOrphanDiskSize(disk ids.VMID, sizeBytes int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for index := range e.orphans {
+		if e.orphans[index].Disk == disk {
+			e.orphans[index].diskSizeBytes = sizeBytes
+		}
+	}
 }
 
 // RemoveOrphan removes the files of orphan.

@@ -68,6 +68,11 @@ func TestOpenKeepsReplicaFileThatFailsValidation(t *testing.T) {
 				if requireError(t, err, ErrNoCapacity); engine.GetUsedBytes() != testSizeBytes {
 					t.Fatalf("%d bytes are used on a host that had room for the disk, expected %d", engine.GetUsedBytes(), testSizeBytes)
 				}
+				engine.config.CapacityBytes = 4 * testSizeBytes
+				chargedBytes := engine.GetUsedBytes()
+				if engine.SetOrphanDiskSize(1, testSizeBytes); engine.GetUsedBytes() != testSizeBytes || chargedBytes <= testSizeBytes {
+					t.Fatalf("the orphan used %d bytes and now uses %d, expected a fall to %d", chargedBytes, engine.GetUsedBytes(), testSizeBytes)
+				}
 				requireError(t, engine.RemoveOrphan(orphans[0], removal.Permit{}), removal.ErrNoEvidence)
 				permit, err := removal.Gate{}.Authorize(removal.NewQuarantinedSubject(1, 1), removal.Deletion{Group: ids.VMID(1).GetGroup(ids.KindDisk)})
 				requireNoError(t, err)
