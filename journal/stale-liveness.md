@@ -67,7 +67,14 @@ episodes with more network faults and requests, or with more damage and storage 
 | 859c533 | 1 of 1,581 | 1 of 1,016 | 0 of 1,457 |
 | Two drafts of bd048f8 | 1 of 1,633 | 1 of 3,031 | 0 of 880 |
 | cfba5ef | 2 of 4,263 | | |
-| df27e60 | 1 of the first 8,047 | | |
+| df27e60 | 1 of 10,000 | | |
+| 1b551b4 | 2 of 10,008 | | |
+| dcaab77, stopped for the next fix | 1 of 4,742 | | |
+| 31b3d19 | 2 of 13,550 | | |
 
-That failure, seed 806592, is open and loses seven blocks. One of three holders was removed while it was cut off, and the index of
-the second was truncated. The third reported damage just after its restart, and a rebuild then overwrote the removed copy.
+| Seeds | Failure | State |
+|---|---|---|
+| 806592 | A takeover copied a corrupt batch over the last intact blocks. | Fixed by 1b551b4, which keeps that replica |
+| 2006835 | In a fleet of three, the metadata of quarantined files took the room for the third copy, which their removal awaits. | Fixed by 31b3d19: 17 of 24 repeats failed before, and none after |
+| 2006443, 4043341, 4044223 | After damage and crashes, a disk with two recorded complete replicas stays reported lost. That looks like the wait for an operator that 1b551b4 introduced, but the replicas were not inspected. | **Open** |
+| 3046133 | After a wave with storage faults, a disk group names a voter that has no replica of it. | **Open**, not traced |
