@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"evac/internal/network/pki"
 )
 
-var testKey = [32]byte{1}
+var testKey = pki.NewKeyring([32]byte{1})
 
 func requireOpenError(t *testing.T, opener *Opener, packet []byte, expected error) {
 	t.Helper()
@@ -27,7 +29,7 @@ func TestOpenAcceptsOnlyUnmodifiedPacketsForThisHost(t *testing.T) {
 		requireOpenError(t, opener, modified, ErrInvalid)
 	}
 	requireOpenError(t, NewOpener(testKey, 3), packet, ErrInvalid)
-	requireOpenError(t, NewOpener([32]byte{2}, 2), packet, ErrInvalid)
+	requireOpenError(t, NewOpener(pki.NewKeyring([32]byte{2}), 2), packet, ErrInvalid)
 	if plaintext, from, err := opener.Open(nil, packet); err != nil || from != 1 || string(plaintext) != "payload" || len(packet) != len(plaintext)+Overhead {
 		t.Errorf("Open returned %q from host %s with error %v", plaintext, from, err)
 	}
@@ -66,6 +68,19 @@ func TestReplayWindowMatchesSet(t *testing.T) {
 }
 
 func FuzzOpenRejectsPacketsWithoutKey(f *testing.F) {
-	f.Add(NewSealer([32]byte{2}, 1).Seal(nil, []byte("payload"), 2))
+	f.Add(NewSealer(pki.NewKeyring([32]byte{2}), 1).Seal(nil, []byte("payload"), 2))
 	f.Fuzz(func(t *testing.T, packet []byte) { requireOpenError(t, NewOpener(testKey, 2), packet, ErrInvalid) })
+}
+
+func TestRotationAcceptsBothKeysAndThenRejectsRetiredSession(t *testing.T) {
+	oldKey, newKey := [32]byte{1}, [32]byte{2}
+	senderKeys, receiverKeys := pki.NewKeyring(oldKey), pki.NewKeyring(oldKey, newKey)
+	sealer, staleSealer, opener := NewSealer(senderKeys, 1), NewSealer(pki.NewKeyring(oldKey), 3), NewOpener(receiverKeys, 2)
+	requireOpenError(t, opener, sealer.Seal(nil, nil, 2), nil)
+	senderKeys.SetKeys(newKey)
+	requireOpenError(t, opener, sealer.Seal(nil, nil, 2), nil)
+	requireOpenError(t, opener, staleSealer.Seal(nil, nil, 2), nil)
+	receiverKeys.SetKeys(newKey)
+	requireOpenError(t, opener, sealer.Seal(nil, nil, 2), nil)
+	requireOpenError(t, opener, staleSealer.Seal(nil, nil, 2), ErrInvalid)
 }

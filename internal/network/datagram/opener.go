@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/network/pki"
 )
 
 // Errors of Open.
@@ -23,7 +24,7 @@ const maxSkewSeconds = int32(MaxClockSkew / time.Second)
 
 // Opener is safe for concurrent use. Only authentic packets allocate state.
 type Opener struct {
-	key  [32]byte
+	keys *pki.Keyring
 	host ids.HostID
 
 	mu       sync.RWMutex
@@ -33,6 +34,7 @@ type Opener struct {
 }
 
 type openSession struct {
+	key  [32]byte
 	aead cipher.AEAD
 
 	mu              sync.Mutex
@@ -41,8 +43,8 @@ type openSession struct {
 }
 
 // NewOpener returns an Opener for the packets that are addressed to host.
-func NewOpener(key [32]byte, host ids.HostID) *Opener {
-	return &Opener{key: key, host: host, sessions: map[[timestampOffset]byte]*openSession{}}
+func NewOpener(keys *pki.Keyring, host ids.HostID) *Opener {
+	return &Opener{keys: keys, host: host, sessions: map[[timestampOffset]byte]*openSession{}}
 }
 
 // Open appends the plaintext of packet to dst. packet must not overlap the capacity of dst.
@@ -55,12 +57,19 @@ func (o *Opener) Open(dst, packet []byte) (plaintext []byte, from ids.HostID, er
 	session := o.sessions[prefix]
 	o.mu.RUnlock()
 	var aead cipher.AEAD
-	if session != nil {
-		aead = session.aead
-	} else {
-		aead = deriveCipher(o.key, prefix, o.host)
+	var key [32]byte
+	err = ErrInvalid
+	for _, key = range o.keys.GetKeys() {
+		if session == nil {
+			aead = deriveCipher(key, prefix, o.host)
+		} else if aead = session.aead; session.key != key {
+			continue
+		}
+		if plaintext, err = aead.Open(dst, packet[timestampOffset:headerSize], packet[headerSize:], nil); err == nil {
+			break
+		}
 	}
-	if plaintext, err = aead.Open(dst, packet[timestampOffset:headerSize], packet[headerSize:], nil); err != nil {
+	if err != nil {
 		return nil, 0, ErrInvalid
 	}
 	from = ids.HostID(binary.BigEndian.Uint64(packet[senderOffset:]))
@@ -70,7 +79,7 @@ func (o *Opener) Open(dst, packet []byte) (plaintext []byte, from ids.HostID, er
 		return nil, 0, fmt.Errorf("%w: host %s, age %d s, limit %s", ErrClockSkew, from, age, MaxClockSkew)
 	}
 	if session == nil {
-		session = o.addSession(prefix, &openSession{aead: aead, newestTimestamp: timestamp}, now)
+		session = o.addSession(prefix, &openSession{key: key, aead: aead, newestTimestamp: timestamp}, now)
 	}
 	session.mu.Lock()
 	defer session.mu.Unlock()

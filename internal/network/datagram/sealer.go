@@ -32,6 +32,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/format/version"
+	"evac/internal/network/pki"
 )
 
 const (
@@ -59,7 +60,7 @@ const (
 
 // Sealer is safe for concurrent use.
 type Sealer struct {
-	key  [32]byte
+	keys *pki.Keyring
 	host ids.HostID
 
 	mu       sync.RWMutex
@@ -70,14 +71,15 @@ type Sealer struct {
 
 type sealSession struct {
 	prefix       [timestampOffset]byte
+	key          [32]byte
 	aead         cipher.AEAD
 	creationTime int64
 	counter      atomic.Uint64
 }
 
 // NewSealer returns a Sealer for the packets that host sends.
-func NewSealer(key [32]byte, host ids.HostID) *Sealer {
-	return &Sealer{key: key, host: host, sessions: map[ids.HostID]*sealSession{}}
+func NewSealer(keys *pki.Keyring, host ids.HostID) *Sealer {
+	return &Sealer{keys: keys, host: host, sessions: map[ids.HostID]*sealSession{}}
 }
 
 // Seal appends a packet for the receiver to to dst. plaintext must not overlap the capacity of dst.
@@ -86,7 +88,7 @@ func (s *Sealer) Seal(dst, plaintext []byte, to ids.HostID) []byte {
 	s.mu.RLock()
 	session := s.sessions[to]
 	s.mu.RUnlock()
-	if session == nil || session.counter.Load() >= maxSessionPackets {
+	if session == nil || session.counter.Load() >= maxSessionPackets || session.key != s.keys.GetKeys()[0] {
 		session = s.replaceSession(to, session, now)
 	}
 	start := len(dst)
@@ -109,11 +111,11 @@ func (s *Sealer) replaceSession(to ids.HostID, previous *sealSession, now int64)
 			return now-session.creationTime > sealSessionLifetime
 		})
 	}
-	session := &sealSession{creationTime: now}
+	session := &sealSession{key: s.keys.GetKeys()[0], creationTime: now}
 	session.prefix[0] = layoutVersion
 	binary.BigEndian.PutUint64(session.prefix[senderOffset:], uint64(s.host))
 	binary.BigEndian.PutUint64(session.prefix[sessionOffset:], ids.New[uint64]())
-	session.aead = deriveCipher(s.key, session.prefix, to)
+	session.aead = deriveCipher(session.key, session.prefix, to)
 	s.sessions[to] = session
 	return session
 }

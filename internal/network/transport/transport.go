@@ -120,13 +120,13 @@ func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	key := config.Authority.DeriveKey("transport datagram")
+	keys := config.Authority.GetKeyring("transport datagram")
 	t := &Transport{
 		config:           config,
 		startTime:        time.Now(),
 		tlsConfig:        config.Authority.GetNodeTLSConfig(config.Host),
-		sealer:           datagram.NewSealer(key, config.Host),
-		opener:           datagram.NewOpener(key, config.Host),
+		sealer:           datagram.NewSealer(keys, config.Host),
+		opener:           datagram.NewOpener(keys, config.Host),
 		localMessages:    newFrameQueue(),
 		connections:      map[connectionKey]*clientConnection{},
 		learnedAddresses: map[ids.HostID]netip.AddrPort{},
