@@ -117,13 +117,13 @@ func Listen(config Config) (*Socket, error) {
 		_ = connection.Close()
 		return nil, fmt.Errorf("configure overlay socket %s: %w", address, err)
 	}
-	key := config.Authority.DeriveKey("overlay")
+	keys := config.Authority.GetKeyring("overlay")
 	s := &Socket{
 		config:     config,
 		connection: connection,
 		raw:        raw,
-		sealer:     datagram.NewSealer(key, config.Host),
-		opener:     datagram.NewOpener(key, config.Host),
+		sealer:     datagram.NewSealer(keys, config.Host),
+		opener:     datagram.NewOpener(keys, config.Host),
 	}
 	s.writers.New = func() any { return s.NewWriter() }
 	return s, nil
