@@ -36,6 +36,7 @@ import (
 	"evac/internal/control/reconciler"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -84,6 +85,8 @@ type NodeConfig struct {
 	MigrationOptions    migration.Options
 	StandbyOptions      standby.Options
 	Failpoints          *failpoint.Set
+	// OpenBucket replaces the S3 client unless it is nil.
+	OpenBucket objectstore.OpenBucketFunc
 	// Removals authorizes every removal of a disk replica or a Raft replica.
 	Removals removal.Gate
 	// Webhook is nil unless events are posted to a receiver.
@@ -95,6 +98,7 @@ type NodeConfig struct {
 type Node struct {
 	Liveness   *liveness.Monitor
 	Groups     *multiraft.Node
+	Objects    *objectstore.Follower
 	Disks      *blockstore.Store
 	Standby    *standby.Manager
 	Supervisor *supervisor.Supervisor
@@ -193,6 +197,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	coordinator := clusterversion.Coordinator{Catalog: catalogClient, DowngradeWindow: config.DowngradeWindow, Logger: logger}
 	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
 
+	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{
+		Catalog: catalogClient, Scheduler: t.GetScheduler(), ClusterID: config.Authority.GetClusterID(), OpenBucket: config.OpenBucket,
+		GetWrappingKey: func() (objectstore.Key, error) { return config.Authority.DeriveKey("object store secrets"), nil },
+	})
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,

@@ -1,0 +1,40 @@
+package objectstore
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"evac/internal/format/wire"
+)
+
+// The error classes of a Store. Other errors are invalid arguments or those of a context.
+var (
+	ErrNotFound = wire.NewError("objectstore.not_found", "the object does not exist")
+	// ErrDamaged includes an object that ends before the requested range, or has another key.
+	ErrDamaged   = wire.NewError("objectstore.damaged", "the object is damaged")
+	ErrThrottled = wire.NewError("objectstore.throttled", "the object store is throttling requests")
+	// ErrUnavailable includes refused credentials and a missing bucket. A put or a deletion may have taken effect.
+	ErrUnavailable = wire.NewError("objectstore.unavailable", "the object store is unavailable")
+)
+
+// ObjectInfo describes a listed object. Nothing in it is authenticated.
+type ObjectInfo struct {
+	Name string
+	// SizeBytes is the stored size, which includes the overhead of the encryption.
+	SizeBytes    int64
+	ModifiedTime time.Time
+}
+
+// Bucket makes one request per call, without retries. Its errors wrap an error class of this package.
+type Bucket interface {
+	// Put stores sizeBytes of body, whose MD5 digest is digest, atomically.
+	Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte) error
+	// GetRange returns the bytes from offset on, at most length. It returns ErrDamaged if there are none.
+	GetRange(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, bodyBytes int64, err error)
+	GetSize(ctx context.Context, name string) (int64, error)
+	// Delete succeeds if the object does not exist.
+	Delete(ctx context.Context, name string) error
+	// List returns a page of the objects whose names start with prefix and follow startAfter, ordered by name.
+	List(ctx context.Context, prefix, startAfter string) (page []ObjectInfo, isTruncated bool, err error)
+}

@@ -1,0 +1,187 @@
+// Package objectstoretest provides an in-memory bucket with fault injection. It works in a synctest bubble.
+package objectstoretest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/disk/objectstore"
+	"evac/internal/network/linksched"
+)
+
+// Key is the data key of OpenStore.
+var Key = objectstore.Key{1}
+
+// Faults apply to the requests that start while they are set. A fraction is a probability per request.
+type Faults struct {
+	// Latency precedes each request's effect.
+	Latency          time.Duration
+	IsDown           bool
+	ThrottleFraction float64
+	// MissingFraction and DamageFraction apply to reads, and leave the stored object intact.
+	MissingFraction, DamageFraction float64
+	// LostReplyFraction makes puts and deletions fail after they have taken effect.
+	LostReplyFraction float64
+	// LateEffectDelay makes puts and deletions fail at once, and take effect that much later.
+	LateEffectDelay time.Duration
+}
+
+type object struct {
+	data         []byte
+	modifiedTime time.Time
+}
+
+// Bucket implements objectstore.Bucket.
+type Bucket struct {
+	mu      sync.Mutex
+	objects map[string]object
+	faults  Faults
+	random  *rand.Rand
+}
+
+// NewBucket returns an empty bucket without faults.
+func NewBucket() *Bucket {
+	return &Bucket{objects: map[string]object{}, random: rand.New(rand.NewPCG(1, 1))}
+}
+
+// OpenStore returns a Store with Key. A nil scheduler does not pace.
+func (b *Bucket) OpenStore(scheduler *linksched.Scheduler) *objectstore.Store {
+	if scheduler == nil {
+		scheduler = linksched.New(0)
+	}
+	return objectstore.NewFixed(scheduler, b, Key)
+}
+
+// Open is an objectstore.OpenBucketFunc.
+func (b *Bucket) Open(objectstore.Location, objectstore.Credentials, *linksched.Scheduler) (objectstore.Bucket, error) {
+	return b, nil
+}
+
+// SetFaults replaces the faults.
+func (b *Bucket) SetFaults(faults Faults) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.faults = faults
+}
+
+// ListObjects returns all objects regardless of faults. Their names start with the directory of their key.
+func (b *Bucket) ListObjects() (objects []objectstore.ObjectInfo) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for name, stored := range b.objects {
+		objects = append(objects, objectstore.ObjectInfo{Name: name, SizeBytes: int64(len(stored.data)), ModifiedTime: stored.modifiedTime})
+	}
+	slices.SortFunc(objects, func(a, b objectstore.ObjectInfo) int { return strings.Compare(a.Name, b.Name) })
+	return objects
+}
+
+// EditObject replaces the stored bytes of an object of ListObjects by the result of edit. Nil removes the object.
+func (b *Bucket) EditObject(name string, edit func(data []byte) []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if data := edit(bytes.Clone(b.objects[name].data)); data != nil {
+		b.objects[name] = object{data, time.Now()}
+	} else {
+		delete(b.objects, name)
+	}
+}
+
+func (b *Bucket) drawFraction() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.random.Float64()
+}
+
+func (b *Bucket) admitRequest(ctx context.Context) (Faults, error) {
+	b.mu.Lock()
+	faults := b.faults
+	b.mu.Unlock()
+	if faults.Latency > 0 && workqueue.Sleep(ctx, faults.Latency) != nil || faults.IsDown || ctx.Err() != nil {
+		return faults, objectstore.ErrUnavailable
+	} else if b.drawFraction() < faults.ThrottleFraction {
+		return faults, objectstore.ErrThrottled
+	}
+	return faults, nil
+}
+
+func (b *Bucket) writeObject(ctx context.Context, name string, data []byte) error {
+	faults, err := b.admitRequest(ctx)
+	if err != nil {
+		return err
+	}
+	applyWrite := func() { b.EditObject(name, func([]byte) []byte { return data }) }
+	if faults.LateEffectDelay > 0 {
+		time.AfterFunc(faults.LateEffectDelay, applyWrite)
+		return objectstore.ErrUnavailable
+	}
+	if applyWrite(); b.drawFraction() < faults.LostReplyFraction {
+		return objectstore.ErrUnavailable
+	}
+	return nil
+}
+
+func (b *Bucket) readObject(ctx context.Context, name string) ([]byte, Faults, error) {
+	faults, err := b.admitRequest(ctx)
+	if err != nil {
+		return nil, faults, err
+	}
+	b.mu.Lock()
+	stored, isPresent := b.objects[name]
+	b.mu.Unlock()
+	if !isPresent || b.drawFraction() < faults.MissingFraction {
+		return nil, faults, objectstore.ErrNotFound
+	}
+	return stored.data, faults, nil
+}
+
+// Put implements objectstore.Bucket.
+func (b *Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, _ []byte) error {
+	data := make([]byte, sizeBytes)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return objectstore.ErrUnavailable
+	}
+	return b.writeObject(ctx, name, data)
+}
+
+// Delete implements objectstore.Bucket.
+func (b *Bucket) Delete(ctx context.Context, name string) error { return b.writeObject(ctx, name, nil) }
+
+// GetRange implements objectstore.Bucket.
+func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+	data, faults, err := b.readObject(ctx, name)
+	if err != nil {
+		return nil, 0, err
+	} else if offset >= int64(len(data)) {
+		return nil, 0, objectstore.ErrDamaged
+	}
+	if data = data[offset:min(offset+length, int64(len(data)))]; b.drawFraction() < faults.DamageFraction {
+		data = bytes.Clone(data)
+		data[int(b.drawFraction()*float64(len(data)))] ^= 1
+	}
+	return io.NopCloser(bytes.NewReader(data)), int64(len(data)), nil
+}
+
+// GetSize implements objectstore.Bucket.
+func (b *Bucket) GetSize(ctx context.Context, name string) (int64, error) {
+	data, _, err := b.readObject(ctx, name)
+	return int64(len(data)), err
+}
+
+// List implements objectstore.Bucket. Its pages are short, so that tests have several.
+func (b *Bucket) List(ctx context.Context, prefix, startAfter string) ([]objectstore.ObjectInfo, bool, error) {
+	const pageSize = 50
+	if _, err := b.admitRequest(ctx); err != nil {
+		return nil, false, err
+	}
+	objects := slices.DeleteFunc(b.ListObjects(), func(object objectstore.ObjectInfo) bool {
+		return !strings.HasPrefix(object.Name, prefix) || object.Name <= startAfter
+	})
+	return objects[:min(len(objects), pageSize)], len(objects) > pageSize, nil
+}

@@ -1,0 +1,145 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"evac/internal/base/workqueue"
+	"evac/internal/network/linksched"
+)
+
+const (
+	attemptCount = 3
+	// retryDelay is the mean delay before the second attempt. It doubles for the third.
+	retryDelay = 100 * time.Millisecond
+	// stallTimeout ends an attempt that makes no progress. Waiting for the host's link does not count.
+	stallTimeout = 10 * time.Second
+	// fetchBurstBytes exceeds the largest quantum of the link scheduler.
+	fetchBurstBytes = 1 << 20
+)
+
+var (
+	controlPriority = FixedPriority(linksched.ClassControl)
+	errStalled      = fmt.Errorf("%w: no progress for %v", ErrUnavailable, stallTimeout)
+)
+
+// request is one attempt.
+type request struct {
+	Connection
+	store      *Store
+	ctx        context.Context
+	path       string
+	priority   Priority
+	stallTimer *time.Timer
+}
+
+func (p Priority) isBackground() bool {
+	class, _ := p()
+	return class >= linksched.ClassRepair
+}
+
+// runRequest calls send until it succeeds, at most attemptCount times.
+func (s *Store) runRequest(ctx context.Context, operation Operation, name string, priority Priority, send func(*request) error) (err error) {
+	for attempt := range attemptCount {
+		if attempt > 0 && workqueue.Sleep(ctx, rand.N(retryDelay<<attempt)) != nil {
+			break
+		}
+		// A throttling store's quota goes to the requests that a guest or a deadline waits for.
+		for priority.isBackground() && s.tracker.isBackingOff() && workqueue.Sleep(ctx, retryDelay) == nil {
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if err = s.runAttempt(ctx, operation, name, priority, send); err == nil {
+			return nil
+		} else if errors.Is(err, ErrNotFound) {
+			break
+		}
+	}
+	if ctx.Err() != nil {
+		err = ctx.Err()
+	}
+	return fmt.Errorf("%s object %s: %w", operation, name, err)
+}
+
+func (s *Store) runAttempt(ctx context.Context, operation Operation, name string, priority Priority, send func(*request) error) error {
+	connection, err := s.connect()
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		s.tracker.recordResult(err)
+		return err
+	}
+	attemptCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &request{Connection: connection, store: s, ctx: attemptCtx, path: connection.Key.GetDirectory() + name, priority: priority}
+	r.stallTimer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	defer r.stallTimer.Stop()
+	s.tracker.recordRequest(operation)
+	if err = send(r); err != nil && errors.Is(context.Cause(attemptCtx), errStalled) {
+		err = errStalled
+	}
+	if ctx.Err() == nil {
+		s.tracker.recordResult(err)
+	}
+	return err
+}
+
+// pacedReader reads a body at the rate that the link scheduler grants. A download is slowed through
+// the TCP window, which the S3 client keeps small.
+type pacedReader struct {
+	*request
+	direction linksched.Direction
+	flow      *linksched.Flow
+	source    io.Reader
+	// remainingBytes have not been granted yet. grantedBytes have been, but are unread.
+	remainingBytes, grantedBytes int
+}
+
+func (r *request) paceReader(direction linksched.Direction, source io.Reader, sizeBytes int) io.Reader {
+	return &pacedReader{request: r, direction: direction, flow: r.store.scheduler.NewFlow(direction, 0, 0), source: source, remainingBytes: sizeBytes}
+}
+
+func (p *pacedReader) Read(buffer []byte) (int, error) {
+	if p.grantedBytes == 0 {
+		if p.remainingBytes == 0 {
+			return 0, io.EOF
+		}
+		p.stallTimer.Stop()
+		if err := p.acquireQuantum(); err != nil {
+			return 0, err
+		}
+		p.stallTimer.Reset(stallTimeout)
+	}
+	count, err := p.source.Read(buffer[:min(len(buffer), p.grantedBytes)])
+	p.grantedBytes -= count
+	return count, err
+}
+
+func (p *pacedReader) acquireQuantum() error {
+	class, rank := p.priority()
+	p.flow.SetPriority(class, rank)
+	quantumBytes := min(p.flow.GetLimits().QuantumBytes, p.remainingBytes)
+	if p.direction == linksched.Ingress && p.BackgroundFetchRate > 0 && p.priority.isBackground() {
+		p.store.fetchLimiter.SetLimit(rate.Limit(p.BackgroundFetchRate))
+		if err := p.store.fetchLimiter.WaitN(p.ctx, quantumBytes); err != nil {
+			return err
+		}
+	}
+	wireBytes := linksched.EstimateWireBytes(quantumBytes)
+	select {
+	case <-p.flow.RequestBytes(wireBytes):
+	case <-p.ctx.Done():
+		p.flow.CancelRequest()
+		return p.ctx.Err()
+	}
+	p.flow.RecordTransfer(wireBytes, wireBytes)
+	p.store.tracker.recordBytes(p.direction, class, wireBytes)
+	p.remainingBytes, p.grantedBytes = p.remainingBytes-quantumBytes, quantumBytes
+	return nil
+}
