@@ -40,6 +40,12 @@ const (
 	operationRelocateRebuild
 	operationAdoptReplica
 	operationDetach
+	operationPromoteBackedReplica
+	operationCommitCheckpoint
+	operationAddPin
+	operationRemovePin
+	operationRequestRewrite
+	operationSuspendCheckpoints
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -58,6 +64,12 @@ var operationVersions = map[Operation]version.Number{
 	operationRelocateRebuild:      version.V2,
 	operationAdoptReplica:         version.V2,
 	operationDetach:               version.V2,
+	operationPromoteBackedReplica: version.V2,
+	operationCommitCheckpoint:     version.V2,
+	operationAddPin:               version.V2,
+	operationRemovePin:            version.V2,
+	operationRequestRewrite:       version.V2,
+	operationSuspendCheckpoints:   version.V2,
 }
 
 // GetVersion implements wire.Enum.
@@ -74,6 +86,9 @@ type Command struct {
 	Hosts        []ids.HostID `cbor:"7,keyasint,omitempty" v1:"Hosts"`
 	Acknowledged Stamp        `cbor:"8,keyasint" v1:"Acknowledged"`
 	Lost         bool         `cbor:"9,keyasint,omitempty" v1:"Lost"`
+	Checkpoint   Checkpoint   `cbor:"10,keyasint,omitzero"`
+	IsRewritten  bool         `cbor:"11,keyasint,omitempty"`
+	PinID        string       `cbor:"12,keyasint,omitempty"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
@@ -118,7 +133,7 @@ func MoveRebuild(expected Version, from, to ids.HostID) Command {
 	return Command{Operation: operationRelocateRebuild, Expected: expected, Hosts: []ids.HostID{from, to}}
 }
 
-// PromoteReplica marks the replica on host as complete.
+// PromoteReplica marks the replica on host as complete and full.
 func PromoteReplica(expected Version, host ids.HostID) Command {
 	return Command{Operation: operationPromoteReplica, Expected: expected, Hosts: []ids.HostID{host}}
 }
@@ -156,8 +171,10 @@ func (r *Record) applyCommand(command Command) error {
 			r.SetVersion++
 		}
 		return nil
-	case r.Deleted:
+	case r.Deleted && command.Operation != operationSuspendCheckpoints:
 		return ErrDeleted
+	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints:
+		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttach:
 		return r.attachDevice(command)
 	case command.Expected != r.GetVersion():
@@ -169,8 +186,8 @@ func (r *Record) applyCommand(command Command) error {
 		return r.addReplicas(command.Hosts)
 	case operationRemoveReplicas:
 		return r.removeReplicas(command.Hosts, command.Acknowledged)
-	case operationPromoteReplica:
-		return r.promoteReplicas(command.Hosts)
+	case operationPromoteReplica, operationPromoteBackedReplica:
+		return r.promoteReplicas(command.Hosts, command.Checkpoint.Stamp)
 	case operationMoveRebuild:
 		return r.moveRebuild(command.Hosts)
 	case operationRemoveIntactReplicas:
@@ -253,13 +270,16 @@ func (r *Record) moveRebuild(hosts []ids.HostID) error {
 	return nil
 }
 
-func (r *Record) promoteReplicas(hosts []ids.HostID) error {
+func (r *Record) promoteReplicas(hosts []ids.HostID, backing Stamp) error {
+	if latest := r.Checkpoints.Latest.Stamp; latest.IsBefore(backing) {
+		return fmt.Errorf("backing %s is after the latest checkpoint at %s: %w", backing, latest, ErrInvalidCommand)
+	}
 	for _, host := range hosts {
 		index := slices.Index(r.ListHosts(), host)
 		if index < 0 {
 			return fmt.Errorf("host %s holds no replica: %w", host, ErrInvalidCommand)
 		}
-		r.Replicas[index].Complete = true
+		r.Replicas[index].Complete, r.Replicas[index].Backing = true, backing
 	}
 	if len(r.ListCompleteHosts()) >= MinCopyCount {
 		for index := range r.Replicas {

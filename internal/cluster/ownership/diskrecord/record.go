@@ -1,11 +1,12 @@
-// Package diskrecord is the state machine of a disk's Raft group: the owner, its epoch and the
-// replica set. Block data does not pass through the group.
+// Package diskrecord is the state machine of a disk's Raft group: the owner, its epoch, the
+// replica set and the checkpoints. Block data does not pass through the group.
 //
 // Invariants:
 //   - Epoch never decreases, and one epoch has one owner.
 //   - Every change to the replica set is a compare-and-swap on Version and increments SetVersion.
 //   - The set always contains a complete replica, even if its host no longer exists.
 //   - Only DiscardReplicas lowers Record.CountCopies below MinCopyCount.
+//   - The stamp of the latest checkpoint never decreases, and never exceeds Record.Acknowledged.
 //   - A command that is applied twice has no further effect.
 package diskrecord
 
@@ -44,6 +45,9 @@ type Replica struct {
 	// TailBase is the last batch that the writer had acknowledged at that removal. It is zero if
 	// the writer was still attaching.
 	TailBase Stamp `cbor:"5,keyasint,omitzero"`
+	// Backing is zero for a full replica. A backed one may lack the blocks that were last written up to this
+	// batch. Every checkpoint from that batch on holds them, so the replica needs no pin.
+	Backing Stamp `cbor:"6,keyasint,omitzero"`
 }
 
 // Stamp identifies one batch of writes. Stamps increase in the order of writing.
@@ -86,7 +90,8 @@ type Record struct {
 	// RemovalVersion is the SetVersion at which a replica last left the set.
 	RemovalVersion uint64 `cbor:"12,keyasint,omitempty"`
 	// Detached reports that the latest device has stopped, and that Acknowledged is its last batch.
-	Detached bool `cbor:"13,keyasint,omitempty"`
+	Detached    bool        `cbor:"13,keyasint,omitempty"`
+	Checkpoints Checkpoints `cbor:"14,keyasint,omitzero"`
 }
 
 // NewRecord returns the record of an empty disk with a complete replica on each of hosts.

@@ -121,5 +121,5 @@ func (r *Record) adoptReplicas(hosts []ids.HostID) error {
 	if err := r.addReplicas(hosts); err != nil {
 		return err
 	}
-	return r.promoteReplicas(hosts)
+	return r.promoteReplicas(hosts, Stamp{})
 }

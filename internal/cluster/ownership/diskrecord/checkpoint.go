@@ -1,0 +1,205 @@
+package diskrecord
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
+)
+
+// Limits of the pins of one disk.
+const (
+	MaxPinCount    = 512
+	MaxPinIDLength = 160
+)
+
+// recoveryVersionGap exceeds the checkpoints that a forced recovery can have lost.
+const recoveryVersionGap = 1 << 32
+
+// OriginStamp is the stamp of the blocks that a clone inherits. It precedes every batch of a device.
+var OriginStamp = Stamp{Sequence: 1}
+
+// Errors with which Apply rejects a command about checkpoints.
+var (
+	ErrStaleCheckpoint = wire.NewError("disk.stale_checkpoint", "checkpoint does not succeed the latest one")
+	ErrNoCheckpoint    = wire.NewError("disk.no_checkpoint", "disk has no usable checkpoint")
+	ErrTooManyPins     = wire.NewError("disk.too_many_pins", "disk has too many pinned checkpoints")
+)
+
+// Checkpoint names the disk as of one batch in the object store.
+type Checkpoint struct {
+	// Version increases with every checkpoint of the disk. It is zero if there is none.
+	Version uint64 `cbor:"1,keyasint,omitempty"`
+	// Stamp is that of the last batch that wrote a block.
+	Stamp Stamp `cbor:"2,keyasint,omitzero"`
+	// Manifest is the name of the object that lists the others.
+	Manifest string `cbor:"3,keyasint,omitempty"`
+	// Time is the uploader's time at which the disk had this content.
+	Time time.Time `cbor:"4,keyasint,omitzero"`
+	// StoredBytes is the size of the objects that Manifest lists.
+	StoredBytes int64 `cbor:"5,keyasint,omitempty"`
+	// IsCloned reports that some of them belong to the checkpoint from which the disk was cloned.
+	IsCloned bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Pin keeps the objects of a checkpoint.
+type Pin struct {
+	ID         string     `cbor:"1,keyasint"`
+	Checkpoint Checkpoint `cbor:"2,keyasint"`
+}
+
+// Checkpoints is the part of a Record that describes the object store. Its changes leave SetVersion alone.
+//
+// An object is written for one version, and only Latest can be pinned or extended. An object of a version up to
+// that of Latest which neither Latest nor a pin lists is therefore never listed again: the command that
+// dropped it has committed its deletion.
+type Checkpoints struct {
+	// Revision counts the changes of the other fields.
+	Revision uint64     `cbor:"1,keyasint,omitempty"`
+	Latest   Checkpoint `cbor:"2,keyasint,omitzero"`
+	Pins     []Pin      `cbor:"3,keyasint,omitempty"`
+	// FirstVersion is the first version since the last forced recovery. Earlier objects may be missing, or
+	// belong to a lost pin, so they are neither extended nor deleted.
+	FirstVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// NeedsRewrite reports that an object of Latest may be missing or damaged.
+	NeedsRewrite bool `cbor:"5,keyasint,omitempty"`
+}
+
+// GetNextVersion returns the only version that CommitCheckpoint accepts.
+func (c Checkpoints) GetNextVersion() uint64 { return max(c.Latest.Version+1, c.FirstVersion) }
+
+// IsSuspended reports that no checkpoint has been committed since a forced recovery.
+func (c Checkpoints) IsSuspended() bool { return c.Latest.Version < c.FirstVersion }
+
+// GetPin returns the checkpoint that the pin id keeps.
+func (c Checkpoints) GetPin(id string) (Checkpoint, bool) {
+	if index := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {
+		return c.Pins[index].Checkpoint, true
+	}
+	return Checkpoint{}, false
+}
+
+// IsBacked reports that the complete replica may lack blocks which a checkpoint holds.
+func (r Replica) IsBacked() bool { return !r.Backing.IsZero() }
+
+// ListFullHosts returns the hosts of the complete replicas that need no checkpoint.
+func (r Record) ListFullHosts() (hosts []ids.HostID) {
+	for _, replica := range r.Replicas {
+		if replica.Complete && !replica.IsBacked() {
+			hosts = append(hosts, replica.Host)
+		}
+	}
+	return hosts
+}
+
+// IsLaterThan orders the committed states of one record, also by the changes that leave its Version alone.
+func (r Record) IsLaterThan(other Record) bool {
+	order := r.GetVersion().Compare(other.GetVersion())
+	return order > 0 || order == 0 && r.Checkpoints.Revision > other.Checkpoints.Revision
+}
+
+// NewClonedRecord returns the record of a disk that starts from origin, whose stamp is OriginStamp.
+func NewClonedRecord(sizeBytes int64, hosts []ids.HostID, origin Checkpoint) Record {
+	record := NewRecord(sizeBytes, hosts)
+	record.Acknowledged, record.Checkpoints.Latest = OriginStamp, origin
+	for index := range record.Replicas {
+		record.Replicas[index].Backing = OriginStamp
+	}
+	return record
+}
+
+// CommitCheckpoint makes checkpoint the latest one. Its objects are stored, and its batch has reached every
+// recorded replica. It is rejected with ErrStaleCheckpoint unless it has the next version, and uploader is
+// still a complete replica. isRewritten reports that it shares no object with an earlier checkpoint.
+func CommitCheckpoint(uploader Replica, checkpoint Checkpoint, isRewritten bool) Command {
+	return Command{
+		Operation: operationCommitCheckpoint, Hosts: []ids.HostID{uploader.Host}, Expected: Version{SetVersion: uploader.JoinVersion},
+		Checkpoint: checkpoint, IsRewritten: isRewritten,
+	}
+}
+
+// PromoteBackedReplica marks the replica on host as complete, although it lacks blocks that no batch after
+// backing has written. backing is the stamp of a committed checkpoint. PromoteReplica later makes it full.
+func PromoteBackedReplica(expected Version, host ids.HostID, backing Stamp) Command {
+	return Command{Operation: operationPromoteBackedReplica, Expected: expected, Hosts: []ids.HostID{host}, Checkpoint: Checkpoint{Stamp: backing}}
+}
+
+// AddPin pins the latest checkpoint, unless the pin id exists. It is rejected with ErrNoCheckpoint if that
+// checkpoint precedes minVersion or needs a rewrite.
+func AddPin(id string, minVersion uint64) Command {
+	return Command{Operation: operationAddPin, PinID: id, Checkpoint: Checkpoint{Version: minVersion}}
+}
+
+// RemovePin removes the pin id if it exists.
+func RemovePin(id string) Command { return Command{Operation: operationRemovePin, PinID: id} }
+
+// RequestRewrite reports a missing or damaged object of the checkpoint of the given version. It is rejected with
+// ErrStaleCheckpoint unless that is the latest one, because the object may have been collected.
+func RequestRewrite(version uint64) Command {
+	return Command{Operation: operationRequestRewrite, Checkpoint: Checkpoint{Version: version}}
+}
+
+// SuspendCheckpoints is part of a forced recovery of the group at recoveryTime, which keeps the versions after
+// two recoveries from one state apart.
+func SuspendCheckpoints(recoveryTime time.Time) Command {
+	return Command{Operation: operationSuspendCheckpoints, Checkpoint: Checkpoint{Version: uint64(max(recoveryTime.UnixNano(), 0))}}
+}
+
+func (r *Record) applyCheckpointCommand(command Command) error {
+	c, checkpoint := &r.Checkpoints, command.Checkpoint
+	c.Revision++
+	switch command.Operation {
+	case operationCommitCheckpoint:
+		return r.commitCheckpoint(command)
+	case operationAddPin:
+		return c.addPin(command.PinID, checkpoint.Version)
+	case operationRemovePin:
+		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return pin.ID == command.PinID })
+	case operationRequestRewrite:
+		if checkpoint.Version != c.Latest.Version {
+			return fmt.Errorf("version %d is not the latest, %d: %w", checkpoint.Version, c.Latest.Version, ErrStaleCheckpoint)
+		}
+		c.NeedsRewrite = true
+	default:
+		c.FirstVersion, c.NeedsRewrite = max(c.GetNextVersion()+recoveryVersionGap, checkpoint.Version), true
+		c.Revision += recoveryVersionGap
+	}
+	return nil
+}
+
+func (r *Record) commitCheckpoint(command Command) error {
+	c, checkpoint := &r.Checkpoints, command.Checkpoint
+	if len(command.Hosts) != 1 || checkpoint.Manifest == "" {
+		return fmt.Errorf("checkpoint has the uploaders %v and the manifest %q: %w", command.Hosts, checkpoint.Manifest, ErrInvalidCommand)
+	}
+	switch uploader, _ := r.GetReplica(command.Hosts[0]); {
+	case checkpoint.Manifest == c.Latest.Manifest:
+		return nil
+	case checkpoint.Version != c.GetNextVersion() || checkpoint.Stamp.IsBefore(c.Latest.Stamp) || c.IsSuspended() && !command.IsRewritten:
+		return fmt.Errorf("version %d at %s, expected version %d at %s or later: %w",
+			checkpoint.Version, checkpoint.Stamp, c.GetNextVersion(), c.Latest.Stamp, ErrStaleCheckpoint)
+	case !uploader.Complete || uploader.JoinVersion != command.Expected.SetVersion:
+		return fmt.Errorf("uploader %s has left the replica set: %w", command.Hosts[0], ErrStaleCheckpoint)
+	}
+	// A replica that lacks the batch has been rolled back, and the checkpoint could not supply its absent blocks.
+	r.raiseAcknowledged(checkpoint.Stamp)
+	c.Latest, c.NeedsRewrite = checkpoint, c.NeedsRewrite && !command.IsRewritten
+	return nil
+}
+
+func (c *Checkpoints) addPin(id string, minVersion uint64) error {
+	switch _, exists := c.GetPin(id); {
+	case exists:
+		return nil
+	case id == "" || len(id) > MaxPinIDLength:
+		return fmt.Errorf("pin ID has %d bytes, expected 1 to %d: %w", len(id), MaxPinIDLength, ErrInvalidCommand)
+	case c.Latest.Version < max(minVersion, 1) || c.NeedsRewrite:
+		return fmt.Errorf("version %d precedes %d or needs a rewrite: %w", c.Latest.Version, minVersion, ErrNoCheckpoint)
+	case len(c.Pins) >= MaxPinCount:
+		return fmt.Errorf("the limit is %d: %w", MaxPinCount, ErrTooManyPins)
+	}
+	c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Latest})
+	return nil
+}
