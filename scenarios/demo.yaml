@@ -1,6 +1,7 @@
 # The demo: about a minute in all, within 2 cores and 8 GiB. Two of six hosts are revoked under load.
 name: demo
 scale: 256
+object_store: true
 hosts:
   - {zone: a, count: 2, memory: 64GiB}
   - {zone: b, count: 2, memory: 64GiB}

@@ -197,10 +197,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	coordinator := clusterversion.Coordinator{Catalog: catalogClient, DowngradeWindow: config.DowngradeWindow, Logger: logger}
 	n.cleanup.pushCloser(startTask(context.Background(), coordinator.CoordinateUpgrades))
 
-	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{
-		Catalog: catalogClient, Scheduler: t.GetScheduler(), ClusterID: config.Authority.GetClusterID(), OpenBucket: config.OpenBucket,
-		GetWrappingKey: func() (objectstore.Key, error) { return config.Authority.DeriveKey("object store secrets"), nil },
-	})
+	n.Objects = objectstore.NewFollower(objectstore.FollowerConfig{Catalog: catalogClient, Scheduler: t.GetScheduler(), Authority: config.Authority, OpenBucket: config.OpenBucket})
 	placer := &placement.Placer{Transport: t, Members: config.Members}
 	n.Disks, err = blockstore.Open(blockstore.Config{
 		FS: config.FS, Directory: diskDirectory, CapacityBytes: member.DiskBytes,
@@ -265,7 +262,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		FS: config.FS, DataDirectory: config.DataDirectory,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
-		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks,
+		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Controller.Close)
@@ -289,7 +286,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	apiserver.ServeClock(t)
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
-		Provisioner: provisioner, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
+		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/units"
 )
 
 const acceptDiskRiskUsage = "admit disks that have no on-demand copy and cannot leave within the expected notice"
@@ -34,8 +36,20 @@ func newClusterSetCommand() *cobra.Command {
 	groupSize := command.Flags().Int32("group-size", 0, "voters of each VM, disk and address group: 3 or 5")
 	acceptsDiskRisk := command.Flags().Bool("accept-disk-risk", false, acceptDiskRiskUsage+"; undo it with =false")
 	pausesRebalancing := command.Flags().Bool("pause-rebalancing", false, "start no move that only balances the fleet; undo it with =false")
-	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
+	var store objectStoreFlags
+	store.registerFlags(command, newKeyUsage)
+	var fetchRate int64
+	command.Flags().Var(newRateFlag(&fetchRate), "object-store-fetch-rate", "limit for the background downloads of all hosts together, such as 150Gbit")
+	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) (err error) {
 		request := &evacv1.UpdateSettingsRequest{}
+		if command.Flags().Changed("object-store") {
+			if request.ObjectStore, err = store.buildAccess(s.messages); err != nil {
+				return err
+			}
+		}
+		if command.Flags().Changed("object-store-fetch-rate") {
+			request.ObjectStoreFetchRate = &fetchRate
+		}
 		if command.Flags().Changed("group-size") {
 			request.GroupSize = groupSize
 		}
@@ -60,4 +74,8 @@ func printSettings(table io.Writer, settings *evacv1.Settings) {
 	printLine(table, "Group size:\t%d", settings.GetGroupSize())
 	printLine(table, "Accept disk risk:\t%t", settings.GetAcceptDiskRisk())
 	printLine(table, "Pause rebalancing:\t%t", settings.GetPauseRebalancing())
+	printLine(table, "Object store:\t%s", cmp.Or(settings.GetObjectStoreUrl(), "none"))
+	if settings.GetObjectStoreUrl() != "" {
+		printLine(table, "Object store fetch rate:\t%s", units.FormatRate(settings.ObjectStoreFetchRate))
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"evac/internal/agent"
@@ -38,6 +37,7 @@ const (
 func newInitCommand() *cobra.Command {
 	var dataDirectory string
 	var settings pki.Settings
+	var store objectStoreFlags
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster in the data directory of its first agent",
@@ -50,7 +50,7 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			clusterID, err := datadir.CreateCluster(vfs.Default, dataDirectory, authority)
+			clusterID, err := store.createCluster(command.Context(), command.ErrOrStderr(), dataDirectory, authority)
 			if err != nil {
 				return err
 			}
@@ -64,6 +64,7 @@ func newInitCommand() *cobra.Command {
 	flags.TextVar(&settings.VMNetwork, "vm-network", netip.MustParsePrefix("10.200.0.0/16"), "IPv4 `prefix` from which VMs get their addresses")
 	flags.BoolVar(&settings.AcceptsDiskRisk, "accept-disk-risk", false, acceptDiskRiskUsage)
 	flags.IntVar(&settings.GroupSize, "group-size", placement.DefaultGroupSize, "voters of each VM, disk and address group: 3 or 5")
+	store.registerFlags(command, newKeyUsage)
 	return command
 }
 

@@ -1263,8 +1263,11 @@ type HostDetail struct {
 	ElectionCount int64 `protobuf:"varint,15,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	// Wire bytes, in both directions, of the fills and refreshes of this host's VMs in other zones.
 	StandbyCrossZoneBytes int64 `protobuf:"varint,30,opt,name=standby_cross_zone_bytes,json=standbyCrossZoneBytes,proto3" json:"standby_cross_zone_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Wire bytes to and from the object store. The uploads are also part of the totals above.
+	ObjectStoreSentBytes     int64 `protobuf:"varint,180,opt,name=object_store_sent_bytes,json=objectStoreSentBytes,proto3" json:"object_store_sent_bytes,omitempty"`
+	ObjectStoreReceivedBytes int64 `protobuf:"varint,181,opt,name=object_store_received_bytes,json=objectStoreReceivedBytes,proto3" json:"object_store_received_bytes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *HostDetail) Reset() {
@@ -1405,6 +1408,20 @@ func (x *HostDetail) GetElectionCount() int64 {
 func (x *HostDetail) GetStandbyCrossZoneBytes() int64 {
 	if x != nil {
 		return x.StandbyCrossZoneBytes
+	}
+	return 0
+}
+
+func (x *HostDetail) GetObjectStoreSentBytes() int64 {
+	if x != nil {
+		return x.ObjectStoreSentBytes
+	}
+	return 0
+}
+
+func (x *HostDetail) GetObjectStoreReceivedBytes() int64 {
+	if x != nil {
+		return x.ObjectStoreReceivedBytes
 	}
 	return 0
 }
@@ -4024,8 +4041,12 @@ type Settings struct {
 	AcceptDiskRisk bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3" json:"accept_disk_risk,omitempty"`
 	// Keeps hosts from moving VMs in order to balance the fleet.
 	PauseRebalancing bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3" json:"pause_rebalancing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty if the cluster has no object store.
+	ObjectStoreUrl string `protobuf:"bytes,180,opt,name=object_store_url,json=objectStoreUrl,proto3" json:"object_store_url,omitempty"`
+	// Bytes per second for the background downloads of all hosts together.
+	ObjectStoreFetchRate int64 `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3" json:"object_store_fetch_rate,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -4079,6 +4100,100 @@ func (x *Settings) GetPauseRebalancing() bool {
 	return false
 }
 
+func (x *Settings) GetObjectStoreUrl() string {
+	if x != nil {
+		return x.ObjectStoreUrl
+	}
+	return ""
+}
+
+func (x *Settings) GetObjectStoreFetchRate() int64 {
+	if x != nil {
+		return x.ObjectStoreFetchRate
+	}
+	return 0
+}
+
+// A directory in a bucket with the S3 API, and the secrets for its objects. No call returns them.
+type ObjectStoreAccess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// s3://BUCKET[/PREFIX]?region=REGION, or http[s]://HOST[:PORT]/BUCKET[/PREFIX][?region=REGION].
+	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// 32 random bytes. Each cluster needs its own.
+	DataKey         []byte `protobuf:"bytes,2,opt,name=data_key,json=dataKey,proto3" json:"data_key,omitempty"`
+	AccessKeyId     string `protobuf:"bytes,3,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	SecretAccessKey string `protobuf:"bytes,4,opt,name=secret_access_key,json=secretAccessKey,proto3" json:"secret_access_key,omitempty"`
+	// Instead of the access key, each host asks its cloud's metadata service.
+	UseInstanceRole bool `protobuf:"varint,5,opt,name=use_instance_role,json=useInstanceRole,proto3" json:"use_instance_role,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ObjectStoreAccess) Reset() {
+	*x = ObjectStoreAccess{}
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectStoreAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectStoreAccess) ProtoMessage() {}
+
+func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
+func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ObjectStoreAccess) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ObjectStoreAccess) GetDataKey() []byte {
+	if x != nil {
+		return x.DataKey
+	}
+	return nil
+}
+
+func (x *ObjectStoreAccess) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *ObjectStoreAccess) GetSecretAccessKey() string {
+	if x != nil {
+		return x.SecretAccessKey
+	}
+	return ""
+}
+
+func (x *ObjectStoreAccess) GetUseInstanceRole() bool {
+	if x != nil {
+		return x.UseInstanceRole
+	}
+	return false
+}
+
 type GetSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4087,7 +4202,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4214,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4227,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 type GetSettingsResponse struct {
@@ -4124,7 +4239,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4251,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4264,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4167,13 +4282,16 @@ type UpdateSettingsRequest struct {
 	AcceptDiskRisk *bool `protobuf:"varint,2,opt,name=accept_disk_risk,json=acceptDiskRisk,proto3,oneof" json:"accept_disk_risk,omitempty"`
 	// Moves that have been announced continue.
 	PauseRebalancing *bool `protobuf:"varint,3,opt,name=pause_rebalancing,json=pauseRebalancing,proto3,oneof" json:"pause_rebalancing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Adds an object store, or changes its credentials. Its URL and data key cannot change.
+	ObjectStore          *ObjectStoreAccess `protobuf:"bytes,180,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	ObjectStoreFetchRate *int64             `protobuf:"varint,181,opt,name=object_store_fetch_rate,json=objectStoreFetchRate,proto3,oneof" json:"object_store_fetch_rate,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4303,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4316,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -4222,6 +4340,20 @@ func (x *UpdateSettingsRequest) GetPauseRebalancing() bool {
 	return false
 }
 
+func (x *UpdateSettingsRequest) GetObjectStore() *ObjectStoreAccess {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return nil
+}
+
+func (x *UpdateSettingsRequest) GetObjectStoreFetchRate() int64 {
+	if x != nil && x.ObjectStoreFetchRate != nil {
+		return *x.ObjectStoreFetchRate
+	}
+	return 0
+}
+
 type UpdateSettingsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -4231,7 +4363,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4375,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4388,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4274,7 +4406,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4418,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4431,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 type GetStatusResponse struct {
@@ -4344,7 +4476,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4488,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4501,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4545,7 +4677,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4689,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4702,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Problem) GetKind() string {
@@ -4634,7 +4766,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4778,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4791,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -4717,7 +4849,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4861,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4874,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4781,7 +4913,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4925,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4938,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -4855,7 +4987,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +4999,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +5012,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -4926,7 +5058,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5070,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5083,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -5063,7 +5195,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x03R\tsentBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\a \x01(\x03R\x0eremainingBytes\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\xed\x05\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\xe5\x06\n" +
 	"\n" +
 	"HostDetail\x12/\n" +
 	"\tinstances\x18\x01 \x03(\v2\x11.evac.v1.InstanceR\tinstances\x12#\n" +
@@ -5082,7 +5214,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x12commit_latency_p99\x18\r \x01(\v2\x19.google.protobuf.DurationR\x10commitLatencyP99\x122\n" +
 	"\x15commit_latency_counts\x18\x0e \x03(\x03R\x13commitLatencyCounts\x12%\n" +
 	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\x127\n" +
-	"\x18standby_cross_zone_bytes\x18\x1e \x01(\x03R\x15standbyCrossZoneBytes\"\x7f\n" +
+	"\x18standby_cross_zone_bytes\x18\x1e \x01(\x03R\x15standbyCrossZoneBytes\x126\n" +
+	"\x17object_store_sent_bytes\x18\xb4\x01 \x01(\x03R\x14objectStoreSentBytes\x12>\n" +
+	"\x1bobject_store_received_bytes\x18\xb5\x01 \x01(\x03R\x18objectStoreReceivedBytes\"\x7f\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -5254,23 +5388,34 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0etransfer_bytes\x18\x03 \x01(\x03R\rtransferBytes\x12U\n" +
 	"\x19projected_evacuation_time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x17projectedEvacuationTime\x12/\n" +
 	"\x05slack\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05slack\x12\x1e\n" +
-	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\x80\x01\n" +
+	"\vvms_at_risk\x18\x06 \x03(\tR\tvmsAtRisk\"\xe3\x01\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05R\tgroupSize\x12(\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bR\x0eacceptDiskRisk\x12+\n" +
-	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\"\x14\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bR\x10pauseRebalancing\x12)\n" +
+	"\x10object_store_url\x18\xb4\x01 \x01(\tR\x0eobjectStoreUrl\x126\n" +
+	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03R\x14objectStoreFetchRate\"\xbc\x01\n" +
+	"\x11ObjectStoreAccess\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x19\n" +
+	"\bdata_key\x18\x02 \x01(\fR\adataKey\x12\"\n" +
+	"\raccess_key_id\x18\x03 \x01(\tR\vaccessKeyId\x12*\n" +
+	"\x11secret_access_key\x18\x04 \x01(\tR\x0fsecretAccessKey\x12*\n" +
+	"\x11use_instance_role\x18\x05 \x01(\bR\x0fuseInstanceRole\"\x14\n" +
 	"\x12GetSettingsRequest\"D\n" +
 	"\x13GetSettingsResponse\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xd6\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\xef\x02\n" +
 	"\x15UpdateSettingsRequest\x12\"\n" +
 	"\n" +
 	"group_size\x18\x01 \x01(\x05H\x00R\tgroupSize\x88\x01\x01\x12-\n" +
 	"\x10accept_disk_risk\x18\x02 \x01(\bH\x01R\x0eacceptDiskRisk\x88\x01\x01\x120\n" +
-	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01B\r\n" +
+	"\x11pause_rebalancing\x18\x03 \x01(\bH\x02R\x10pauseRebalancing\x88\x01\x01\x12>\n" +
+	"\fobject_store\x18\xb4\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\vobjectStore\x12;\n" +
+	"\x17object_store_fetch_rate\x18\xb5\x01 \x01(\x03H\x03R\x14objectStoreFetchRate\x88\x01\x01B\r\n" +
 	"\v_group_sizeB\x13\n" +
 	"\x11_accept_disk_riskB\x14\n" +
-	"\x12_pause_rebalancing\"G\n" +
+	"\x12_pause_rebalancingB\x1a\n" +
+	"\x18_object_store_fetch_rate\"G\n" +
 	"\x16UpdateSettingsResponse\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.evac.v1.SettingsR\bsettings\"\x12\n" +
 	"\x10GetStatusRequest\"\xc2\v\n" +
@@ -5422,7 +5567,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -5483,55 +5628,56 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*PlanEvacuationResponse)(nil),  // 56: evac.v1.PlanEvacuationResponse
 	(*HostPlan)(nil),                // 57: evac.v1.HostPlan
 	(*Settings)(nil),                // 58: evac.v1.Settings
-	(*GetSettingsRequest)(nil),      // 59: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 60: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 61: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 62: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 63: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 64: evac.v1.GetStatusResponse
-	(*Problem)(nil),                 // 65: evac.v1.Problem
-	(*VersionStatus)(nil),           // 66: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 67: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 68: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 69: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 70: evac.v1.SetFailpointResponse
-	nil,                             // 71: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 72: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 73: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 74: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 75: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 76: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 77: evac.v1.GetStatusResponse.ProblemCountsEntry
-	(*durationpb.Duration)(nil),     // 78: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 79: google.protobuf.Timestamp
+	(*ObjectStoreAccess)(nil),       // 59: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),      // 60: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 61: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 62: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 63: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 64: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 65: evac.v1.GetStatusResponse
+	(*Problem)(nil),                 // 66: evac.v1.Problem
+	(*VersionStatus)(nil),           // 67: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 68: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 69: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 70: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 71: evac.v1.SetFailpointResponse
+	nil,                             // 72: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 73: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 74: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 75: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 76: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 77: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 78: evac.v1.GetStatusResponse.ProblemCountsEntry
+	(*durationpb.Duration)(nil),     // 79: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 80: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	71, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	72, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	72, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	73, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	78, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	78, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	79, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	79, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,  // 5: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,  // 6: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,  // 7: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,  // 8: evac.v1.VM.groups:type_name -> evac.v1.Group
-	79, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	80, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,  // 10: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,  // 11: evac.v1.Host.state:type_name -> evac.v1.HostState
-	78, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	78, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	78, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	79, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	79, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	79, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	11, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	79, // 16: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	80, // 16: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	9,  // 17: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	3,  // 18: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	13, // 19: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	78, // 20: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	79, // 21: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	79, // 20: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	80, // 21: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	4,  // 22: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	6,  // 23: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	6,  // 24: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	73, // 25: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	74, // 25: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,  // 26: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	6,  // 27: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	4,  // 28: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
@@ -5539,91 +5685,92 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	4,  // 30: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
 	6,  // 31: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
 	6,  // 32: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	78, // 33: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	79, // 33: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	6,  // 34: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
 	6,  // 35: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	78, // 36: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	78, // 37: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	79, // 36: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	79, // 37: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	10, // 38: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	10, // 39: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	12, // 40: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	78, // 41: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	79, // 41: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	10, // 42: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	10, // 43: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	10, // 44: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	78, // 45: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	79, // 45: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	57, // 46: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	78, // 47: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	78, // 48: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	79, // 47: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	79, // 48: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
 	58, // 49: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	58, // 50: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	74, // 51: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	75, // 52: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	76, // 53: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	66, // 54: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	65, // 55: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	77, // 56: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,  // 57: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	79, // 58: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14, // 59: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	78, // 60: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	15, // 61: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	17, // 62: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	19, // 63: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	21, // 64: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	23, // 65: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	25, // 66: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	27, // 67: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	29, // 68: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	31, // 69: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	33, // 70: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	35, // 71: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	37, // 72: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	39, // 73: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	41, // 74: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	43, // 75: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	45, // 76: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	47, // 77: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	49, // 78: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	51, // 79: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	53, // 80: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	55, // 81: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	63, // 82: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	59, // 83: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	61, // 84: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	67, // 85: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	69, // 86: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	16, // 87: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	18, // 88: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	20, // 89: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	22, // 90: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	24, // 91: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	26, // 92: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	28, // 93: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	30, // 94: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	32, // 95: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	34, // 96: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	36, // 97: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	38, // 98: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	40, // 99: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	42, // 100: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	44, // 101: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	46, // 102: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	48, // 103: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	50, // 104: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	52, // 105: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	54, // 106: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	56, // 107: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	64, // 108: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	60, // 109: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	62, // 110: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	68, // 111: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	70, // 112: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	87, // [87:113] is the sub-list for method output_type
-	61, // [61:87] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	59, // 50: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	58, // 51: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	75, // 52: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	76, // 53: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	77, // 54: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	67, // 55: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	66, // 56: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	78, // 57: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,  // 58: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	80, // 59: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14, // 60: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	79, // 61: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	15, // 62: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	17, // 63: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	19, // 64: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	21, // 65: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	23, // 66: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	25, // 67: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	27, // 68: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	29, // 69: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	31, // 70: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	33, // 71: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	35, // 72: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	37, // 73: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	39, // 74: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	41, // 75: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	43, // 76: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	45, // 77: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	47, // 78: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	49, // 79: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	51, // 80: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	53, // 81: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	55, // 82: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	64, // 83: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	60, // 84: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	62, // 85: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	68, // 86: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	70, // 87: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	16, // 88: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	18, // 89: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	20, // 90: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	22, // 91: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	24, // 92: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	26, // 93: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	28, // 94: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	30, // 95: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	32, // 96: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	34, // 97: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	36, // 98: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	38, // 99: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	40, // 100: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	42, // 101: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	44, // 102: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	46, // 103: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	48, // 104: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	50, // 105: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	52, // 106: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	54, // 107: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	56, // 108: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	65, // 109: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	61, // 110: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	63, // 111: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	69, // 112: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	71, // 113: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	88, // [88:114] is the sub-list for method output_type
+	62, // [62:88] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -5631,14 +5778,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[57].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.disk, "disk", "1TiB", "disk capacity of each host; files are sparse")
 	flags.StringVar(&options.link, "link", "1Gbit", "link rate of each host")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
+	flags.BoolVar(&options.hasObjectStore, "object-store", true, "run an S3 server for checkpoints, snapshots and images")
 	flags.StringVar(&options.logLevel, "agent-log-level", "", "log level of the agents, such as debug")
 	execute := &cobra.Command{
 		Use: "exec -- COMMAND [ARGUMENT...]", Short: "Run a command where it can reach the cluster's API and VMs",
@@ -65,7 +66,7 @@ func newDevCommand() *cobra.Command {
 type devOptions struct {
 	hostCount, zoneCount, gatewayCount, groupSize int
 	memory, disk, link, logLevel                  string
-	disableStandby                                bool
+	disableStandby, hasObjectStore                bool
 }
 
 func (o *devOptions) buildConfig() (devConfig, error) {
@@ -98,7 +99,7 @@ func (o *devOptions) buildConfig() (devConfig, error) {
 	if len(errs) > 0 {
 		return devConfig{}, errors.Join(errs...)
 	}
-	config := devConfig{Version: devStateVersion, GroupSize: o.groupSize, Standby: !o.disableStandby, LogLevel: o.logLevel}
+	config := devConfig{Version: devStateVersion, GroupSize: o.groupSize, Standby: !o.disableStandby, ObjectStore: o.hasObjectStore, LogLevel: o.logLevel}
 	for index := range o.hostCount {
 		host.Zone = string(rune('a' + index%o.zoneCount))
 		host.Name = fmt.Sprintf("%s-%d", host.Zone, index/o.zoneCount)
@@ -241,7 +242,7 @@ func superviseCluster(command *cobra.Command, state devState, _ []string) (err e
 	defer func() { err = errors.Join(err, local.Close()) }()
 	cluster, err := testbed.StartCluster(startCtx, local, testbed.ClusterConfig{
 		Executable: executable, SecretDirectory: state.getPath(devDataDirectoryName),
-		GroupSize: config.GroupSize, Standby: config.Standby, LogLevel: config.LogLevel,
+		GroupSize: config.GroupSize, Standby: config.Standby, ObjectStore: config.ObjectStore, LogLevel: config.LogLevel,
 	}, config.Hosts, config.Gateways)
 	if err != nil {
 		return err

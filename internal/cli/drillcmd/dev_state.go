@@ -36,12 +36,13 @@ const (
 type devState string
 
 type devConfig struct {
-	Version   int
-	Hosts     []scenario.Host
-	Gateways  []string
-	GroupSize int
-	Standby   bool
-	LogLevel  string
+	Version     int
+	Hosts       []scenario.Host
+	Gateways    []string
+	GroupSize   int
+	Standby     bool
+	ObjectStore bool
+	LogLevel    string
 }
 
 // devProcess identifies a process. Its PID namespace tells it from a later one with the same PID.

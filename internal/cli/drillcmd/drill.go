@@ -30,7 +30,7 @@ func newDrillCommand() *cobra.Command {
 		Short: "Rehearse revocations and faults on a real cluster, and check every promise",
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return markCouldNotRun(err) })
-	command.AddCommand(newRunCommand(), newCheckCommand(), newSandboxInitCommand(), newExecuteCommand(), &cobra.Command{
+	command.AddCommand(newRunCommand(), newCheckCommand(), newSandboxInitCommand(), newExecuteCommand(), newObjectStoreCommand(), &cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return load.RunWorker(command.Context(), os.Stdin, os.Stdout)
@@ -48,7 +48,7 @@ type runOptions struct {
 	seed                                           uint64
 	scale                                          int64
 	groupSize                                      int
-	disableStandby, isDryRun                       bool
+	disableStandby, hasObjectStore, isDryRun       bool
 	machines                                       machineOptions
 }
 
@@ -92,6 +92,7 @@ Exit status: 0 passed; 1 a promise or expectation failed, or an event was not ap
 	flags.Int64Var(&options.scale, "scale", 0, "override the scenario's scale")
 	flags.IntVar(&options.groupSize, "group-size", 0, "override the scenario's group size: 3 or 5")
 	flags.BoolVar(&options.disableStandby, "no-standby", false, "run without standby memory")
+	flags.BoolVar(&options.hasObjectStore, "object-store", false, "override the scenario's object_store; =false runs without one")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the scenario and print the resolved plan as JSON")
 	options.machines.addFlags(command)
 	flags.StringVar(&options.logLevel, "agent-log-level", "", "log level of the agents, such as debug")
@@ -114,6 +115,9 @@ func resolvePlan(command *cobra.Command, path string, options runOptions) (*scen
 			return nil, fmt.Errorf("--group-size: %w", err)
 		}
 		parsed.GroupSize = options.groupSize
+	}
+	if command.Flags().Changed("object-store") {
+		parsed.ObjectStore = options.hasObjectStore
 	}
 	parsed.Standby = parsed.Standby && !options.disableStandby
 	return parsed.Resolve()

@@ -25,6 +25,7 @@ import (
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/objectstore"
 	"evac/internal/memory/standby"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -51,6 +52,7 @@ type Config struct {
 	Ledger         *placement.Ledger
 	Placer         *placement.Placer
 	Disks          *blockstore.Store
+	Objects        *objectstore.Follower
 	Standby        *standby.Manager
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator

@@ -95,6 +95,8 @@ type Detail struct {
 	CommitLatencyCounts   multiraft.LatencyCounts
 	ElectionCount         int64
 	StandbyCrossZoneBytes int64 `cbor:"1,keyasint,omitempty"`
+	// ObjectStoreBytes is indexed by linksched.Direction.
+	ObjectStoreBytes [2]int64 `cbor:"18,keyasint,omitzero"`
 }
 
 // GetLoad returns what placement needs to know about the host.
@@ -187,6 +189,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 	for class := range linksched.Class(linksched.ClassCount) {
 		detail.SentBytes[class] = link.GetSentBytes(class)
 	}
+	detail.ObjectStoreBytes = c.Objects.GetStatistics().SumWireBytes()
 	local, _ := c.Members.GetMember(c.Transport.GetHost())
 	for host, byteCount := range link.GetSentBytesByPeer() {
 		if peer, _ := c.Members.GetMember(host); peer.Zone != "" && peer.Zone != local.Zone {

@@ -2,9 +2,9 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
+	"encoding/base64"
 	"fmt"
 	"sync"
 
@@ -12,26 +12,24 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
 )
 
-// DefaultFetchRate is 400 Gbit/s. Refilling 400 hosts three times a day averages 300.
-const DefaultFetchRate = 50_000_000_000
+// defaultFetchRate is 400 Gbit/s. Refilling 400 hosts three times a day averages 300.
+const defaultFetchRate = 50_000_000_000
 
-const (
-	secretsName = "object store secrets"
-	// ownerName is the object that holds the ID of the cluster which writes in a directory.
-	ownerName = "cluster"
-)
+const secretsPurpose = "object store"
 
 // ErrInvalidChange is the class of the changes that Configure refuses.
 var ErrInvalidChange = wire.NewError("objectstore.invalid_change", "invalid object store setting")
 
+// storeSetting overrides pki.Settings.ObjectStore once an operator has changed it.
 var storeSetting = catalog.Setting[Setting]{Name: "object-store"}
 
 // Setting is the committed configuration. A cluster without a store has an empty URL.
 type Setting struct {
 	URL string `cbor:"1,keyasint,omitempty"`
-	// SealedSecrets is Secrets, encrypted as an object under the wrapping key.
+	// SealedSecrets is Secrets, sealed by pki.Authority.SealSecret.
 	SealedSecrets []byte `cbor:"2,keyasint,omitempty"`
 	// FetchRate limits the background downloads of all hosts together, in bytes per second.
 	FetchRate int64 `cbor:"3,keyasint,omitempty"`
@@ -43,29 +41,50 @@ type Secrets struct {
 	Credentials Credentials `cbor:"2,keyasint"`
 }
 
+func newSetting(authority *pki.Authority, url string, secrets Secrets) Setting {
+	return Setting{URL: url, SealedSecrets: authority.SealSecret(secretsPurpose, wire.Encode(secrets)), FetchRate: defaultFetchRate}
+}
+
+// EncodeInitialSetting returns the value of pki.Settings.ObjectStore.
+func EncodeInitialSetting(authority *pki.Authority, url string, secrets Secrets) string {
+	return base64.StdEncoding.EncodeToString(wire.Encode(newSetting(authority, url, secrets)))
+}
+
 // OpenBucketFunc is the type of OpenS3Bucket.
 type OpenBucketFunc func(Location, Credentials, *linksched.Scheduler) (Bucket, error)
+
+// OpenStore returns a Store that follows no setting. It makes no request.
+func OpenStore(openBucket OpenBucketFunc, scheduler *linksched.Scheduler, url string, secrets Secrets) (*Store, error) {
+	location, err := ParseURL(url)
+	var bucket Bucket
+	if err == nil {
+		bucket, err = openBucket(location, secrets.Credentials, scheduler)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	return NewFixed(scheduler, bucket, secrets.Key), nil
+}
 
 // FollowerConfig holds the dependencies of a Follower.
 type FollowerConfig struct {
 	Catalog   *catalog.Client
 	Scheduler *linksched.Scheduler
-	ClusterID string
-	// GetWrappingKey returns a cluster-wide secret that never changes. It must not block.
-	GetWrappingKey func() (Key, error)
+	Authority *pki.Authority
 	// OpenBucket replaces OpenS3Bucket unless it is nil.
 	OpenBucket OpenBucketFunc
 }
 
 // Follower connects a Store as the cluster's setting says.
 type Follower struct {
-	config FollowerConfig
-	store  *Store
+	config  FollowerConfig
+	initial Setting
+	store   *Store
 
-	// mu guards the setting from which connection was made.
-	mu         sync.Mutex
-	setting    Setting
-	connection Connection
+	// mu guards connection and the secrets from which it was made.
+	mu            sync.Mutex
+	sealedSecrets []byte
+	connection    Connection
 }
 
 // NewFollower needs catalog.Client.FollowSettings to be running.
@@ -74,14 +93,23 @@ func NewFollower(config FollowerConfig) *Follower {
 		config.OpenBucket = OpenS3Bucket
 	}
 	f := &Follower{config: config}
+	data, _ := base64.StdEncoding.DecodeString(config.Authority.GetSettings().ObjectStore)
+	f.initial, _ = wire.Decode[Setting](data) // It is empty without a store.
 	f.store = New(config.Scheduler, f.connect)
 	return f
+}
+
+func (f *Follower) applyDefault(setting Setting) Setting {
+	if setting.URL == "" {
+		return f.initial
+	}
+	return setting
 }
 
 // GetSetting returns the latest setting that this host knows.
 func (f *Follower) GetSetting() Setting {
 	setting, _ := storeSetting.GetCached(f.config.Catalog)
-	return setting
+	return f.applyDefault(setting)
 }
 
 // GetStore returns nil until this host knows that the cluster has a store, and then always the same Store.
@@ -94,91 +122,73 @@ func (f *Follower) GetStore() *Store {
 
 // ReadSetting returns the committed setting. GetStore is at least as recent afterwards.
 func (f *Follower) ReadSetting(ctx context.Context) (Setting, error) {
-	return storeSetting.Read(ctx, f.config.Catalog)
+	setting, err := storeSetting.Read(ctx, f.config.Catalog)
+	return f.applyDefault(setting), err
+}
+
+// OpenStore returns the store of any URL and key, on this host's link.
+func (f *Follower) OpenStore(url string, secrets Secrets) (*Store, error) {
+	return OpenStore(f.config.OpenBucket, f.config.Scheduler, url, secrets)
 }
 
 func (f *Follower) connect() (Connection, error) {
 	setting := f.GetSetting()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if setting.URL != f.setting.URL || !bytes.Equal(setting.SealedSecrets, f.setting.SealedSecrets) {
-		secrets, err := f.unsealSecrets(setting)
+	if !bytes.Equal(setting.SealedSecrets, f.sealedSecrets) {
+		secrets, err := f.openSecrets(setting)
 		if err != nil {
 			return Connection{}, err
 		}
-		bucket, err := f.openBucket(setting.URL, secrets.Credentials)
+		fixed, err := f.OpenStore(setting.URL, secrets)
 		if err != nil {
 			return Connection{}, err
 		}
-		f.setting, f.connection = setting, Connection{Bucket: bucket, Key: secrets.Key}
+		f.connection, _ = fixed.connect()
+		f.sealedSecrets = setting.SealedSecrets
 	}
 	f.connection.BackgroundFetchRate = max(setting.FetchRate/int64(max(len(membership.ListAgents(f.config.Catalog.Members)), 1)), 1)
 	return f.connection, nil
 }
 
-func (f *Follower) openBucket(url string, credentials Credentials) (Bucket, error) {
-	location, err := ParseURL(url)
-	if err != nil {
-		return nil, err
-	}
-	return f.config.OpenBucket(location, credentials, f.config.Scheduler)
-}
-
-func (f *Follower) unsealSecrets(setting Setting) (Secrets, error) {
-	wrappingKey, err := f.config.GetWrappingKey()
+func (f *Follower) openSecrets(setting Setting) (Secrets, error) {
+	data, err := f.config.Authority.OpenSecret(secretsPurpose, setting.SealedSecrets)
 	if err != nil {
 		return Secrets{}, err
-	}
-	data, err := wrappingKey.decryptObject(secretsName, bytes.Clone(setting.SealedSecrets))
-	if err != nil {
-		return Secrets{}, fmt.Errorf("decrypt the %s: %w", secretsName, err)
 	}
 	return wire.Decode[Secrets](data)
 }
 
-// Configure adds a store to the cluster, or changes its credentials. It first proves that the bucket
-// accepts them, and that no other cluster writes there with this key. The location and the key never change.
+// Configure adds a store to the cluster, or changes its credentials, if Store.VerifyAccess succeeds.
+// The location and the key never change.
 func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) error {
-	bucket, err := f.openBucket(url, secrets.Credentials)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
-	}
-	wrappingKey, err := f.config.GetWrappingKey()
+	candidate, err := f.OpenStore(url, secrets)
 	if err != nil {
 		return err
 	}
-	candidate := NewFixed(f.config.Scheduler, bucket, secrets.Key)
+	clusterID, updated := f.config.Authority.GetClusterID(), newSetting(f.config.Authority, url, secrets)
 	_, err = storeSetting.Update(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
-		if current.URL == "" {
-			current.FetchRate = DefaultFetchRate
-		} else if err := f.validateChange(current, url, secrets.Key); err != nil {
+		current = f.applyDefault(current)
+		updated.FetchRate = cmp.Or(current.FetchRate, updated.FetchRate)
+		if err := f.validateChange(current, url, secrets.Key); err != nil {
+			return current, err
+		} else if err := candidate.VerifyAccess(ctx, clusterID); err != nil {
 			return current, err
 		}
-		current.URL, current.SealedSecrets = url, wrappingKey.encryptObject(secretsName, wire.Encode(secrets))
-		return current, f.claimDirectory(ctx, candidate)
+		return updated, candidate.ClaimDirectory(ctx, clusterID)
 	})
 	return err
 }
 
-func (f *Follower) claimDirectory(ctx context.Context, candidate *Store) error {
-	owner, err := candidate.Get(ctx, ownerName, controlPriority)
-	if errors.Is(err, ErrNotFound) {
-		err = candidate.Put(ctx, ownerName, []byte(f.config.ClusterID), controlPriority)
-	} else if err == nil && string(owner) != f.config.ClusterID {
-		return fmt.Errorf("%w: cluster %s writes to this bucket with this data key; a new cluster needs a new key", ErrInvalidChange, owner)
-	}
-	if err != nil {
-		return err
-	}
-	return probeStore(ctx, candidate)
-}
-
 func (f *Follower) validateChange(current Setting, url string, key Key) error {
+	if current.URL == "" {
+		return nil
+	}
 	currentLocation, _ := ParseURL(current.URL)
 	if location, _ := ParseURL(url); location != currentLocation {
 		return fmt.Errorf("%w: the cluster's objects are at %s, which cannot change", ErrInvalidChange, current.URL)
 	}
-	secrets, err := f.unsealSecrets(current)
+	secrets, err := f.openSecrets(current)
 	if err == nil && secrets.Key != key {
 		return fmt.Errorf("%w: the cluster's objects are encrypted with another data key", ErrInvalidChange)
 	}
@@ -188,21 +198,11 @@ func (f *Follower) validateChange(current Setting, url string, key Key) error {
 // SetFetchRate changes Setting.FetchRate.
 func (f *Follower) SetFetchRate(ctx context.Context, bytesPerSecond int64) error {
 	_, err := storeSetting.Update(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
+		current = f.applyDefault(current)
 		if current.FetchRate = bytesPerSecond; current.URL == "" || bytesPerSecond <= 0 {
 			return current, fmt.Errorf("%w: a fetch rate needs an object store, and must be positive", ErrInvalidChange)
 		}
 		return current, nil
 	})
 	return err
-}
-
-// probeStore uses every permission that the cluster needs.
-func probeStore(ctx context.Context, store *Store) error {
-	name := "probes/" + rand.Text()
-	if err := store.Put(ctx, name, []byte(name), controlPriority); err != nil {
-		return err
-	}
-	_, getErr := store.GetSize(ctx, name)
-	_, listErr := store.List(ctx, name)
-	return errors.Join(getErr, listErr, store.Delete(ctx, name))
 }

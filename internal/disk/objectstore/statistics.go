@@ -97,3 +97,16 @@ func (t *requestTracker) isBackingOff() bool {
 	defer t.mu.Unlock()
 	return time.Now().Before(t.backoffEnd)
 }
+
+// GetStatistics returns those of the cluster's store, which are zero without one.
+func (f *Follower) GetStatistics() Statistics { return f.store.GetStatistics() }
+
+// SumWireBytes returns the totals of all classes, indexed by linksched.Direction.
+func (s Statistics) SumWireBytes() (totals [2]int64) {
+	for direction, byteCounts := range s.WireBytes {
+		for _, byteCount := range byteCounts {
+			totals[direction] += byteCount
+		}
+	}
+	return totals
+}

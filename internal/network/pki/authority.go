@@ -40,6 +40,8 @@ type Settings struct {
 	GroupSize int          `cbor:"2,keyasint" v1:"GroupSize"`
 	// AcceptsDiskRisk admits disks that cannot leave their spot hosts within a notice.
 	AcceptsDiskRisk bool `cbor:"3,keyasint,omitempty"`
+	// ObjectStore is the result of objectstore.EncodeInitialSetting, or empty.
+	ObjectStore string `cbor:"18,keyasint,omitempty"`
 }
 
 // Authority is immutable and safe for concurrent use.

@@ -25,6 +25,7 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/objectstore"
 	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -48,6 +49,7 @@ type Config struct {
 	Groups      *multiraft.Node
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
+	Objects     *objectstore.Follower
 	Cluster     *clusterstate.Collector
 	Drivers     map[string]driver.Driver
 	// Failpoints is nil unless failpoints are enabled.
@@ -105,6 +107,7 @@ var errorCodes = []struct {
 }{
 	{version.ErrNotEnabled, connect.CodeFailedPrecondition},
 	{vmrecord.ErrInvalidSpec, connect.CodeInvalidArgument},
+	{objectstore.ErrInvalidChange, connect.CodeInvalidArgument},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},
 	{provision.ErrExists, connect.CodeAlreadyExists},

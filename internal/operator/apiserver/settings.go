@@ -20,8 +20,15 @@ func (s *Server) readSettings(ctx context.Context) (*evacv1.Settings, error) {
 	if err != nil {
 		return nil, err
 	}
+	store, err := s.Objects.ReadSetting(ctx)
+	if err != nil {
+		return nil, err
+	}
 	isRebalancingPaused, err := s.Provisioner.ReadRebalancingPause(ctx)
-	return &evacv1.Settings{GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused}, err
+	return &evacv1.Settings{
+		ObjectStoreUrl: store.URL, ObjectStoreFetchRate: store.FetchRate,
+		GroupSize: int32(groupSize), AcceptDiskRisk: acceptsDiskRisk, PauseRebalancing: isRebalancingPaused,
+	}, err
 }
 
 // GetSettings implements the API call of the same name.
@@ -42,6 +49,9 @@ func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSetti
 		if err := s.Provisioner.SetGroupSize(ctx, size); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.updateObjectStore(ctx, request); err != nil {
+		return nil, err
 	}
 	if request.PauseRebalancing != nil {
 		if err := s.Provisioner.SetRebalancingPause(ctx, request.GetPauseRebalancing()); err != nil {

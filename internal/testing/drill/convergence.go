@@ -49,7 +49,7 @@ func (r *runner) waitUntilConverged(ctx context.Context) error {
 		}
 		var sentBytes int64
 		for _, host := range state.Hosts {
-			sentBytes += host.Counters.DiskRepairBytes + host.Counters.MigrationBytes
+			sentBytes += host.Counters.DiskRepairBytes + host.Counters.MigrationBytes + host.Counters.ObjectStoreReceivedBytes
 		}
 		if len(problems) < minProblemCount || sentBytes >= progressBytes+minRepairProgressBytes {
 			progressTime, progressBytes, minProblemCount = time.Now(), sentBytes, min(minProblemCount, len(problems))

@@ -47,7 +47,8 @@ func newMachineConfig(config Config) (machines.Config, *os.File, error) {
 		Cluster: testbed.ClusterConfig{
 			Executable: config.Executable, SecretDirectory: config.DataDirectory, GroupSize: plan.GroupSize,
 			CrossZoneBytesPerDay: standby.DefaultCrossZoneBytesPerDay / plan.Scale,
-			Standby:              plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
+			ObjectStore:          plan.ObjectStore, ObjectStoreRate: plan.ObjectStoreRate,
+			Standby: plan.Standby, ExpectedNotice: plan.ExpectedNotice, EnableFailpoints: true, LogLevel: config.LogLevel,
 		},
 		Load: load.Config{
 			Seed: plan.Seed, ProbeInterval: probeInterval, WorkerCommand: config.WorkerCommand, StartWorker: testbed.StartClient, WorkerLog: clientLog,

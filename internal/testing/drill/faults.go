@@ -257,7 +257,7 @@ func (r *runner) addHosts(ctx context.Context, s *step) error {
 func (r *runner) saveStaleData(ctx context.Context, nodes []*node) error {
 	for _, n := range nodes {
 		mayRollBack := slices.ContainsFunc(r.plan.Steps, func(s scenario.Step) bool {
-			matchesRole := s.Hosts.Event != "" || n.isGateway == (s.Hosts.Role == scenario.RoleGateway)
+			matchesRole := s.Hosts.Event != "" || n.hasKindOf(s.Hosts.Role)
 			return s.Disk == scenario.DiskStale && matchesRole && (s.Hosts.Zone == "" || s.Hosts.Zone == n.zone)
 		})
 		if !mayRollBack || ctx.Err() != nil {

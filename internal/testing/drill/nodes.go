@@ -12,6 +12,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
 	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 )
 
 // callTimeout bounds an API call that needs no consensus round with a timeout of its own.
@@ -21,7 +22,8 @@ var errNoReachableHost = errors.New("no host is running and connected")
 
 // node is the runner's view of a host or gateway.
 type node struct {
-	name, zone         string
+	name, zone string
+	// isGateway is true for all but hosts: also for the object store.
 	isGateway          bool
 	linkBytesPerSecond int64
 	// pollRequests makes the node's poller ask again at once.
@@ -68,6 +70,11 @@ func (n *node) isAnswering() bool { return n.isRunning && n.pauseCount == 0 }
 // isConnectedHost reports whether the node can answer calls about the cluster.
 func (n *node) isConnectedHost() bool {
 	return !n.isGateway && n.isAnswering() && !n.isStarting && n.partitionCount == 0
+}
+
+// hasKindOf reports whether the node is a host, a gateway or the object store, as role requires.
+func (n *node) hasKindOf(role scenario.Role) bool {
+	return n.isGateway == role.IsStableNode() && (n.name == testbed.ObjectStoreName) == (role == scenario.RoleObjectStore)
 }
 
 func (n *node) requestPoll() { workqueue.Notify(n.pollRequests) }

@@ -11,6 +11,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/workqueue"
 	"evac/internal/testing/drill/history"
+	"evac/internal/testing/drill/scenario"
 )
 
 const (
@@ -92,6 +93,8 @@ func (r *runner) recordHostStatus(ctx context.Context, n *node) (status *evacv1.
 	switch {
 	case !isAnswering:
 		err = fmt.Errorf("node %s is stopped or paused", n.name)
+	case n.hasKindOf(scenario.RoleObjectStore):
+		err = fmt.Errorf("node %s is no member of the cluster", n.name)
 	case n.isGateway:
 		status, err = callObserver(ctx, r, (*client.Client).GetHost, &evacv1.GetHostRequest{Name: n.name})
 	default:

@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, r.closeEnvironment()) }()
 	writer.Append(history.Scenario{
-		Name: r.plan.Name, Seed: r.plan.Seed, Scale: r.plan.Scale, Standby: r.plan.Standby, GroupSize: r.plan.GroupSize,
+		Name: r.plan.Name, Seed: r.plan.Seed, Scale: r.plan.Scale, Standby: r.plan.Standby, ObjectStore: r.plan.ObjectStore, GroupSize: r.plan.GroupSize,
 		ZoneRTT: r.plan.ZoneRTT, ZoneRTTApplied: r.testbed.IsZoneRTTApplied(), Expect: history.Expectations(r.plan.Expect),
 	})
 	if err = r.startCluster(ctx); err == nil {
@@ -140,7 +140,11 @@ func (r *runner) runUnderLoad(ctx context.Context) (err error) {
 		r.recordHost(host)
 		r.watchNode(ctx, host.Name, host.Zone, host.LinkBytesPerSecond)
 	}
-	for _, name := range r.plan.Gateways {
+	stableNodes := r.plan.Gateways
+	if r.plan.ObjectStore {
+		stableNodes = append([]string{testbed.ObjectStoreName}, stableNodes...)
+	}
+	for _, name := range stableNodes {
 		r.history.Append(history.Host{Time: history.Now(), Name: name, Gateway: true})
 		r.watchNode(ctx, name, "", 0)
 	}

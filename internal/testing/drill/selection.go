@@ -40,7 +40,7 @@ func (s *step) isEligible(n *node) bool {
 	case s.referenced != nil && selector.Role == scenario.RoleAny:
 		return true
 	default:
-		return n.isGateway == (selector.Role == scenario.RoleGateway)
+		return n.hasKindOf(selector.Role)
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *runner) listCandidates(ctx context.Context, s *step) (candidates []*nod
 			}
 			holders := listRoleHolders(selector.Role, response.Vm)
 			matches = func(n *node) bool { return slices.Contains(holders, n.name) }
-		} else if selector.Role != scenario.RoleAny && selector.Role != scenario.RoleGateway {
+		} else if selector.Role != scenario.RoleAny && !selector.Role.IsStableNode() {
 			r.refreshStatuses(ctx, r.listNodes(s.isEligible), time.Second)
 		}
 		candidates = r.listNodes(func(n *node) bool { return s.isEligible(n) && matches(n) })

@@ -111,6 +111,7 @@ func (c *checker) checkRun() {
 		c.addViolation(PromiseEvidence, "the history has no scenario")
 	} else {
 		r.Scenario, r.Seed, r.Scale, r.Standby = scenario.Name, scenario.Seed, scenario.Scale, scenario.Standby
+		r.ObjectStore = scenario.ObjectStore
 		r.ZoneRTTMS, r.ZoneRTTApplied = convertToMilliseconds(scenario.ZoneRTT), scenario.ZoneRTTApplied
 	}
 	if len(h.Clients) == 0 {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"evac/internal/testing/drill/history"
@@ -136,4 +138,27 @@ func (c *checker) summarizeEvacuation(r *revocation) EvacuationResult {
 		}
 	}
 	return result
+}
+
+// getReleaseSeconds returns the time from the notice until the host was released, or else until it was gone.
+func (e EvacuationResult) getReleaseSeconds() float64 {
+	return max(*cmp.Or(e.ReleasedAtSeconds, &e.GoneAtSeconds)-e.NoticeAtSeconds, e.Seconds)
+}
+
+// checkReleaseTime also fails for a host that was gone before its release, however early.
+func (c *checker) checkReleaseTime(limit *float64) {
+	if limit == nil {
+		return
+	}
+	var subjects []string
+	for _, evacuation := range c.result.Evacuations {
+		if evacuation.ReleasedAtSeconds == nil {
+			subjects = append(subjects, fmt.Sprintf("host %s (never released)", evacuation.Host))
+		} else if seconds := evacuation.getReleaseSeconds(); seconds > *limit {
+			subjects = append(subjects, fmt.Sprintf("host %s (%.1f s)", evacuation.Host, seconds))
+		}
+	}
+	if len(subjects) > 0 || c.result.ReleaseSeconds == nil {
+		c.addFailedExpectation("max_release_time", "at most", " s", c.result.ReleaseSeconds, *limit, subjects)
+	}
 }

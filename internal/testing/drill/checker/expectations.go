@@ -27,6 +27,7 @@ func (c *checker) checkExpectations() {
 	times, ratios := c.listEvacuationSamples()
 	c.checkMaximum("max_evacuation_time", " s", r.EvacuationSeconds, convertLimit(expect.MaxEvacuationTime, time.Second), times...)
 	c.checkMaximum("max_evacuation_ratio", "", r.EvacuationRatio, expect.MaxEvacuationRatio, ratios...)
+	c.checkReleaseTime(convertLimit(expect.MaxReleaseTime, time.Second))
 	var pauseP99 *float64
 	pauseLimit := expect.MaxPauseP99
 	if r.PauseMS.Count > 0 {

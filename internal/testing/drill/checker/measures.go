@@ -53,6 +53,7 @@ func (c *checker) summarizeMeasures() {
 		evacuation := c.summarizeEvacuation(revoked)
 		r.Evacuations = append(r.Evacuations, evacuation)
 		raiseMaximum(&r.EvacuationSeconds, evacuation.Seconds)
+		raiseMaximum(&r.ReleaseSeconds, evacuation.getReleaseSeconds())
 		if evacuation.Ratio != nil {
 			raiseMaximum(&r.EvacuationRatio, *evacuation.Ratio)
 		}
@@ -178,6 +179,8 @@ func (c *checker) measureBytes() {
 		addTotal(&totals.DiskRepair, endOfTime, func(v history.Counters) int64 { return v.DiskRepairBytes })
 		addTotal(&totals.Control, endOfTime, func(v history.Counters) int64 { return v.ControlBytes })
 		addTotal(&totals.GuestIO, endOfTime, func(v history.Counters) int64 { return v.GuestIOBytes })
+		addTotal(&totals.ObjectStoreSent, endOfTime, func(v history.Counters) int64 { return v.ObjectStoreSentBytes })
+		addTotal(&totals.ObjectStoreReceived, endOfTime, func(v history.Counters) int64 { return v.ObjectStoreReceivedBytes })
 		addTotal(&totals.CrossZone, endOfTime, func(v history.Counters) int64 { return v.CrossZoneBytes })
 		addTotal(&totals.StandbyCrossZone, endOfTime, func(v history.Counters) int64 { return v.StandbyCrossZoneBytes })
 		if before, _ := host.findStatusesAround(firstNotice); before != nil {

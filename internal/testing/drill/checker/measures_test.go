@@ -157,6 +157,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"min_live_fraction:":          {MinLiveFraction: new(1.5)},
 		"min_live_fraction_of lobby":  {MinLiveFractionOf: map[string]float64{"lobby": 1.5}},
 		"min_live_fraction_of absent": {MinLiveFractionOf: map[string]float64{"absent": 1, "lobby": 1}},
+		"max_release_time":            {MaxReleaseTime: new(2 * time.Second)},
 		"max_evacuation_time":         {MaxEvacuationTime: new(2 * time.Second)},
 		"max_evacuation_ratio":        {MaxEvacuationRatio: new(1.4)},
 		"max_pause_p99":               {MaxPauseP99: new(49 * time.Millisecond)},

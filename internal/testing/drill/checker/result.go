@@ -30,6 +30,7 @@ type Result struct {
 	LiveFractionOf        map[string]float64 `json:"live_fraction_of"`
 	EvacuationSeconds     *float64           `json:"evacuation_seconds"`
 	EvacuationRatio       *float64           `json:"evacuation_ratio"`
+	ReleaseSeconds        *float64           `json:"release_seconds"`
 	PauseMS               Distribution       `json:"pause_ms"`
 	LatencyP99MS          *float64           `json:"latency_p99_ms"`
 	DiskWriteMS           Distribution       `json:"disk_write_ms"`
@@ -50,6 +51,7 @@ type Result struct {
 	Seed           uint64  `json:"seed"`
 	Scale          int64   `json:"scale"`
 	Standby        bool    `json:"standby"`
+	ObjectStore    bool    `json:"object_store"`
 	ZoneRTTMS      float64 `json:"zone_rtt_ms"`
 	ZoneRTTApplied bool    `json:"zone_rtt_applied"`
 
@@ -100,7 +102,10 @@ type Bytes struct {
 	DiskRepair   int64 `json:"disk_repair"`
 	Control      int64 `json:"control"`
 	CrossZone    int64 `json:"cross_zone"`
-	GuestIO      int64 `json:"guest_io"`
+	// ObjectStoreSent is also part of the totals by purpose.
+	ObjectStoreSent     int64 `json:"object_store_sent"`
+	ObjectStoreReceived int64 `json:"object_store_received"`
+	GuestIO             int64 `json:"guest_io"`
 	// StandbyCrossZone is the part of CrossZone that standby copies cause.
 	StandbyCrossZone int64 `json:"standby_cross_zone"`
 	// StandbyLinkFraction is the part of the links that standby traffic took in the minute before the first notice, and

@@ -39,16 +39,18 @@ type HostStatus struct {
 
 // Counters are a host's totals since its process started.
 type Counters struct {
-	MigrationBytes        int64 `json:"migration_bytes"`
-	StandbyBytes          int64 `json:"standby_bytes"`
-	DiskRepairBytes       int64 `json:"disk_repair_bytes"`
-	ControlBytes          int64 `json:"control_bytes"`
-	GuestIOBytes          int64 `json:"guest_io_bytes"`
-	CrossZoneBytes        int64 `json:"cross_zone_bytes"`
-	StandbyCrossZoneBytes int64 `json:"standby_cross_zone_bytes"`
-	StaleWritesRejected   int64 `json:"stale_writes_rejected"`
-	StalePacketsRejected  int64 `json:"stale_packets_rejected"`
-	Elections             int64 `json:"elections"`
+	MigrationBytes           int64 `json:"migration_bytes"`
+	StandbyBytes             int64 `json:"standby_bytes"`
+	DiskRepairBytes          int64 `json:"disk_repair_bytes"`
+	ControlBytes             int64 `json:"control_bytes"`
+	GuestIOBytes             int64 `json:"guest_io_bytes"`
+	ObjectStoreSentBytes     int64 `json:"object_store_sent_bytes,omitempty"`
+	ObjectStoreReceivedBytes int64 `json:"object_store_received_bytes,omitempty"`
+	CrossZoneBytes           int64 `json:"cross_zone_bytes"`
+	StandbyCrossZoneBytes    int64 `json:"standby_cross_zone_bytes"`
+	StaleWritesRejected      int64 `json:"stale_writes_rejected"`
+	StalePacketsRejected     int64 `json:"stale_packets_rejected"`
+	Elections                int64 `json:"elections"`
 }
 
 // Migration is a migration in progress. Epoch is the epoch of the target.
@@ -91,6 +93,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 		Counters: Counters{
 			MigrationBytes: detail.GetMigrationBytes(), StandbyBytes: detail.GetStandbyBytes(),
 			DiskRepairBytes: detail.GetDiskRepairBytes(), ControlBytes: detail.GetControlBytes(),
+			ObjectStoreSentBytes: detail.GetObjectStoreSentBytes(), ObjectStoreReceivedBytes: detail.GetObjectStoreReceivedBytes(),
 			GuestIOBytes: detail.GetGuestIoBytes(), CrossZoneBytes: detail.GetCrossZoneBytes(),
 			StandbyCrossZoneBytes: detail.GetStandbyCrossZoneBytes(), StaleWritesRejected: detail.GetStaleWritesRejected(),
 			StalePacketsRejected: detail.GetStalePacketsRejected(), Elections: detail.GetElectionCount(),

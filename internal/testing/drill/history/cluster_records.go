@@ -8,6 +8,7 @@ type Scenario struct {
 	Seed           uint64        `json:"seed"`
 	Scale          int64         `json:"scale"`
 	Standby        bool          `json:"standby"`
+	ObjectStore    bool          `json:"object_store,omitempty"`
 	GroupSize      int           `json:"group_size"`
 	ZoneRTT        time.Duration `json:"zone_rtt"`
 	ZoneRTTApplied bool          `json:"zone_rtt_applied"`
@@ -19,6 +20,7 @@ type Scenario struct {
 type Expectations struct {
 	MinLiveFraction      *float64           `json:"min_live_fraction,omitempty"`
 	MinLiveFractionOf    map[string]float64 `json:"min_live_fraction_of,omitempty"`
+	MaxReleaseTime       *time.Duration     `json:"max_release_time,omitempty"`
 	MaxEvacuationTime    *time.Duration     `json:"max_evacuation_time,omitempty"`
 	MaxEvacuationRatio   *float64           `json:"max_evacuation_ratio,omitempty"`
 	MaxPauseP99          *time.Duration     `json:"max_pause_p99,omitempty"`
@@ -46,7 +48,7 @@ type Phase struct {
 	Name string `json:"name"`
 }
 
-// Host describes an agent or a gateway as the testbed configured it.
+// Host describes a node as the testbed configured it. Gateway is true for all but agents: also for the object store.
 type Host struct {
 	Time               Time   `json:"time"`
 	Name               string `json:"name"`

@@ -189,6 +189,11 @@ func (c *Coordinator) AddHost(host scenario.Host) (testbed.Node, error) { return
 // AddGateway implements testbed.Launcher.
 func (c *Coordinator) AddGateway(name string) (testbed.Node, error) { return c.getNode(name) }
 
+// GetObjectStore implements testbed.Launcher.
+func (c *Coordinator) GetObjectStore() (testbed.Node, bool) {
+	return c.server.service.launcher.GetObjectStore()
+}
+
 // InitializeCluster implements testbed.Launcher. It leaves a copy of the credentials on machine 0.
 func (c *Coordinator) InitializeCluster(ctx context.Context, name string) (client.Credentials, error) {
 	secrets, err := callMachine[Secrets](ctx, c, c.getNodeMachine(name), "InitializeCluster", name)

@@ -112,10 +112,13 @@ func (l layout) listGatewayMachines() []int {
 
 // computeLayout gives each host a machine of its own if there are enough and maxHostMachineCount is 0
 // or allows it. It spreads the gateways over the remaining machines, of which there is at least one.
-// If a machine is still left over, the coordinator runs no node and no client. machineCount must be
+// If a machine is still left over, the coordinator runs only the object store. machineCount must be
 // at least 2.
 func computeLayout(plan *scenario.Plan, machineCount, maxHostMachineCount int) layout {
 	l := layout{hosts: slices.Clone(plan.Hosts), nodeMachines: map[string]int{}}
+	if plan.ObjectStore {
+		l.nodeMachines[testbed.ObjectStoreName] = 0
+	}
 	for _, step := range plan.Steps {
 		l.hosts = append(l.hosts, step.NewHosts...)
 	}

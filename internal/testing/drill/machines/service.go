@@ -97,6 +97,9 @@ func (s *Service) addNodes() (err error) {
 	if s.launcher, err = testbed.NewLocalLauncher(s.local, s.config.Cluster); err != nil {
 		return err
 	}
+	if store, exists := s.launcher.GetObjectStore(); exists {
+		s.nodes[store.Name] = store
+	}
 	for _, host := range s.layout.hosts {
 		if s.nodes[host.Name], err = s.launcher.AddHost(host); err != nil {
 			return err

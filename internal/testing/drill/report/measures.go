@@ -34,6 +34,9 @@ func describeRun(r *checker.Result) string {
 		standby = "on"
 	}
 	description := fmt.Sprintf("%d hosts, %d VMs, scale 1/%d, seed %d, standby %s", r.Counts.Hosts, r.Counts.VMs, r.Scale, r.Seed, standby)
+	if r.ObjectStore {
+		description += ", object store"
+	}
 	if r.ZoneRTTMS > 0 {
 		description += fmt.Sprintf(", zone round trip %g ms", r.ZoneRTTMS)
 		if !r.ZoneRTTApplied {
@@ -49,6 +52,7 @@ func listMeasures(r *checker.Result) []measure {
 		{"Live fraction", formatOptional("%.3f", r.LiveFraction), fmt.Sprintf("%d of %d VMs on revoked hosts", r.Counts.LiveVMs, r.Counts.EvacuatedVMs)},
 		{"Evacuation time", formatOptional("%.2f s", r.EvacuationSeconds), fmt.Sprintf("worst of %d hosts", len(r.Evacuations))},
 		{"Evacuation ratio", formatOptional("%.3f", r.EvacuationRatio), "1 is a full copy at line rate"},
+		{"Release time", formatOptional("%.2f s", r.ReleaseSeconds), "until no VM, disk or group needs the host"},
 		describeDistribution("Pause p99", r.PauseMS, "migrations"),
 		{"Request latency p99", formatOptional("%.1f ms", r.LatencyP99MS), "while evacuating"},
 		describeDistribution("Disk write p99", r.DiskWriteMS, "writes"),
@@ -71,7 +75,7 @@ func listMeasures(r *checker.Result) []measure {
 // measureNames holds the measure that each key of a scenario's expect section limits.
 var measureNames = map[string]string{
 	"min_live_fraction": "Live fraction", "max_evacuation_time": "Evacuation time", "max_evacuation_ratio": "Evacuation ratio",
-	"max_pause_p99": "Pause p99", "max_latency_p99": "Request latency p99", "max_restart_time": "Restart time",
+	"max_release_time": "Release time", "max_pause_p99": "Pause p99", "max_latency_p99": "Request latency p99", "max_restart_time": "Restart time",
 	"min_refused_placements": "Refused placements", "max_refused_placements": "Refused placements",
 	"max_outage_time": "Outage time", "max_avoidable_restarts": "Outage time", "max_detection_time": "Detection time",
 }

@@ -89,9 +89,11 @@ func (p *parser) parseScenario(root yamlfile.Value) *Scenario {
 				p.RecordError(v.Node.Line, "seed %q must be an integer between 0 and 2^64-1", v.Node.Value)
 			}
 		},
-		"scale":    func(v yamlfile.Value) { s.Scale = int64(p.ParseInteger(v, 1, MaxScale)) },
-		"standby":  func(v yamlfile.Value) { s.Standby = p.ParseBoolean(v) },
-		"zone_rtt": func(v yamlfile.Value) { s.ZoneRTT = p.parseDuration(v) },
+		"scale":             func(v yamlfile.Value) { s.Scale = int64(p.ParseInteger(v, 1, MaxScale)) },
+		"standby":           func(v yamlfile.Value) { s.Standby = p.ParseBoolean(v) },
+		"object_store":      func(v yamlfile.Value) { s.ObjectStore = p.ParseBoolean(v) },
+		"object_store_rate": func(v yamlfile.Value) { s.ObjectStoreRate = int64(p.ParseNumber(v, yamlfile.NewRateQuantity(1))) },
+		"zone_rtt":          func(v yamlfile.Value) { s.ZoneRTT = p.parseDuration(v) },
 		"group_size": func(v yamlfile.Value) {
 			if s.GroupSize = p.ParseInteger(v, 3, 5); s.GroupSize == 4 {
 				p.RecordError(v.Node.Line, "group_size is 4; valid values: 3, 5")
@@ -276,7 +278,7 @@ func (p *parser) parseSelector(mapping yamlfile.Value) Selector {
 		"event": func(v yamlfile.Value) { selector.Event = p.ParseText(v) },
 		"role": func(v yamlfile.Value) {
 			selector.Role = yamlfile.ParseChoice(&p.Parser, v, RoleAny, RoleVMOwner, RoleMigrationSource, RoleMigrationTarget,
-				RoleRaftLeader, RoleDiskReplica, RoleStandbyHolder, RoleGateway)
+				RoleRaftLeader, RoleDiskReplica, RoleStandbyHolder, RoleGateway, RoleObjectStore)
 		},
 	})
 	return selector
@@ -297,6 +299,7 @@ func (p *parser) parseExpectations(mapping yamlfile.Value, s *Scenario) {
 			expect.MaxEvacuationRatio = new(p.ParseNumber(v, yamlfile.NewRealQuantity(0, 1e6)))
 		},
 		"max_evacuation_time":    setDuration(&expect.MaxEvacuationTime),
+		"max_release_time":       setDuration(&expect.MaxReleaseTime),
 		"max_pause_p99":          setDuration(&expect.MaxPauseP99),
 		"max_latency_p99":        setDuration(&expect.MaxLatencyP99),
 		"max_restart_time":       setDuration(&expect.MaxRestartTime),

@@ -25,20 +25,22 @@ const (
 
 // Plan is a scenario after scaling and drawing. Its sizes and rates are those that really run.
 type Plan struct {
-	Name           string
-	Seed           uint64
-	Scale          int64
-	Standby        bool
-	ExpectedNotice time.Duration
-	ZoneRTT        time.Duration
-	GroupSize      int
-	Gateways       []string
-	Hosts          []Host
-	VMs            []VM
-	Warmup         time.Duration
-	Duration       time.Duration
-	Steps          []Step
-	Expect         Expectations
+	Name            string
+	Seed            uint64
+	Scale           int64
+	Standby         bool
+	ObjectStore     bool
+	ObjectStoreRate int64
+	ExpectedNotice  time.Duration
+	ZoneRTT         time.Duration
+	GroupSize       int
+	Gateways        []string
+	Hosts           []Host
+	VMs             []VM
+	Warmup          time.Duration
+	Duration        time.Duration
+	Steps           []Step
+	Expect          Expectations
 }
 
 // HasAction reports whether a step has action.
@@ -138,11 +140,14 @@ func (s *Scenario) Resolve() (*Plan, error) {
 	}
 	plan := &Plan{
 		Name: s.Name, Seed: s.Seed, Scale: s.Scale, Standby: s.Standby, ExpectedNotice: s.ExpectedNotice, ZoneRTT: s.ZoneRTT,
-		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect,
+		GroupSize: s.GroupSize, Warmup: s.Warmup, Duration: s.Duration, Expect: s.Expect, ObjectStore: s.ObjectStore,
 	}
 	r := resolver{
 		parser: parser{yamlfile.Parser{File: s.File}}, scenario: s,
 		hostCounts: map[string]int{}, groups: map[string]VMGroup{}, vmCounts: map[string]int{},
+	}
+	if s.ObjectStoreRate > 0 {
+		plan.ObjectStoreRate = max(s.ObjectStoreRate/s.Scale, 1)
 	}
 	for index := range s.Gateways {
 		plan.Gateways = append(plan.Gateways, formatName(gatewayNamePrefix, index))
@@ -166,6 +171,9 @@ func (s *Scenario) Resolve() (*Plan, error) {
 
 func (r *resolver) resolveEvent(event Event) Step {
 	step := Step{Event: event}
+	if !r.scenario.ObjectStore && (event.Hosts.Role == RoleObjectStore || event.Peers.Role == RoleObjectStore) {
+		r.RecordError(event.Line, "role object_store needs object_store: true")
+	}
 	switch event.Action {
 	case ActionSetLink:
 		step.LinkBytesPerSecond = r.scaleLink(event.Line, event.LinkBytesPerSecond)

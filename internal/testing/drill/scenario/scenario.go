@@ -27,11 +27,14 @@ const (
 // Scenario is a parsed scenario file. Sizes and rates are at production scale.
 type Scenario struct {
 	// File names the source in error messages.
-	File    string
-	Name    string
-	Seed    uint64
-	Scale   int64
-	Standby bool
+	File        string
+	Name        string
+	Seed        uint64
+	Scale       int64
+	Standby     bool
+	ObjectStore bool
+	// ObjectStoreRate is the quota of the store for all hosts together, or zero for none.
+	ObjectStoreRate int64
 	// ExpectedNotice is the agents' setting. Events may give another notice.
 	ExpectedNotice time.Duration
 	ZoneRTT        time.Duration
@@ -117,7 +120,11 @@ const (
 	RoleDiskReplica     Role = "disk_replica"
 	RoleStandbyHolder   Role = "standby_holder"
 	RoleGateway         Role = "gateway"
+	RoleObjectStore     Role = "object_store"
 )
+
+// IsStableNode reports whether the role selects nodes other than hosts.
+func (r Role) IsStableNode() bool { return r == RoleGateway || r == RoleObjectStore }
 
 // Phase is the migration phase for which an event waits. The values are also failpoint names.
 type Phase string
@@ -186,6 +193,7 @@ type Event struct {
 type Expectations struct {
 	MinLiveFraction      *float64
 	MinLiveFractionOf    map[string]float64
+	MaxReleaseTime       *time.Duration
 	MaxEvacuationTime    *time.Duration
 	MaxEvacuationRatio   *float64
 	MaxPauseP99          *time.Duration

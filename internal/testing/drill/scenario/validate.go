@@ -96,7 +96,7 @@ func (p *parser) validateSelector(known *inventory, event Event, selector Select
 		}
 	}
 	if selector.VM != "" {
-		if selector.Role == RoleAny || selector.Role == RoleGateway {
+		if selector.Role == RoleAny || selector.Role.IsStableNode() {
 			p.RecordError(event.Line, "vm %q needs a role that relates hosts to a VM, such as vm_owner; the role is %s", selector.VM, selector.Role)
 		}
 		separator := strings.LastIndexByte(selector.VM, '-')
@@ -106,13 +106,13 @@ func (p *parser) validateSelector(known *inventory, event Event, selector Select
 			p.RecordError(event.Line, "VM %q does not exist at %s; VMs are named GROUP-0, GROUP-1, ...", selector.VM, event.At)
 		}
 	}
-	if selector.Role == RoleGateway && selector.Zone != "" {
-		p.RecordError(event.Line, "role gateway cannot be combined with zone %q: gateways have no zone", selector.Zone)
+	if selector.Role.IsStableNode() && selector.Zone != "" {
+		p.RecordError(event.Line, "role %s cannot be combined with zone %q: only hosts have a zone", selector.Role, selector.Zone)
 	}
-	if event.Hosts.Role == RoleGateway && slices.Contains(partialFaultActions, event.Action) {
-		p.RecordError(event.Line, "%s applies to hosts, not to gateways", event.Action)
+	if event.Hosts.Role.IsStableNode() && slices.Contains(partialFaultActions, event.Action) {
+		p.RecordError(event.Line, "%s applies to hosts, not to gateways or the object store", event.Action)
 	}
-	if selector.Role == RoleGateway && event.Action == ActionRevoke {
-		p.RecordError(event.Line, "gateways run on stable nodes and cannot be revoked; use the action crash")
+	if selector.Role.IsStableNode() && event.Action == ActionRevoke {
+		p.RecordError(event.Line, "gateways and the object store run on stable nodes and cannot be revoked; use the action crash")
 	}
 }

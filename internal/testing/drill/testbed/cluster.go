@@ -35,7 +35,7 @@ type Cluster struct {
 
 type member struct {
 	Node
-	client *client.Client // nil for gateways
+	client *client.Client // nil for gateways and the object store
 }
 
 // StartCluster is LaunchCluster with a LocalLauncher.
@@ -50,6 +50,12 @@ func StartCluster(ctx context.Context, testbed Testbed, config ClusterConfig, ho
 // LaunchCluster creates a cluster and returns when it is ready for VMs. hosts must not be empty.
 func LaunchCluster(ctx context.Context, launcher Launcher, hosts []scenario.Host, gateways []string) (*Cluster, error) {
 	c := &Cluster{launcher: launcher, members: map[string]*member{}}
+	if store, exists := launcher.GetObjectStore(); exists {
+		c.members[store.Name] = &member{Node: store}
+		if err := c.StartNode(ctx, store.Name, nil); err != nil {
+			return nil, err
+		}
+	}
 	first, err := launcher.AddHost(hosts[0])
 	if err != nil {
 		return nil, err
@@ -127,7 +133,7 @@ func (c *Cluster) StartNode(ctx context.Context, name string, seeds []string) er
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	node := c.getMember(name)
-	if err := c.launcher.LaunchNode(ctx, name, seeds); err != nil || node.IsGateway {
+	if err := c.launcher.LaunchNode(ctx, name, seeds); err != nil || node.client == nil {
 		return err
 	}
 	err := retryUntilSuccess(ctx, func(ctx context.Context) error {

@@ -32,6 +32,8 @@ const (
 type Launcher interface {
 	AddHost(host scenario.Host) (Node, error)
 	AddGateway(name string) (Node, error)
+	// GetObjectStore returns the node of the S3 server, which must run before InitializeCluster.
+	GetObjectStore() (node Node, exists bool)
 	// InitializeCluster creates the cluster in the data directory of the named host.
 	InitializeCluster(ctx context.Context, name string) (client.Credentials, error)
 	// LaunchNode starts a stopped node that joins through the first few of the hosts named in
@@ -47,6 +49,9 @@ type ClusterConfig struct {
 	SecretDirectory string
 	GroupSize       int
 	Standby         bool
+	ObjectStore     bool
+	// ObjectStoreRate is the quota of the S3 server in bytes per second, or zero for none.
+	ObjectStoreRate int64
 	// CrossZoneBytesPerDay and ExpectedNotice are zero for the agents' defaults.
 	CrossZoneBytesPerDay int64
 	ExpectedNotice       time.Duration
@@ -74,12 +79,17 @@ func formatAddress(address netip.Addr, port uint16) string {
 	return netip.AddrPortFrom(address, port).String()
 }
 
-// NewLocalLauncher returns a launcher without nodes.
+// NewLocalLauncher returns a launcher whose only node, if any, is the object store.
 func NewLocalLauncher(testbed Testbed, config ClusterConfig) (*LocalLauncher, error) {
 	if _, err := os.Stat(filepath.Join(filepath.Dir(config.Executable), "evac-guest")); err != nil {
 		return nil, fmt.Errorf("evac-guest must be beside the evac binary (go build -o DIR ./cmd/...): %w", err)
 	}
-	return &LocalLauncher{testbed: testbed, config: config, nodes: map[string]launchedNode{}}, nil
+	l := &LocalLauncher{testbed: testbed, config: config, nodes: map[string]launchedNode{}}
+	if !config.ObjectStore {
+		return l, nil
+	}
+	_, err := l.addNode(NodeSpec{Name: ObjectStoreName}, nil)
+	return l, err
 }
 
 // AddHost implements Launcher.
@@ -143,8 +153,11 @@ func (l *LocalLauncher) InitializeCluster(ctx context.Context, name string) (cli
 	if err != nil {
 		return client.Credentials{}, err
 	}
-	output, err := exec.CommandContext(ctx, l.config.Executable, "init", "--data-dir", first.DataDirectory, "--accept-disk-risk",
-		"--vm-network", VMNetwork.String(), "--group-size", strconv.Itoa(l.config.GroupSize)).CombinedOutput()
+	storeArguments, environment := l.getObjectStoreOptions()
+	command := exec.CommandContext(ctx, l.config.Executable, "init", "--data-dir", first.DataDirectory, "--accept-disk-risk",
+		"--vm-network", VMNetwork.String(), "--group-size", strconv.Itoa(l.config.GroupSize))
+	command.Args, command.Env = append(command.Args, storeArguments...), environment
+	output, err := command.CombinedOutput()
 	if err != nil {
 		return client.Credentials{}, fmt.Errorf("evac init: %w: %s", err, strings.TrimSpace(string(output)))
 	}
@@ -161,6 +174,8 @@ func (l *LocalLauncher) LaunchNode(ctx context.Context, name string, seeds []str
 	node, err := l.getNode(name)
 	if err != nil {
 		return err
+	} else if name == ObjectStoreName {
+		return l.launchObjectStore(ctx, node.Node)
 	}
 	command := slices.Concat([]string{l.config.Executable}, node.arguments,
 		[]string{"--name", name, "--data-dir", node.DataDirectory, "--listen", formatAddress(node.Address, nodePort)})

@@ -158,7 +158,7 @@ func (l *Local) AddNode(spec NodeSpec) (Node, error) {
 	}
 	if spec.IsGateway {
 		l.gateways = append(l.gateways, node)
-	} else if l.delay != nil {
+	} else if l.delay != nil && spec.Zone != "" {
 		if err := l.delay.addHost(node.Node); err != nil {
 			return Node{}, err
 		}

@@ -64,7 +64,7 @@ func listClientAddresses(machineIndex int) []netip.Addr {
 // NodeSpec describes a host or a gateway.
 type NodeSpec struct {
 	Name string
-	// Zone is empty for gateways.
+	// Zone is empty for gateways and the object store.
 	Zone      string
 	IsGateway bool
 	// LinkBytesPerSecond caps each direction. 0 leaves the link uncapped.

@@ -1,0 +1,39 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+)
+
+// ownerName is the object that holds the ID of the cluster which writes with the key.
+const ownerName = "cluster"
+
+// GetOwner returns the ID that ClaimDirectory has stored, or ErrNotFound.
+func (s *Store) GetOwner(ctx context.Context) (clusterID string, err error) {
+	owner, err := s.Get(ctx, ownerName, controlPriority)
+	return string(owner), err
+}
+
+// ClaimDirectory makes VerifyAccess fail for other clusters.
+func (s *Store) ClaimDirectory(ctx context.Context, clusterID string) error {
+	return s.Put(ctx, ownerName, []byte(clusterID), controlPriority)
+}
+
+// VerifyAccess uses every permission that a cluster needs. It fails if another cluster has claimed the
+// key's directory, because each would collect the other's objects.
+func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
+	if owner, err := s.GetOwner(ctx); err == nil && owner != clusterID {
+		return fmt.Errorf("%w: cluster %s has written to this bucket with this data key; a new cluster needs a new key file", ErrInvalidChange, owner)
+	} else if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	name := "probes/" + rand.Text()
+	if err := s.Put(ctx, name, []byte(name), controlPriority); err != nil {
+		return err
+	}
+	_, getErr := s.GetSize(ctx, name)
+	_, listErr := s.List(ctx, name)
+	return errors.Join(getErr, listErr, s.Delete(ctx, name))
+}
