@@ -70,4 +70,13 @@ table. The other had restarted, and the writer was gone. Nothing distinguishes t
 batch over the last intact blocks. Now the lagging replica is neither written nor discarded. After 30 s the disk is reported lost,
 until another replica or an operator confirms it.
 
+Three of about 28,000 seeds then failed, because they expected such a disk to return unaided. I looked for a rule that would allow it, and there is
+none. In 4043341 the shifted index file had taken the journal's key, so the value of the last batch was gone. Had the lagging replica acknowledged
+that batch and then been rolled back, all files would be the same, and serving it would return old data. The simulation now recognizes this state from
+the files alone, requires the report of a lost disk, calls `vm recover`, and still expects every acknowledged write.
+
+That exposed a real bug. A new replica had appended the corrupt batch after its wait of 30 s. Only a takeover undoes a batch, so the disk of a
+stopped VM kept two complete copies for good. Discarding the replicas that are ahead at the recovery was tried first, and left one copy: they returned with the
+same batch. A rebuild now waits for a lagging replica without a timeout, unless its sources have a deadline. 100 repeats of the episode passed, 36 with an operator.
+
 Not built: storing outside the table which blocks the unacknowledged batches wrote. Only those would then be in doubt.

@@ -138,7 +138,9 @@ func TestDamagedReplicaThatIsAheadIsReplacedInsteadOfTheOthers(t *testing.T) {
 
 // Host 1 is a batch ahead and has lost every block, host 2 has restarted, and host 3 is absent.
 func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) {
-	for _, test := range []struct{ isRemoved, hasSpareHost bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+	for _, test := range []struct{ isRemoved, hasSpareHost, isStopped bool }{
+		{true, false, false}, {true, true, false}, {false, false, false}, {false, true, false}, {true, true, true},
+	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, hasWitness: true}, func(t *testing.T, c *testCluster) {
@@ -153,7 +155,7 @@ func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) 
 				if c.startHost(2); test.hasSpareHost {
 					c.startHost(4)
 				}
-				if test.isRemoved {
+				if test.isRemoved && !test.isStopped {
 					c.startHost(3)
 				}
 				requireError(t, c.hosts[2].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*time.Minute)), ErrDiskLost)
@@ -164,6 +166,9 @@ func TestRestartedReplicaBehindCorruptBatchIsKeptUntilItIsTrusted(t *testing.T) 
 					c.startHost(3)
 				}
 				c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+				if test.isStopped {
+					c.requireIntactDisk() // No takeover drops the corrupt batch.
+				}
 				c.requireBlock(c.attachDisk(2, 3), 0, 1)
 				c.requireIntactDisk()
 			})

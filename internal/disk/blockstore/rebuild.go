@@ -32,6 +32,8 @@ type rebuildAttempt struct {
 	record diskrecord.Record
 	// hasSilentReplica reports that a complete replica is neither trusted nor known to be outdated.
 	hasSilentReplica bool
+	// hasLaggingReplica reports that such a replica has answered, and lacks the last batches of the sources.
+	hasLaggingReplica bool
 	// isIrreparable is the survey's result for the local replica.
 	isIrreparable bool
 	passIndex     int
@@ -64,8 +66,8 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 	s := a.worker.store
 	// After the seal, no write is acknowledged without the local replica.
 	result := s.surveyReplicas(ctx, a.worker.disk, record, record.GetVersion())
-	a.hasSilentReplica = len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0 ||
-		len(result.trusted) > 0 && len(result.trusted) < len(result.current)
+	a.hasLaggingReplica = len(result.trusted) > 0 && len(result.listLaggingHosts()) > 0
+	a.hasSilentReplica = a.hasLaggingReplica || len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0
 	a.record, a.isIrreparable = record, result.isIrreparable(s.host)
 	local, hasLocal := result.statuses[s.host]
 	hosts := result.trusted

@@ -99,8 +99,9 @@ func (a *rebuildAttempt) getLossPolicy() replicastore.LossPolicy {
 }
 
 // mayAppendCorruptBatch ends the wait in time for a copy of the whole disk, because no extent is copied before it.
+// The wait for a lagging replica has no timeout: if an operator trusts that one, only a writer could undo the batch here.
 func (a *rebuildAttempt) mayAppendCorruptBatch(isEverySourceDamaged bool) bool {
 	search := &a.search
-	return search.isFinished && (search.hasTimedOut || search.isExhaustive && isEverySourceDamaged && !a.hasSilentReplica ||
+	return search.isFinished && (search.hasTimedOut && !a.hasLaggingReplica || search.isExhaustive && isEverySourceDamaged && !a.hasSilentReplica ||
 		!a.hasTime(salvageTime+2*a.worker.store.estimateLinkTime(a.record.SizeBytes)))
 }
