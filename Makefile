@@ -29,8 +29,12 @@ unit-test: test-packages
 
 # Under the race detector a simulation has one thread (see internal/testing/racetest), so only one test of
 # each kind runs that way.
-simulation-test:
-	EVAC_SIMULATION_SEED_COUNT=200 go test -timeout 20m ./internal/testing/simulation
+simulation-test: test-packages
+	go test -timeout 20m ./internal/testing/simulation
+	scripts/build-replayable-simulation .tools/simulation
+	scripts/run-simulation .tools/simulation .tools/failed-seeds 1 200 >.tools/seeds.txt || { cat .tools/seeds.txt; exit 1; }
+	@echo "200 seeds passed; each repeated seed must have the same log"
+	! scripts/run-simulation .tools/simulation .tools/failed-seeds 1 16 | grep -vxFf .tools/seeds.txt
 	go test -race -timeout 20m $(SEPARATE_PROCESSES) ./internal/testing/simulation -run \
 		'CrashedOwnerIsReplaced|RoundTripWithAborted|PostcopyResumes|MovesOnward|LandsOnItsHolder|RolledBackOwner|LostDiskStaysDown'
 

@@ -24,7 +24,7 @@ packet path and gossip are simulated.
 - **Convergence is exact.** It compares every replica, instance, port and reserved byte with what the
   records imply. Most bugs below showed as a leak or as no progress.
 - **A seed is not a replay.** Identifiers come from `crypto/rand`, and the scheduler orders
-  goroutines. A failed test keeps the debug log and the state of all replicas instead.
+  goroutines. A failed test keeps the debug log and the state of all replicas instead. [That changed later](simulation-replay.md).
 
 A random seed (6 hosts, 4 episodes) costs about 3 s of CPU, and one injected step about 0.3 s. The
 profile is flat (Raft loop 19%, TLS handshakes 11%, CBOR decoding 10%), so the default run samples

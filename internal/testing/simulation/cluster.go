@@ -16,9 +16,9 @@
 //
 // Cluster.WaitUntilConverged checks the rest: see convergence.go.
 //
-// A seed fixes the faults and the network's latencies, but neither the identifiers nor the order
-// of goroutines, so a failure may need several runs to recur. A failed test therefore writes the
-// log of all hosts to its artifact directory (go test -artifacts).
+// A seed fixes the faults and the network's latencies. Under scripts/run-simulation it also fixes the
+// identifiers and the order of goroutines. A failed test writes the log of all hosts to its artifact
+// directory (go test -artifacts).
 package simulation
 
 import (
@@ -247,12 +247,16 @@ func (b *logBuffer) Write(data []byte) (int, error) {
 	return b.buffer.Write(data)
 }
 
+func (b *logBuffer) copyBytes() []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return bytes.Clone(b.buffer.Bytes())
+}
+
 func (c *Cluster) saveLog() {
 	c.logState()
-	c.log.mu.Lock()
-	defer c.log.mu.Unlock()
 	path := filepath.Join(c.t.ArtifactDir(), "cluster.log")
-	if err := os.WriteFile(path, c.log.buffer.Bytes(), 0o600); err != nil {
+	if err := os.WriteFile(path, c.log.copyBytes(), 0o600); err != nil {
 		c.t.Errorf("save the log: %v", err)
 	}
 	c.t.Logf("seed %d; with -artifacts the log is kept in %s", c.options.Seed, path)

@@ -1,6 +1,14 @@
 package simulation
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/operator/apiserver"
+)
 
 // planSilentDamage damages the replicas of one host, while it runs or while it is down.
 func (e *episode) planSilentDamage() {
@@ -32,6 +40,32 @@ func (e *episode) planDamageAndDataLoss() {
 	e.isBudgetExhausted = true
 	e.planDamageOfRunningHost()
 	e.planDataLoss()
+}
+
+// recoverAmbiguousDisks follows the runbook for the one state in which docs/guarantees.md requires an operator after
+// damage. The disk must be reported lost first, and the oracle still expects every acknowledged write.
+func (e *episode) recoverAmbiguousDisks() {
+	e.t.Helper()
+	e.WaitUntil(ConvergenceTimeout, func() error {
+		for _, id := range e.listAmbiguousDisks() {
+			leader, _ := e.takeSnapshot().getLeader(id.GetGroup(ids.KindDisk))
+			if leader == nil {
+				return fmt.Errorf("the group of the ambiguous disk %s has no leader", id)
+			}
+			if disk, _, _ := diskrecord.Type.GetLocal(leader.node.Groups, id); !disk.Lost {
+				return fmt.Errorf("disk %s is ambiguous, but not reported lost: %+v", id, disk)
+			}
+			e.oracle.mu.Lock()
+			name := e.oracle.retained[id]
+			e.oracle.mu.Unlock()
+			e.t.Logf("an operator recovers the disk of %s", name)
+			e.AllowRestart(name)
+			if _, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // planStorageFaults makes the storage of many hosts full, stalled or slow, on and off.

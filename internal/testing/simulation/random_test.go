@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,30 +33,51 @@ const (
 )
 
 // TestRandomFaultsKeepInvariants runs EVAC_SIMULATION_SEED_COUNT seeds from EVAC_SIMULATION_SEED.
-// EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of each seed, to repeat a failure sooner.
 // Membership changes, partitions and pauses together gave split brain and stale reads in
 // https://jepsen.io/analyses/redis-raft-1b3fbf6.
 func TestRandomFaultsKeepInvariants(t *testing.T) {
 	t.Parallel()
-	selection := os.Getenv("EVAC_SIMULATION_EPISODES")
 	for offset := range getSetting(t, "EVAC_SIMULATION_SEED_COUNT", 2) {
 		seed := getFirstSeed(t) + uint64(offset)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			options := drawOptions(seed, chooseGroupSize(t, seed))
-			RunCluster(t, options, func(t *testing.T, c *Cluster) {
-				t.Logf("%d hosts with room for %d disks, groups of %d", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize)
-				createVMs(c, initialVMCount)
-				backups := map[*Host]*vfs.MemFS{}
-				for index := range episodeCount {
-					if selection == "" || slices.Contains(strings.Split(selection, ","), strconv.Itoa(index)) {
-						e := &episode{Cluster: c, random: c.NewRandom(1<<32 + uint64(index)), backups: backups, busyNames: map[string]bool{}}
-						e.runEpisode(index)
-					}
-				}
-			})
+			runRandomFaults(t, seed, func([]byte) {})
 		})
 	}
+}
+
+// TestReplayableSeed is the process that scripts/run-simulation starts for each seed. It writes the log, which is
+// equal in every run of one binary, to the working directory.
+func TestReplayableSeed(t *testing.T) {
+	if os.Getenv("EVAC_SIMULATION_REPLAY") == "" {
+		t.Skip("needs the runtime of scripts/build-replayable-simulation")
+	}
+	seed := getFirstSeed(t)
+	cryptotest.SetGlobalRandom(t, seed)
+	runRandomFaults(t, seed, func(log []byte) {
+		t.Logf("log digest %x", sha256.Sum256(log))
+		if err := os.WriteFile("cluster.log", log, 0o600); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// runRandomFaults passes the cluster's log to handleLog, also after a failure.
+// EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
+func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
+	selection, options := os.Getenv("EVAC_SIMULATION_EPISODES"), drawOptions(seed, chooseGroupSize(t, seed))
+	RunCluster(t, options, func(t *testing.T, c *Cluster) {
+		t.Logf("%d hosts with room for %d disks, groups of %d", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize)
+		t.Cleanup(func() { handleLog(c.log.copyBytes()) })
+		createVMs(c, initialVMCount)
+		backups := map[*Host]*vfs.MemFS{}
+		for index := range episodeCount {
+			if selection == "" || slices.Contains(strings.Split(selection, ","), strconv.Itoa(index)) {
+				e := &episode{Cluster: c, random: c.NewRandom(1<<32 + uint64(index)), backups: backups, busyNames: map[string]bool{}}
+				e.runEpisode(index)
+			}
+		}
+	})
 }
 
 // drawOptions returns a fleet in which a host admits two new VMs and a third displaced one, and a zone has
@@ -153,7 +176,9 @@ func (e *episode) restoreHosts() {
 		host.Start()
 	}
 	setCordoned(e.Cluster, false, e.ListHosts()...) // A host that was down has kept its cordon.
-	restoreCluster(e.Cluster)
+	e.Heal()
+	e.recoverAmbiguousDisks()
+	e.WaitUntilConverged()
 	e.WaitUntilReplicasIntact()
 }
 

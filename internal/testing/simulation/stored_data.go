@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/replicastore"
 )
@@ -58,6 +59,8 @@ func (h *Host) hasReplicaFiles(disk ids.VMID) bool {
 // storedCopy is a replica as a host would find it after a power loss.
 type storedCopy struct {
 	isRebuilding bool
+	// progress is the last batch, and corruptStamp is the highest stamp of a block that is not intact.
+	progress, corruptStamp diskrecord.Stamp
 	// hasValue is true for each block that is intact and has a value that its model allows.
 	hasValue []bool
 }
@@ -93,9 +96,12 @@ func compareReplica(replica *replicastore.Replica, disk diskModel) storedCopy {
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		// A failed read returns no blocks.
 		blocks, status, _ := replica.ReadBlocks(int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
-		result.isRebuilding = status.Rebuilding
+		result.isRebuilding, result.progress = status.Rebuilding, status.Progress
 		for _, block := range blocks {
 			index, value, isValid := int(block.Index), blockValue{}, block.IsIntact()
+			if !isValid {
+				result.corruptStamp = replicastore.GetLaterStamp(result.corruptStamp, block.Stamp)
+			}
 			if len(block.Data) > 0 {
 				value, isValid = decodeBlock(block.Data, index)
 			}
@@ -215,4 +221,18 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 			c.oracle.mu.Unlock()
 		}
 	}
+}
+
+// listAmbiguousDisks returns the disks whose last batch is stored only as corrupt blocks, and whose preceding batch is on
+// one other whole copy. The files would be the same if that copy had acknowledged the batch and had been rolled back.
+func (c *Cluster) listAmbiguousDisks() (ambiguous []ids.VMID) {
+	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return c.oracle.retained[id] != "" })
+	for id, copies := range listStoredCopies(c.ListHosts(), disks) {
+		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
+		slices.SortFunc(copies, func(a, b storedCopy) int { return b.progress.Compare(a.progress) })
+		if len(copies) >= 2 && copies[1].progress.IsBefore(copies[0].corruptStamp) && (len(copies) == 2 || copies[2].progress != copies[1].progress) {
+			ambiguous = append(ambiguous, id)
+		}
+	}
+	return ambiguous
 }
