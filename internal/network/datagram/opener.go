@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -27,8 +26,9 @@ type Opener struct {
 	keys *pki.Keyring
 	host ids.HostID
 
-	mu       sync.RWMutex
-	sessions map[[timestampOffset]byte]*openSession
+	// sessions maps [timestampOffset]byte to *openSession. It is read without a lock, and changed under mu.
+	sessions sync.Map
+	mu       sync.Mutex
 	// lastExpiryTime, in Unix seconds, limits the scans of sessions to one per second.
 	lastExpiryTime uint32
 }
@@ -44,7 +44,7 @@ type openSession struct {
 
 // NewOpener returns an Opener for the packets that are addressed to host.
 func NewOpener(keys *pki.Keyring, host ids.HostID) *Opener {
-	return &Opener{keys: keys, host: host, sessions: map[[timestampOffset]byte]*openSession{}}
+	return &Opener{keys: keys, host: host}
 }
 
 // Open appends the plaintext of packet to dst. packet must not overlap the capacity of dst.
@@ -53,9 +53,7 @@ func (o *Opener) Open(dst, packet []byte) (plaintext []byte, from ids.HostID, er
 		return nil, 0, ErrInvalid
 	}
 	prefix := [timestampOffset]byte(packet)
-	o.mu.RLock()
-	session := o.sessions[prefix]
-	o.mu.RUnlock()
+	session := o.getSession(prefix)
 	var aead cipher.AEAD
 	var key [32]byte
 	err = ErrInvalid
@@ -92,23 +90,32 @@ func (o *Opener) Open(dst, packet []byte) (plaintext []byte, from ids.HostID, er
 	return plaintext, from, nil
 }
 
+func (o *Opener) getSession(prefix [timestampOffset]byte) *openSession {
+	value, _ := o.sessions.Load(prefix)
+	session, _ := value.(*openSession)
+	return session
+}
+
 // addSession returns the stored session for prefix and drops the sessions that have expired.
 func (o *Opener) addSession(prefix [timestampOffset]byte, session *openSession, now uint32) *openSession {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if existing := o.sessions[prefix]; existing != nil {
+	if existing := o.getSession(prefix); existing != nil {
 		return existing
 	}
 	if o.lastExpiryTime != now {
 		o.lastExpiryTime = now
-		maps.DeleteFunc(o.sessions, func(_ [timestampOffset]byte, other *openSession) bool {
+		for otherPrefix, value := range o.sessions.Range {
+			other := value.(*openSession)
 			other.mu.Lock()
-			defer other.mu.Unlock()
 			// The factor 2 tolerates a backward step of the local clock by MaxClockSkew.
-			return int32(now-other.newestTimestamp) > 2*maxSkewSeconds
-		})
+			if int32(now-other.newestTimestamp) > 2*maxSkewSeconds {
+				o.sessions.Delete(otherPrefix)
+			}
+			other.mu.Unlock()
+		}
 	}
-	o.sessions[prefix] = session
+	o.sessions.Store(prefix, session)
 	return session
 }
 

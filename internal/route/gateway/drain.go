@@ -34,7 +34,7 @@ func (f *forwarder) drainOnRequest(ctx context.Context, config Config) error {
 
 func (f *forwarder) hasQueuedPackets() bool {
 	for _, s := range f.shards {
-		if s.unfinishedBatchCount.Load() > 0 {
+		if s.isBusy.Load() {
 			return true
 		}
 	}

@@ -40,26 +40,17 @@ type fenceReader struct {
 // applyFences returns a deadline before which the table reflects every fence that has been in the
 // kernel for fenceDelay + maxFenceLag.
 func (r *fenceReader) applyFences() time.Time {
-	if deadline := r.deadline.Load(); deadline != nil && time.Until(*deadline) > maxFenceLag/2 {
-		return *deadline
+	if deadline, isRecent := r.getDeadline(); isRecent {
+		return deadline
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if deadline, isRecent := r.getDeadline(); isRecent {
+		return deadline
+	}
 	start := time.Now()
-	r.receiver.ReceiveQueued(func(messages []tunnel.Message) {
-		for _, message := range messages {
-			if message.Kind == tunnel.KindProbe {
-				r.probes.resetAgent(message.From)
-			}
-			isFence := message.Kind == tunnel.KindAnnounce
-			if message.Kind == tunnel.KindRedirect {
-				message.From, isFence = message.GetRedirectOwner()
-			}
-			if message.Payload = nil; isFence {
-				r.pending = append(r.pending, message)
-			}
-		}
-	})
+	for r.receiver.ReceiveBatch(r.queueFencesLocked) {
+	}
 	r.pending = slices.DeleteFunc(r.pending, func(fence tunnel.Message) bool {
 		isDue := time.Since(fence.ArrivalTime) >= fenceDelay
 		if isDue {
@@ -72,11 +63,33 @@ func (r *fenceReader) applyFences() time.Time {
 	return deadline
 }
 
+func (r *fenceReader) getDeadline() (deadline time.Time, isRecent bool) {
+	if stored := r.deadline.Load(); stored != nil {
+		deadline = *stored
+	}
+	return deadline, time.Until(deadline) > maxFenceLag/2
+}
+
+func (r *fenceReader) queueFencesLocked(messages []tunnel.Message) {
+	for _, message := range messages {
+		if message.Kind == tunnel.KindProbe {
+			r.probes.resetAgent(message.From)
+		}
+		isFence := message.Kind == tunnel.KindAnnounce
+		if message.Kind == tunnel.KindRedirect {
+			message.From, isFence = message.GetRedirectOwner()
+		}
+		if message.Payload = nil; isFence {
+			r.pending = append(r.pending, message)
+		}
+	}
+}
+
 // judgePacket is Table.ObserveOwner for a guest's packet, after the fences that are due.
-func (r *fenceReader) judgePacket(message tunnel.Message) (routelease.Route, routelease.Verdict) {
+func (r *fenceReader) judgePacket(routes *routelease.Cache, message tunnel.Message) (routelease.Route, routelease.Verdict) {
 	for {
 		deadline := r.applyFences()
-		if route, verdict := r.table.ObserveOwner(message.VM, message.From, message.Epoch); time.Until(deadline) > 0 {
+		if route, verdict := routes.ObserveOwner(message.VM, message.From, message.Epoch); time.Until(deadline) > 0 {
 			return route, verdict
 		}
 	}

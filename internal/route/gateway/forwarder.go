@@ -2,19 +2,14 @@ package gateway
 
 import (
 	"context"
-	"net/netip"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
 
 const (
-	maxShardCount = 4
 	// Held packets are retried after a heartbeat reply, but within these intervals.
 	minRetryInterval = 5 * time.Millisecond
 	maxRetryInterval = 500 * time.Millisecond
@@ -30,44 +25,11 @@ type forwarder struct {
 	packetHeld chan struct{}
 
 	staleCount, staleAnnouncementCount, invalidCount, writeFailureCount atomic.Int64
-	forwardedPacketCount, forwardedByteCount                            atomic.Int64
 
 	fences fenceReader
 
-	shards      []*shard
-	freeBatches sync.Pool
+	shards []*shard
 }
-
-// shard forwards a part of the packets, with one goroutine for each direction. A write to the TUN
-// device or to the socket runs the kernel's forwarding path on the calling thread, so one thread
-// would limit the whole gateway. All messages about one VM reach one shard, in their order of
-// arrival. The kernel assigns each inbound flow to a queue.
-type shard struct {
-	*forwarder
-	queue   *tunQueue
-	batches chan *messageBatch
-	// pending belongs to the receiver.
-	pending *messageBatch
-	// unfinishedBatchCount covers pending, batches and the batch that is being handled.
-	unfinishedBatchCount atomic.Int64
-
-	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
-	// epochs of a VM never decrease on the device. It is acquired before the inboundMu of any shard.
-	outboundMu   sync.Mutex
-	outboundHeld holdQueues[ids.VMID]
-	// reportedSenders have been sent KindStale since lastReportReset.
-	reportedSenders map[staleSender]struct{}
-	lastReportReset time.Time
-	// needsFlush is true if outbound processing has appended to writer.
-	needsFlush bool
-
-	// inboundMu guards the next fields. It is held from a route lookup to the append to writer.
-	inboundMu   sync.Mutex
-	inboundHeld holdQueues[netip.Addr]
-	writer      *tunnel.Writer
-}
-
-func getShardCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxShardCount) }
 
 // newForwarder creates a shard for each queue of device.
 func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *routelease.Client, probes *probeMonitor, path *kernelPath) *forwarder {
@@ -75,20 +37,14 @@ func newForwarder(device tunDevice, socket, fenceSocket *tunnel.Socket, leases *
 		socket: socket, fenceSocket: fenceSocket, leases: leases, table: leases.GetTable(), path: path,
 		packetHeld: make(chan struct{}, 1),
 	}
-	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver()
-	f.freeBatches.New = func() any { return new(messageBatch) }
-	for _, queue := range device {
+	f.fences.table, f.fences.probes, f.fences.receiver = f.table, probes, fenceSocket.NewReceiver(0)
+	for index, queue := range device {
 		f.shards = append(f.shards, &shard{
-			forwarder: f, queue: queue, writer: socket.NewWriter(),
-			reportedSenders: make(map[staleSender]struct{}), batches: make(chan *messageBatch, shardQueueLength),
+			forwarder: f, index: index, queue: queue, receiver: socket.NewReceiver(index), writer: socket.NewWriter(index),
+			outboundRoutes: f.table.NewCache(), inboundRoutes: f.table.NewCache(), reportedSenders: make(map[staleSender]struct{}),
 		})
 	}
 	return f
-}
-
-func (f *forwarder) countForwarded(packet []byte) {
-	f.forwardedPacketCount.Add(1)
-	f.forwardedByteCount.Add(int64(len(packet)))
 }
 
 // runRetries releases held packets until ctx ends. It is idle while none are held.
@@ -128,15 +84,19 @@ func (f *forwarder) retryHeldPackets() bool {
 }
 
 func (f *forwarder) getStats() Stats {
-	var droppedCount int64
+	var droppedCount, overloadCount, packetCount, byteCount int64
 	for _, s := range f.shards {
 		droppedCount += s.inboundHeld.droppedCount.Load() + s.outboundHeld.droppedCount.Load()
+		overloadCount += s.backlog.droppedCount.Load()
+		packetCount += s.forwardedPacketCount.Load()
+		byteCount += s.forwardedByteCount.Load()
 	}
 	return Stats{
 		StalePacketsRejected:       f.staleCount.Load(),
 		StaleAnnouncementsRejected: f.staleAnnouncementCount.Load(),
-		ForwardedPackets:           f.forwardedPacketCount.Load(),
-		ForwardedBytes:             f.forwardedByteCount.Load(),
+		ForwardedPackets:           packetCount,
+		ForwardedBytes:             byteCount,
+		OverloadPackets:            overloadCount,
 		UnroutablePackets:          droppedCount,
 		InvalidPackets:             f.invalidCount.Load(),
 		InvalidDatagrams:           f.socket.GetInvalidDatagramCount() + f.fenceSocket.GetInvalidDatagramCount(),

@@ -8,6 +8,8 @@
 // A packet with a stale epoch is dropped, counted and reported to its sender. Packets between VMs
 // pass the same checks without entering the kernel.
 //
+// There is a shard for each processor. Under overload it serves its VMs in round robin.
+//
 // A live migration waits for no gateway, so a gateway with a backlog can hold packets whose sender
 // has been superseded, ahead of the announcement. Each announcement therefore also goes to a fence
 // socket, which the gateway reads before it forwards. No packet of an older epoch passes later than
@@ -46,6 +48,8 @@ const DefaultTUNName = "evac0"
 // Config configures Run.
 type Config struct {
 	Name, Release string
+	// Zone makes the agents of that zone prefer the gateway. It may be empty.
+	Zone string
 	// DataDirectory holds the member cache and the cluster version.
 	DataDirectory string
 	Address       netip.AddrPort
@@ -72,6 +76,8 @@ type Stats struct {
 	// UnroutablePackets were dropped from a hold queue by its time or size limit, or because
 	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64
+	// OverloadPackets were dropped because their VM sent more than its share of an overloaded shard.
+	OverloadPackets int64
 	// InvalidPackets were malformed or had another VM's source address.
 	InvalidPackets int64
 	// InvalidDatagrams were malformed, replayed or not authentic.
@@ -97,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	host, vmNetwork := ids.New[ids.HostID](), config.Authority.GetSettings().VMNetwork
 	tunName := cmp.Or(config.TUNName, DefaultTUNName)
-	device, err := createTUN(tunName, getShardCount())
+	device, err := createTUN(tunName, shardCount)
 	if err != nil {
 		return err
 	}
@@ -109,20 +115,20 @@ func Run(ctx context.Context, config Config) error {
 	scheduler := linksched.New(0)
 	defer scheduler.Close()
 	members, err := membership.Start(membership.Config{
-		Local: membership.Member{ID: host, Name: config.Name, Release: config.Release, Role: membership.RoleGateway, OnDemand: true, Address: config.Address},
+		Local: membership.Member{ID: host, Name: config.Name, Zone: config.Zone, Release: config.Release, Role: membership.RoleGateway, OnDemand: true, Address: config.Address},
 		Seeds: config.Seeds, Authority: config.Authority, DataDirectory: config.DataDirectory, Logger: logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer members.Leave()
-	socketConfig := tunnel.Config{Host: host, Address: config.Address, Authority: config.Authority, Members: members}
+	socketConfig := tunnel.Config{Role: tunnel.RoleGateway, QueueCount: shardCount, Host: host, Address: config.Address, Authority: config.Authority, Members: members}
 	socket, err := tunnel.Listen(socketConfig)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	socketConfig.IsFenceSocket = true
+	socketConfig.Role, socketConfig.QueueCount = tunnel.RoleFence, 1
 	fenceSocket, err := tunnel.Listen(socketConfig)
 	if err != nil {
 		return err
@@ -169,15 +175,9 @@ func Run(ctx context.Context, config Config) error {
 		membership.RelayCatalogGeneration(workerCtx, members, host)
 		return nil
 	})
-	workers.Go(func() error {
-		return socket.Receive(func(messages []tunnel.Message) { f.dispatchMessages(workerCtx, messages) })
-	})
+	reserveThreads()
 	for _, shard := range f.shards {
-		workers.Go(func() error { return shard.queue.receive(shard.handleDeviceBatch) })
-		workers.Go(func() error {
-			shard.runOutbound(workerCtx)
-			return nil
-		})
+		workers.Go(func() error { return shard.forwardPackets(workerCtx) })
 	}
 	workers.Go(func() error {
 		f.runRetries(workerCtx)
@@ -189,8 +189,6 @@ func Run(ctx context.Context, config Config) error {
 	})
 	workers.Go(func() error { return f.drainOnRequest(workerCtx, config) })
 	f.fences.runIdleReads(workerCtx)
-	device.stopReceiving()
-	_ = socket.Close()
 	if err := workers.Wait(); ctx.Err() == nil && !errors.Is(err, errDrained) {
 		return err
 	}

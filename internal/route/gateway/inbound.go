@@ -8,7 +8,9 @@ import (
 	"evac/internal/route/routelease"
 )
 
+// handleDeviceBatch applies the fences first, so a backlog in the socket does not keep packets on an old route.
 func (s *shard) handleDeviceBatch(packets [][]byte) {
+	s.fences.applyFences()
 	s.inboundMu.Lock()
 	defer s.inboundMu.Unlock()
 	for _, packet := range packets {
@@ -29,7 +31,7 @@ func (s *shard) routeInboundLocked(destination netip.Addr, message tunnel.Messag
 
 // tryInboundLocked returns false if destination has no valid route.
 func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
-	route, ok := s.table.GetRoute(destination)
+	route, ok := s.inboundRoutes.GetRoute(destination)
 	if ok {
 		s.writer.Append(route.Owner, tunnel.Record{Kind: tunnel.KindToGuest, VM: route.VM, Epoch: route.Epoch, Payload: message.Payload})
 		s.countForwarded(message.Payload)
@@ -41,7 +43,7 @@ func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message)
 // delay, so a packet from a guest is dropped unless its epoch is still accepted.
 func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
 	if message.Kind == tunnel.KindFromGuest {
-		if _, verdict := s.fences.judgePacket(message); verdict != routelease.VerdictAccepted {
+		if _, verdict := s.fences.judgePacket(s.inboundRoutes, message); verdict != routelease.VerdictAccepted {
 			s.inboundHeld.droppedCount.Add(1)
 			return true
 		}

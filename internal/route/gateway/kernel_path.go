@@ -52,12 +52,12 @@ type kernelPath struct {
 // configureKernelPath brings the device up and routes network to it.
 func configureKernelPath(device tunDevice, network netip.Prefix) (*kernelPath, error) {
 	path := &kernelPath{queue: device[0], queueCount: len(device), network: network.Masked()}
-	link, err := netlink.LinkByName(path.queue.file.Name())
+	link, err := netlink.LinkByName(path.queue.name)
 	if err == nil {
 		path.linkIndex, err = link.Attrs().Index, path.configureLink(link)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("configure TUN %s: %w", path.queue.file.Name(), err)
+		return nil, fmt.Errorf("configure TUN %s: %w", path.queue.name, err)
 	}
 	_, _ = enableForwarding(link) // checkPath reports a failure.
 	return path, nil
@@ -107,14 +107,14 @@ func (p *kernelPath) findRoutedLink() (int, error) {
 			return route.LinkIndex, nil
 		}
 	}
-	return 0, fmt.Errorf("another route or rule overrides the route of %s to %s", p.network, p.queue.file.Name())
+	return 0, fmt.Errorf("another route or rule overrides the route of %s to %s", p.network, p.queue.name)
 }
 
 // checkPath repairs what it can, and returns the reason why the kernel still does not forward.
 func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 	link, err := netlink.LinkByIndex(p.linkIndex)
 	if err != nil {
-		return false, fmt.Errorf("find TUN %s: %w", p.queue.file.Name(), err)
+		return false, fmt.Errorf("find TUN %s: %w", p.queue.name, err)
 	}
 	if hasRepaired, err = enableForwarding(link); err != nil {
 		return false, err

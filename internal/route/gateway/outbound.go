@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"time"
 
 	"evac/internal/base/ids"
@@ -11,10 +10,6 @@ import (
 )
 
 const (
-	// shardQueueLength is the number of batches at which the receiver waits for a shard.
-	shardQueueLength = 1024
-	// maxInlineMessageCount is the size of the largest received batch that shows no backlog.
-	maxInlineMessageCount = 8
 	// staleReportInterval limits the reports about one VM's packets to their sender.
 	staleReportInterval = 50 * time.Millisecond
 )
@@ -24,87 +19,42 @@ type staleSender struct {
 	vm   ids.VMID
 }
 
-// messageBatch holds copies of messages, whose payloads are in storage.
-type messageBatch struct {
-	messages []tunnel.Message
-	storage  []byte
-}
-
-// dispatchMessages passes copies of messages to their shards. It handles a few messages for idle
-// shards itself, which saves waking their goroutines. It must be called by one goroutine.
-func (f *forwarder) dispatchMessages(ctx context.Context, messages []tunnel.Message) {
-	for index, message := range messages {
-		shard := f.shards[uint64(message.VM)%uint64(len(f.shards))]
-		if len(messages) <= maxInlineMessageCount && shard.unfinishedBatchCount.Load() == 0 {
-			shard.handleMessages(messages[index : index+1])
-			continue
-		}
-		if shard.pending == nil {
-			shard.pending = f.freeBatches.Get().(*messageBatch)
-			shard.unfinishedBatchCount.Add(1)
-		}
-		batch := shard.pending
-		batch.storage = append(batch.storage, message.Payload...)
-		message.Payload = batch.storage[len(batch.storage)-len(message.Payload):]
-		batch.messages = append(batch.messages, message)
-	}
-	for _, shard := range f.shards {
-		if shard.pending != nil {
-			select {
-			case shard.batches <- shard.pending:
-			case <-ctx.Done():
-			}
-			shard.pending = nil
-		}
-	}
-}
-
-// runOutbound handles batches until ctx ends.
-func (s *shard) runOutbound(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case batch := <-s.batches:
-			s.handleMessages(batch.messages)
-			s.unfinishedBatchCount.Add(-1)
-			batch.messages, batch.storage = batch.messages[:0], batch.storage[:0]
-			s.freeBatches.Put(batch)
-		}
-	}
-}
-
-func (s *shard) handleMessages(messages []tunnel.Message) {
+func (s *shard) handleBacklog() {
 	s.outboundMu.Lock()
 	defer s.outboundMu.Unlock()
-	for _, message := range messages {
-		switch message.Kind {
-		case tunnel.KindFromGuest:
-			if s.outboundHeld.hasPackets(message.VM) || !s.tryOutboundLocked(message.VM, message) {
-				s.outboundHeld.holdPacket(message.VM, message)
-				workqueue.Notify(s.packetHeld)
+	s.backlog.popMessages(roundMessageCount, s.handleMessageLocked)
+	s.flushRepliesLocked()
+}
+
+func (s *shard) handleMessageLocked(message tunnel.Message) {
+	switch message.Kind {
+	case tunnel.KindFromGuest:
+		// The channel is not authenticated, and two shards must not write the packets of one VM.
+		if tunnel.GetChannel(message.VM)%len(s.shards) != s.index {
+			s.invalidCount.Add(1)
+		} else if s.outboundHeld.hasPackets(message.VM) || !s.tryOutboundLocked(message.VM, message) {
+			s.outboundHeld.holdPacket(message.VM, message)
+			workqueue.Notify(s.packetHeld)
+		}
+	case tunnel.KindAnnounce:
+		if route, verdict := s.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict == routelease.VerdictStale {
+			s.staleAnnouncementCount.Add(1)
+			s.reportStaleLocked(message.From, route)
+		}
+	case tunnel.KindProbe:
+		s.fences.probes.recordPacketProbe(message.From)
+	case tunnel.KindEcho, tunnel.KindPing:
+		s.replyLocked(message.From, message.Record)
+	case tunnel.KindRedirect:
+		if owner, ok := message.GetRedirectOwner(); ok {
+			s.table.ObserveOwner(message.VM, owner, message.Epoch)
+			// The acknowledgement must follow every packet that used the older route.
+			for _, other := range s.shards {
+				other.flushInbound()
 			}
-		case tunnel.KindAnnounce:
-			if route, verdict := s.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict == routelease.VerdictStale {
-				s.staleAnnouncementCount.Add(1)
-				s.reportStaleLocked(message.From, route)
-			}
-		case tunnel.KindProbe:
-			s.fences.probes.recordPacketProbe(message.From)
-		case tunnel.KindEcho:
-			s.replyLocked(message.From, message.Record)
-		case tunnel.KindRedirect:
-			if owner, ok := message.GetRedirectOwner(); ok {
-				s.table.ObserveOwner(message.VM, owner, message.Epoch)
-				// The acknowledgement must follow every packet that used the older route.
-				for _, other := range s.shards {
-					other.flushInbound()
-				}
-				s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
-			}
+			s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindRedirectAck, VM: message.VM, Epoch: message.Epoch})
 		}
 	}
-	s.flushRepliesLocked()
 }
 
 // tryOutboundLocked forwards or rejects a guest's packet, or returns false if its VM has no lease.
@@ -115,7 +65,7 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		return true
 	}
 	isForGuest := s.path.network.Contains(destination)
-	route, verdict := s.fences.judgePacket(message)
+	route, verdict := s.fences.judgePacket(s.outboundRoutes, message)
 	switch {
 	case verdict == routelease.VerdictNoLease:
 		return false

@@ -2,9 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"os"
-	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +14,7 @@ const (
 	// tunQueueLength, in packets, is divided among the queues. It covers a scheduling delay of 600 ms
 	// at 50,000 packets/s of many flows. The kernel rejects 32,768.
 	tunQueueLength = 30000
-	tunBatchSize   = 64
+	tunBatchSize   = 256
 )
 
 // tunDevice is a multi-queue TUN device without offloads. Every packet is written by its own system
@@ -26,8 +23,11 @@ type tunDevice []*tunQueue
 
 type tunQueue struct {
 	fd   int
-	file *os.File
-	raw  syscall.RawConn
+	name string
+	// buffers and packets belong to the caller of readPackets. The extra byte distinguishes an oversized
+	// packet from a full one.
+	buffers [tunBatchSize][driver.MTU + 1]byte
+	packets [tunBatchSize][]byte
 }
 
 // createTUN creates the device. Closing it removes the device and its routes.
@@ -61,59 +61,33 @@ func openQueue(request *unix.Ifreq) (*tunQueue, error) {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("create TUN %s (it must not exist, and a gateway needs CAP_NET_ADMIN): %w", request.Name(), err)
 	}
-	queue := &tunQueue{fd: fd, file: os.NewFile(uintptr(fd), request.Name())}
-	queue.raw, _ = queue.file.SyscallConn() // It fails only for a nil file.
-	return queue, nil
+	return &tunQueue{fd: fd, name: request.Name()}, nil
 }
 
-// receive passes batches of packets to handleBatch until the device fails or stopReceiving is
-// called. The packets are valid during the call.
-func (q *tunQueue) receive(handleBatch func(packets [][]byte)) error {
-	// The extra byte distinguishes an oversized packet from a full one.
-	var buffers [tunBatchSize][driver.MTU + 1]byte
-	packets := make([][]byte, 0, tunBatchSize)
-	var readErr error
-	readBatch := func(fd uintptr) bool {
-		for len(packets) < tunBatchSize {
-			buffer := buffers[len(packets)][:]
-			switch length, err := unix.Read(int(fd), buffer); err {
-			case nil:
-				packets = append(packets, buffer[:length])
-			case unix.EINTR:
-			case unix.EAGAIN:
-				return len(packets) > 0
-			default:
-				readErr = err
-				return true
-			}
+// readPackets returns up to tunBatchSize packets without waiting. They are valid until the next call.
+func (q *tunQueue) readPackets() ([][]byte, error) {
+	for index := range q.buffers {
+		buffer := &q.buffers[index]
+		length, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(q.fd), uintptr(unsafe.Pointer(buffer)), uintptr(len(buffer)))
+		if errno == unix.EAGAIN || errno == unix.EINTR {
+			return q.packets[:index], nil
+		} else if errno != 0 {
+			return nil, fmt.Errorf("read TUN %s: %w", q.name, errno)
 		}
-		return true
+		q.packets[index] = buffer[:length]
 	}
-	for readErr == nil {
-		packets = packets[:0]
-		if err := q.raw.Read(readBatch); err != nil {
-			return err
-		}
-		handleBatch(packets)
-	}
-	return fmt.Errorf("read TUN %s: %w", q.file.Name(), readErr)
+	return q.packets[:], nil
 }
 
-// writePacket never blocks. It bypasses os.File and the Go scheduler, so that nothing can delay it
+// writePacket never blocks. It bypasses the Go scheduler, so that nothing can delay it
 // after the caller's lease check. It must not be called during or after close.
 func (q *tunQueue) writePacket(packet []byte) bool {
 	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)))
 	return errno == 0
 }
 
-func (d tunDevice) stopReceiving() {
-	for _, queue := range d {
-		_ = queue.file.SetReadDeadline(time.Unix(1, 0))
-	}
-}
-
 func (d tunDevice) close() {
 	for _, queue := range d {
-		_ = queue.file.Close()
+		_ = unix.Close(queue.fd)
 	}
 }

@@ -8,20 +8,26 @@
 //	source:            Hold ... pause ... commit ... Forward: flush to the target, redirect gateways
 //
 // A gateway acknowledges a redirect behind the last packet that it sent to the source, so Forward
-// ends after one round trip. Guest output returns through the gateway from which its flow's input
-// last arrived, while that gateway's heartbeats arrive and report it ready. Other flows are spread over
-// such gateways by rendezvous hashing.
+// ends after one round trip. It does not wait long for a slow gateway, for which the port keeps forwarding.
+//
+// Guest output returns through the gateway from which its flow's input last arrived, while that
+// gateway's heartbeats arrive and report it ready, and it answers pings about as fast as the others. Other
+// flows are spread by rendezvous hashing over such gateways, those of this host's zone if there are any.
 package overlay
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -35,6 +41,14 @@ import (
 // TakeoverDelay is how long a forced takeover waits between committing addressrecord.SetOwner, or the
 // Suspend before it, and starting the new instance.
 const TakeoverDelay = routelease.TakeoverDelay
+
+const (
+	// Each receive queue has a goroutine. All packets from one gateway arrive in one queue.
+	processorsPerQueue = 4
+	maxQueueCount      = 4
+	// pingPeriodSeconds is how long after its guests' last output an agent pings the gateways.
+	pingPeriodSeconds = 2
+)
 
 // Config configures Start.
 type Config struct {
@@ -67,9 +81,13 @@ type Endpoint struct {
 	gateways gatewaySet
 	flows    flowCache
 	receiver sync.WaitGroup
-	// packetRun is the receiver's buffer for consecutive packets of one port.
-	packetRun   [][]byte
-	echoHandler atomic.Pointer[func(ids.HostID, []byte)]
+	// ctx ends with Close, and with it the goroutines in redirects.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	redirects sync.WaitGroup
+	// lastOutputTime is in Unix seconds.
+	lastOutputTime atomic.Int64
+	echoHandler    atomic.Pointer[func(ids.HostID, []byte)]
 
 	holdOverflowCount, unroutableCount, invalidPacketCount atomic.Int64
 
@@ -83,17 +101,21 @@ func Start(config Config) (*Endpoint, error) {
 	socket, err := tunnel.Listen(tunnel.Config{
 		Host: config.Transport.GetHost(), Address: config.Address, Authority: config.Authority,
 		Members: config.Members, Scheduler: config.Transport.GetScheduler(),
+		QueueCount: min(runtime.GOMAXPROCS(0)/processorsPerQueue, maxQueueCount),
 	})
 	if err != nil {
 		return nil, err
 	}
 	e := &Endpoint{socket: socket, ports: make(map[ids.VMID][]*Port)}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState) {
 		// A new gateway can reach this host before gossip has spread its address.
-		if _, ok := config.Members.GetMember(gateway); !ok {
+		member, ok := config.Members.GetMember(gateway)
+		if !ok {
 			return
 		}
-		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway, state)
+		local, _ := config.Members.GetMember(config.Transport.GetHost())
+		isAnnouncementDue, isProbeDue := e.gateways.recordHeartbeat(gateway, state, member.Zone == local.Zone)
 		if isAnnouncementDue {
 			e.announcePorts(gateway)
 		}
@@ -102,7 +124,7 @@ func Start(config Config) (*Endpoint, error) {
 		}
 	})
 	e.receiver.Go(func() {
-		if err := socket.Receive(e.handleBatch); !errors.Is(err, net.ErrClosed) {
+		if err := socket.Receive(e.newBatchHandler); !errors.Is(err, net.ErrClosed) {
 			cmp.Or(config.Logger, slog.Default()).Error("overlay stopped receiving", "error", err)
 		}
 	})
@@ -112,11 +134,13 @@ func Start(config Config) (*Endpoint, error) {
 // Close closes all ports and the socket.
 func (e *Endpoint) Close() error {
 	e.voucher.Close()
+	e.cancel()
 	err := e.socket.Close()
 	e.receiver.Wait()
 	for _, port := range e.listPorts() {
 		port.Close()
 	}
+	e.redirects.Wait()
 	return err
 }
 
@@ -133,7 +157,7 @@ func (e *Endpoint) GetStats() Stats {
 
 // SendEcho asks gateway to return payload, on the path that guest packets take.
 func (e *Endpoint) SendEcho(gateway ids.HostID, payload []byte) {
-	writer := e.socket.AcquireWriter()
+	writer := e.socket.AcquireWriter(0)
 	defer writer.Release()
 	writer.Append(gateway, tunnel.Record{Kind: tunnel.KindEcho, Payload: payload})
 }
@@ -185,10 +209,14 @@ func (e *Endpoint) listPorts() []*Port {
 }
 
 // announcePorts repeats the announcements. That corrects a gateway which is ahead of the address
-// group after a restart, and makes an idle stale owner receive KindStale.
+// group after a restart, and makes an idle stale owner receive KindStale. One datagram carries
+// them all, on a random channel, and a ping unless the guests are idle.
 func (e *Endpoint) announcePorts(gateway ids.HostID) {
-	writer := e.socket.AcquireWriter()
+	writer := e.socket.AcquireWriter(rand.N[ids.VMID](tunnel.ChannelCount))
 	defer writer.Release()
+	if time.Now().Unix()-e.lastOutputTime.Load() <= pingPeriodSeconds {
+		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindPing, Epoch: e.gateways.startPing(gateway)})
+	}
 	for _, port := range e.listPorts() {
 		if port.isDelivering() {
 			writer.Append(gateway, port.buildAnnouncement())
@@ -196,19 +224,25 @@ func (e *Endpoint) announcePorts(gateway ids.HostID) {
 	}
 }
 
-func (e *Endpoint) handleBatch(messages []tunnel.Message) {
+func (e *Endpoint) newBatchHandler() func([]tunnel.Message) {
+	var packetRun [][]byte
+	return func(messages []tunnel.Message) { packetRun = e.handleBatch(messages, packetRun) }
+}
+
+// handleBatch collects the consecutive packets of one port in packetRun, which it returns for reuse.
+func (e *Endpoint) handleBatch(messages []tunnel.Message, packetRun [][]byte) [][]byte {
 	for i, message := range messages {
 		switch message.Kind {
 		case tunnel.KindToGuest:
 			e.flows.recordInput(message.From, message.Payload)
-			e.packetRun = append(e.packetRun, message.Payload)
+			packetRun = append(packetRun, message.Payload)
 			if i+1 < len(messages) {
 				if next := &messages[i+1]; next.Kind == message.Kind && next.VM == message.VM && next.Epoch == message.Epoch {
 					continue
 				}
 			}
-			e.dispatchPackets(message.VM, message.Epoch, e.packetRun)
-			e.packetRun = e.packetRun[:0]
+			e.dispatchPackets(message.VM, message.Epoch, packetRun)
+			packetRun = packetRun[:0]
 		case tunnel.KindRedirectAck:
 			for _, port := range e.getPorts(message.VM) {
 				port.handleRedirectAck(message.From, message.Epoch)
@@ -217,12 +251,15 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message) {
 			if handler := e.echoHandler.Load(); handler != nil {
 				(*handler)(message.From, message.Payload)
 			}
+		case tunnel.KindPing:
+			e.gateways.recordPingReply(message.From, message.Epoch)
 		case tunnel.KindStale:
 			for _, port := range e.getPorts(message.VM) {
 				port.handleStaleReport(message.Epoch)
 			}
 		}
 	}
+	return packetRun
 }
 
 // dispatchPackets chooses the oldest port that is not older than routeEpoch. While a VM migrates

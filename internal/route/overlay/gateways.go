@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -23,12 +24,21 @@ const (
 	announcementInterval = routelease.HeartbeatInterval * 3 / 2
 	// probeInterval is the minimum time between two tunnel.KindProbe records to one gateway.
 	probeInterval = 5 * time.Second
+	// A gateway is slow if a ping takes slowGatewayMargin longer than twice the fastest gateway's. It is then
+	// avoided for slowGatewayDuration, so that flows do not return as soon as their absence has relieved it.
+	slowGatewayMargin   = 25 * time.Millisecond
+	slowGatewayDuration = 2 * time.Second
 )
 
 type gatewayContact struct {
 	id                                         ids.HostID
 	lastHeartbeat, lastAnnouncement, lastProbe time.Time
 	state                                      routelease.GatewayState
+	isInLocalZone                              bool
+	// pingTime is the send time of the unanswered ping, or zero. roundTrip is that of the last answered one.
+	pingTime, slowUntil time.Time
+	roundTrip           time.Duration
+	pingNumber          ids.Epoch
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.
@@ -38,7 +48,7 @@ type gatewaySet struct {
 }
 
 // recordHeartbeat reports whether the gateway is due for announcements, and for a probe.
-func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.GatewayState) (isAnnouncementDue, isProbeDue bool) {
+func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.GatewayState, isInLocalZone bool) (isAnnouncementDue, isProbeDue bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -51,7 +61,7 @@ func (s *gatewaySet) recordHeartbeat(gateway ids.HostID, state routelease.Gatewa
 			others = append(others, contact)
 		}
 	}
-	current.lastHeartbeat = now
+	current.lastHeartbeat, current.isInLocalZone = now, isInLocalZone
 	// An earlier heartbeat can arrive after the announcement of the stop.
 	if current.state != routelease.GatewayStopping {
 		current.state = state
@@ -78,22 +88,77 @@ func (s *gatewaySet) appendHeardWithin(gateways []ids.HostID, maxAge time.Durati
 	return gateways
 }
 
-// appendUsable appends the gateways for guest output: the live ones with the best state. If all are
-// silent, as after a local freeze, it appends the one that was heard last.
-func (s *gatewaySet) appendUsable(gateways []ids.HostID) []ids.HostID {
+// startPing returns the number of a new ping to gateway. A previous one that is still unanswered counts
+// with its time so far.
+func (s *gatewaySet) startPing(gateway ids.HostID) (number ids.Epoch) {
+	s.updateContact(gateway, func(contact *gatewayContact) {
+		s.finishPingLocked(contact)
+		contact.pingNumber++
+		contact.pingTime, number = time.Now(), contact.pingNumber
+	})
+	return number
+}
+
+func (s *gatewaySet) recordPingReply(gateway ids.HostID, number ids.Epoch) {
+	s.updateContact(gateway, func(contact *gatewayContact) {
+		if number == contact.pingNumber {
+			s.finishPingLocked(contact)
+		}
+	})
+}
+
+func (s *gatewaySet) updateContact(gateway ids.HostID, update func(*gatewayContact)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if index := slices.IndexFunc(s.contacts, func(contact gatewayContact) bool { return contact.id == gateway }); index >= 0 {
+		update(&s.contacts[index])
+	}
+}
+
+func (s *gatewaySet) finishPingLocked(contact *gatewayContact) {
+	if contact.pingTime.IsZero() {
+		return
+	}
+	contact.roundTrip, contact.pingTime = time.Since(contact.pingTime), time.Time{}
+	for _, other := range s.contacts {
+		// A stall of this host delays the pings to all gateways, and makes none of them slow.
+		roundTrip := other.roundTrip
+		if !other.pingTime.IsZero() {
+			roundTrip = max(roundTrip, time.Since(other.pingTime))
+		}
+		if other.roundTrip > 0 && contact.roundTrip > 2*roundTrip+slowGatewayMargin {
+			contact.slowUntil = time.Now().Add(slowGatewayDuration)
+		}
+	}
+}
+
+// appendUsable appends the gateways for guest output: the live ones with the best state, without the
+// slow ones if others remain. If all are silent, as after a local freeze, it appends the one that was
+// heard last. The first localCount of them are in this host's zone.
+func (s *gatewaySet) appendUsable(gateways []ids.HostID) (usable []ids.HostID, localCount int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	now, initialCount, bestState := time.Now(), len(gateways), routelease.GatewayState(math.MaxUint8)
-	for i, contact := range s.contacts {
-		if contact.state > bestState || i < len(s.contacts)-1 && now.Sub(contact.lastHeartbeat) >= gatewayTimeout {
+	now, initialCount, bestRank := time.Now(), len(gateways), math.MaxInt
+	for i := range s.contacts {
+		contact := &s.contacts[i]
+		rank := 2 * int(contact.state)
+		if now.Before(contact.slowUntil) {
+			rank++
+		}
+		if rank > bestRank || i < len(s.contacts)-1 && now.Sub(contact.lastHeartbeat) >= gatewayTimeout {
 			continue
 		}
-		if contact.state < bestState {
-			gateways, bestState = gateways[:initialCount], contact.state
+		if rank < bestRank {
+			gateways, bestRank, localCount = gateways[:initialCount], rank, 0
 		}
-		gateways = append(gateways, contact.id)
+		if contact.isInLocalZone {
+			gateways = slices.Insert(gateways, initialCount, contact.id)
+			localCount++
+		} else {
+			gateways = append(gateways, contact.id)
+		}
 	}
-	return gateways
+	return gateways, localCount
 }
 
 // hashFlow identifies the flow of a valid IPv4 packet. Both directions have the same hash.
@@ -118,18 +183,21 @@ type flowCache [1 << 15]atomic.Uint64
 func (c *flowCache) recordInput(sender ids.HostID, packet []byte) {
 	if _, _, ok := tunnel.ParseAddresses(packet); ok {
 		flow := hashFlow(packet)
-		c[flow%uint64(len(c))].Store(flow ^ uint64(sender))
+		// A store would take the cache line from the goroutines that send.
+		if slot := &c[flow%uint64(len(c))]; slot.Load() != flow^uint64(sender) {
+			slot.Store(flow ^ uint64(sender))
+		}
 	}
 }
 
 // selectReturnGateway returns the flow's latest sender if it is one of gateways, and otherwise
-// the result of selectGateway.
-func (c *flowCache) selectReturnGateway(gateways []ids.HostID, packet []byte) ids.HostID {
+// the result of selectGateway among the first localCount, or among all if that is 0.
+func (c *flowCache) selectReturnGateway(gateways []ids.HostID, localCount int, packet []byte) ids.HostID {
 	flow := hashFlow(packet)
 	if sender := ids.HostID(c[flow%uint64(len(c))].Load() ^ flow); slices.Contains(gateways, sender) {
 		return sender
 	}
-	return selectGateway(gateways, packet)
+	return selectGateway(gateways[:cmp.Or(localCount, len(gateways))], packet)
 }
 
 // selectGateway picks a gateway for a valid IPv4 packet by rendezvous hashing, so the loss of one

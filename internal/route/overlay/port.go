@@ -23,8 +23,11 @@ const (
 	// answer may be overloaded, and receives the repetitions of every migration of a wave.
 	minRedirectInterval = 5 * time.Millisecond
 	maxRedirectInterval = routelease.HeartbeatInterval
-	// forwardTimeout ends Forward if a gateway sends heartbeats but never acknowledges.
-	forwardTimeout = 2 * routelease.LeaseDuration
+	// maxForwardWait is how long Forward waits for acknowledgements. A gateway that runs has by then applied
+	// the copy on its fence socket, whatever its backlog.
+	maxForwardWait = 100 * time.Millisecond
+	// redirectTimeout ends the redirects to a gateway that sends heartbeats but never acknowledges.
+	redirectTimeout = 2 * routelease.LeaseDuration
 	// deliveryBatchSize limits one call of the deliver function during a flush.
 	deliveryBatchSize = 256
 	// typicalGatewayCount sizes a stack buffer; more gateways cost an allocation per batch.
@@ -50,8 +53,10 @@ type Port struct {
 	held        holdQueue
 	// redirectedGateways have acknowledged targetEpoch.
 	redirectedGateways []ids.HostID
-	announcementTimer  *time.Timer
-	isStale            bool
+	// redirectCount is the number of running calls of redirectGateways. While it is positive, a closed port forwards.
+	redirectCount     int
+	announcementTimer *time.Timer
+	isStale           bool
 }
 
 // SendPackets passes guest output to the kernel before it returns, whether or not the port holds
@@ -61,19 +66,22 @@ func (p *Port) SendPackets(packets [][]byte) {
 		return
 	}
 	e := p.endpoint
-	gateways := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount))
+	if now := time.Now().Unix(); e.lastOutputTime.Load() != now {
+		e.lastOutputTime.Store(now)
+	}
+	gateways, localCount := e.gateways.appendUsable(make([]ids.HostID, 0, typicalGatewayCount))
 	if len(gateways) == 0 {
 		e.unroutableCount.Add(int64(len(packets)))
 		return
 	}
-	writer := e.socket.AcquireWriter()
+	writer := e.socket.AcquireWriter(p.vm)
 	defer writer.Release()
 	for _, packet := range packets {
 		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address {
 			e.invalidPacketCount.Add(1)
 			continue
 		}
-		gateway := e.flows.selectReturnGateway(gateways, packet)
+		gateway := e.flows.selectReturnGateway(gateways, localCount, packet)
 		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
 	}
 }
@@ -106,37 +114,56 @@ func (p *Port) Hold() {
 }
 
 // Forward sends the held packets, and later ones until Close, to target, which must have been
-// committed as the owner at epoch. It returns nil when every gateway has acknowledged the new route
-// or has not reached this host for a lease duration. After an error the port still forwards.
+// committed as the owner at epoch. It returns nil when every gateway has acknowledged the new route,
+// or after maxForwardWait. The port then redirects the other gateways and forwards their packets for
+// up to redirectTimeout, also after Close. After an error the port still forwards.
 func (p *Port) Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error {
 	if target == 0 || epoch <= p.epoch {
 		return fmt.Errorf("forward VM %s: target %s must be non-zero and epoch %d greater than port epoch %d", p.vm, target, epoch, p.epoch)
 	}
 	p.mu.Lock()
+	if p.closed.Load() {
+		p.mu.Unlock()
+		return fmt.Errorf("forward VM %s: %w", p.vm, net.ErrClosed)
+	}
 	p.deliver = nil
 	if epoch > p.targetEpoch {
 		p.target, p.targetEpoch, p.redirectedGateways = target, epoch, nil
 	}
 	p.forwardPacketsLocked(p.held.takePackets())
-	redirect := tunnel.NewRedirect(p.vm, p.target, p.targetEpoch)
+	redirect, done := tunnel.NewRedirect(p.vm, p.target, p.targetEpoch), make(chan struct{})
+	p.redirectCount++
+	p.endpoint.redirects.Go(func() {
+		defer close(done)
+		p.redirectGateways(redirect)
+		p.mu.Lock()
+		p.redirectCount--
+		p.mu.Unlock()
+		p.removeIfFinished()
+	})
 	p.mu.Unlock()
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("forward VM %s at epoch %d: %w", p.vm, epoch, ctx.Err())
+	case <-done:
+	case <-time.After(maxForwardWait):
+	}
+	return nil
+}
 
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+// redirectGateways returns when every gateway has acknowledged or has not reached this host for a lease
+// duration, or after redirectTimeout.
+func (p *Port) redirectGateways(redirect tunnel.Record) {
+	ctx, cancel := context.WithTimeout(p.endpoint.ctx, redirectTimeout)
 	defer cancel()
 	interval := minRedirectInterval
 	p.endpoint.socket.SendFence(p.listUnredirectedGateways(), redirect)
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
-	for {
-		pending := p.listUnredirectedGateways()
-		if p.closed.Load() {
-			return fmt.Errorf("forward VM %s: %w", p.vm, net.ErrClosed)
-		} else if len(pending) == 0 {
-			return nil
-		}
+	for pending := p.listUnredirectedGateways(); len(pending) > 0; pending = p.listUnredirectedGateways() {
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("forward VM %s: gateways %v have not acknowledged epoch %d: %w", p.vm, pending, epoch, ctx.Err())
+			return
 		case <-p.redirectAcknowledged:
 		case <-timer.C:
 			p.endpoint.socket.SendFence(pending, redirect)
@@ -157,15 +184,25 @@ func (p *Port) Close() {
 	p.deliver, p.held = nil, holdQueue{}
 	p.stopAnnouncementLocked()
 	p.mu.Unlock()
-	p.endpoint.removePort(p)
+	p.removeIfFinished()
 }
 
-// receivePackets returns false if the port is closed.
+func (p *Port) isFinishedLocked() bool { return p.closed.Load() && p.redirectCount == 0 }
+
+func (p *Port) removeIfFinished() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isFinishedLocked() {
+		p.endpoint.removePort(p)
+	}
+}
+
+// receivePackets returns false if the port is closed and no longer forwards.
 func (p *Port) receivePackets(packets [][]byte) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.closed.Load():
+	case p.isFinishedLocked():
 		return false
 	case p.deliver != nil:
 		p.deliver(packets)
@@ -182,7 +219,7 @@ func (p *Port) receivePackets(packets [][]byte) bool {
 }
 
 func (p *Port) forwardPacketsLocked(packets [][]byte) {
-	writer := p.endpoint.socket.AcquireWriter()
+	writer := p.endpoint.socket.AcquireWriter(p.vm)
 	defer writer.Release()
 	for _, packet := range packets {
 		writer.Append(p.target, tunnel.Record{Kind: tunnel.KindToGuest, VM: p.vm, Epoch: p.targetEpoch, Payload: packet})

@@ -40,17 +40,17 @@ func TestFlowsSpreadEvenlyAndOnlyLeaveLostGateway(t *testing.T) {
 func TestSilentGatewayIsUsedOnlyAsLastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var set gatewaySet
-		set.recordHeartbeat(1, routelease.GatewayReady)
-		set.recordHeartbeat(2, routelease.GatewayReady)
+		set.recordHeartbeat(1, routelease.GatewayReady, false)
+		set.recordHeartbeat(2, routelease.GatewayReady, false)
 		expectUsable := func(expected ...ids.HostID) {
 			t.Helper()
-			if usable := set.appendUsable(nil); !slices.Equal(usable, expected) {
+			if usable, _ := set.appendUsable(nil); !slices.Equal(usable, expected) {
 				t.Errorf("usable gateways are %v, expected %v", usable, expected)
 			}
 		}
 		expectUsable(1, 2)
 		time.Sleep(gatewayTimeout)
-		set.recordHeartbeat(1, routelease.GatewayReady)
+		set.recordHeartbeat(1, routelease.GatewayReady, false)
 		expectUsable(1)
 		time.Sleep(time.Minute)
 		expectUsable(1)
@@ -108,11 +108,11 @@ func TestRepliesReturnThroughTheGatewayOfTheirFlow(t *testing.T) {
 		request := slices.Concat(reply[:12], reply[16:20], reply[12:16], reply[22:24], reply[20:22], reply[24:])
 		for _, sender := range gateways {
 			flows.recordInput(sender, request)
-			if selected := flows.selectReturnGateway(gateways, reply); selected != sender {
+			if selected := flows.selectReturnGateway(gateways, 0, reply); selected != sender {
 				t.Fatalf("port %d: selected gateway %d, expected the sender %d", port, selected, sender)
 			}
 		}
-		if selected := flows.selectReturnGateway(gateways[:2], reply); selected != selectGateway(gateways[:2], reply) {
+		if selected := flows.selectReturnGateway(gateways[:2], 0, reply); selected != selectGateway(gateways[:2], reply) {
 			t.Fatalf("port %d: selected gateway %d after the loss of gateway 3, expected the hashed one", port, selected)
 		}
 	}
@@ -133,9 +133,40 @@ func TestOutputUsesGatewaysWithBestState(t *testing.T) {
 			{2, routelease.GatewayReady, []ids.HostID{1}},
 			{1, routelease.GatewayFailed, []ids.HostID{2}},
 		} {
-			set.recordHeartbeat(step.gateway, step.state)
-			if usable := set.appendUsable(nil); !slices.Equal(usable, step.expected) {
+			set.recordHeartbeat(step.gateway, step.state, false)
+			if usable, _ := set.appendUsable(nil); !slices.Equal(usable, step.expected) {
 				t.Errorf("after heartbeat %d the gateways are %v, expected %v", index, usable, step.expected)
+			}
+		}
+	})
+}
+
+func TestOutputPrefersResponsiveGatewaysOfLocalZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var set gatewaySet
+		var flows flowCache
+		// Gateway 1 is in the local zone. A negative round trip is a lost ping.
+		for index, step := range []struct {
+			roundTripsMS [2]time.Duration
+			expected     ids.HostID
+		}{
+			{[2]time.Duration{3, 1}, 1}, {[2]time.Duration{3, 1}, 1}, {[2]time.Duration{300, 300}, 1}, {[2]time.Duration{3, 1}, 1}, {[2]time.Duration{80, 1}, 2},
+			{[2]time.Duration{1, 1}, 2}, {[2]time.Duration{1, 1}, 1}, {[2]time.Duration{-1, 1}, 1}, {[2]time.Duration{1, 1}, 2},
+		} {
+			for position, roundTripMS := range step.roundTripsMS {
+				gateway := ids.HostID(1 + position)
+				if number := set.startPing(gateway); roundTripMS > 0 {
+					time.AfterFunc(roundTripMS*time.Millisecond, func() { set.recordPingReply(gateway, number) })
+				}
+			}
+			time.Sleep(slowGatewayDuration * 2 / 5)
+			set.recordHeartbeat(1, routelease.GatewayReady, true)
+			set.recordHeartbeat(2, routelease.GatewayReady, false)
+			gateways, localCount := set.appendUsable(nil)
+			for port := range uint16(20) {
+				if selected := flows.selectReturnGateway(gateways, localCount, buildTCPPacket(port)); selected != step.expected {
+					t.Fatalf("step %d selected gateway %d, expected %d", index, selected, step.expected)
+				}
 			}
 		}
 	})

@@ -52,6 +52,8 @@ type routeState struct {
 	addressGeneration multiraft.Generation
 	// lastUse is the Table.lastTick of the latest vouch or observation.
 	lastUse time.Time
+	// grant is nil or the only one for this route that is not revoked.
+	grant *grant
 }
 
 type agentState struct {
@@ -106,6 +108,9 @@ func (t *Table) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 	route := t.ensureRouteLocked(vm)
 	if epoch < route.Epoch {
 		return route.Route, VerdictStale
+	}
+	if route.Owner != owner || route.Epoch != epoch {
+		route.revokeGrant()
 	}
 	route.Owner, route.Epoch = owner, epoch
 	if t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
@@ -162,6 +167,7 @@ func (t *Table) recordTick() (wasFrozen bool) {
 	t.lastTick = now
 	for vm, route := range t.routes {
 		if len(route.vouches) == 0 && now.Sub(route.lastUse) > routeRetention {
+			route.revokeGrant()
 			delete(t.routes, vm)
 			if t.routesByAddress[route.Address] == route {
 				delete(t.routesByAddress, route.Address)
@@ -200,6 +206,7 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 	}
 	for _, updated := range reply.Updated {
 		route := t.ensureRouteLocked(updated.VM)
+		route.revokeGrant()
 		route.vouches[host] = &updated
 		agent.routes[updated.VM] = route
 		generation := multiraft.GetGeneration(updated.ConfigIndex)
@@ -252,11 +259,15 @@ func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
 	}
 	route.leaseStart = start
 	if route.Address != reference.Address && t.routesByAddress[route.Address] == route {
+		route.revokeGrant()
 		delete(t.routesByAddress, route.Address)
 	}
 	route.Address, route.addressGeneration = reference.Address, reference.AddressGeneration
 	current := t.routesByAddress[route.Address]
 	if current == nil || cmp.Or(cmp.Compare(route.addressGeneration, current.addressGeneration), start.Compare(current.leaseStart)) >= 0 {
+		if current != route {
+			current.revokeGrant()
+		}
 		t.routesByAddress[route.Address] = route
 	}
 }

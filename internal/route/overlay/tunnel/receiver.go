@@ -1,89 +1,143 @@
 package tunnel
 
 import (
+	"encoding/binary"
 	"fmt"
+	"net"
+	"slices"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
 
-// Receiver reads batches of messages from a socket, which must have no other reader. The messages are
-// valid during the call of the handler. It is not safe for concurrent use.
+const (
+	// receiveBatchSize is the number of buffers in one recvmmsg call.
+	receiveBatchSize = 16
+	// maxMergedBytes bounds the datagrams that GRO merges into one buffer.
+	maxMergedBytes = 64 << 10
+	// controlBufferBytes holds one timestamp or one segment size.
+	controlBufferBytes = unix.SizeofCmsghdr + 16
+)
+
+// Receiver reads one queue of a socket, which must have no other reader. Messages are valid during the
+// call of their handler. It is not safe for concurrent use.
 type Receiver struct {
-	socket     *Socket
-	batch      datagramBatch
-	plaintexts [batchSize][maxDatagramSize]byte
-	controls   [batchSize][controlBufferBytes]byte
-	messages   []Message
+	socket *Socket
+	queue  *udpSocket
+
+	headers  [receiveBatchSize]messageHeader
+	vectors  [receiveBatchSize]unix.Iovec
+	controls [receiveBatchSize][controlBufferBytes]byte
+	buffers  *[receiveBatchSize][maxMergedBytes]byte
 	// count and errno are the result of the last readDatagrams.
 	count int
 	errno syscall.Errno
+	// tryRead is readDatagrams, bound once because a closure allocates.
+	tryRead func(fd uintptr)
+
+	// plaintexts holds the payloads of messages.
+	plaintexts []byte
+	messages   []Message
 }
 
-// NewReceiver returns the reader of s.
-func (s *Socket) NewReceiver() *Receiver {
-	r := &Receiver{socket: s}
-	r.batch.initialize()
+// NewReceiver returns the reader of a queue.
+func (s *Socket) NewReceiver(queueIndex int) *Receiver {
+	r := &Receiver{socket: s, queue: s.queues[queueIndex], buffers: new([receiveBatchSize][maxMergedBytes]byte), plaintexts: make([]byte, 0, maxMergedBytes)}
+	r.tryRead = func(fd uintptr) { r.readDatagrams(fd) }
+	for i := range r.headers {
+		r.vectors[i].Base = &r.buffers[i][0]
+		r.vectors[i].SetLen(maxMergedBytes)
+		r.headers[i].header.Iov, r.headers[i].header.Control = &r.vectors[i], &r.controls[i][0]
+		r.headers[i].header.SetIovlen(1)
+	}
 	return r
 }
 
-// Receive passes batches of messages to handleBatch, in order of arrival, until the socket fails or
-// is closed (net.ErrClosed). The messages are valid during the call. Only one goroutine may receive.
-func (s *Socket) Receive(handleBatch func([]Message)) error {
-	r := s.NewReceiver()
-	for readDatagrams := r.readDatagrams; ; {
-		if err := s.raw.Read(readDatagrams); err != nil {
-			return err
-		} else if r.errno != 0 {
-			return fmt.Errorf("receive on overlay socket: %w", r.errno)
-		}
-		handleBatch(r.decodeDatagrams())
+// Receive reads each queue of an agent's socket in a goroutine, which passes the messages, in order of
+// arrival, to a handler from newHandler. It returns when the socket is closed (net.ErrClosed) or has failed.
+func (s *Socket) Receive(newHandler func() func([]Message)) error {
+	var receivers errgroup.Group
+	for index := range s.queues {
+		r, handleBatch := s.NewReceiver(index), newHandler()
+		receivers.Go(func() error {
+			for readDatagrams := r.readDatagrams; r.queue.raw.Read(readDatagrams) == nil; r.decodeDatagrams(handleBatch) {
+				if r.errno != 0 {
+					_ = s.Close()
+					return fmt.Errorf("receive on overlay socket: %w", r.errno)
+				}
+			}
+			return nil
+		})
 	}
+	if err := receivers.Wait(); err != nil {
+		return err
+	}
+	return net.ErrClosed
 }
 
-// ReceiveQueued passes the messages that are in the socket to handleBatch, and waits for no others.
-func (r *Receiver) ReceiveQueued(handleBatch func([]Message)) {
-	for r.socket.raw.Control(func(fd uintptr) { r.readDatagrams(fd) }) == nil && r.errno == 0 {
-		handleBatch(r.decodeDatagrams())
+// GetDescriptor returns the descriptor to poll. It is valid until the socket is closed.
+func (r *Receiver) GetDescriptor() int { return r.queue.fd }
+
+// ReceiveBatch passes one batch to handleBatch, without waiting. It returns false if that has emptied the queue.
+func (r *Receiver) ReceiveBatch(handleBatch func([]Message)) (hasMore bool) {
+	if r.queue.raw.Control(r.tryRead) != nil || r.errno != 0 {
+		return false
 	}
+	r.decodeDatagrams(handleBatch)
+	return r.count == receiveBatchSize
 }
 
-// readDatagrams returns false if the socket is empty.
+// readDatagrams returns false if the queue is empty.
 func (r *Receiver) readDatagrams(fd uintptr) bool {
-	if r.socket.config.IsFenceSocket {
-		for i := range r.batch.headers {
-			r.batch.headers[i].header.Control = &r.controls[i][0]
-			r.batch.headers[i].header.SetControllen(controlBufferBytes)
-		}
+	for i := range r.headers {
+		r.headers[i].header.SetControllen(controlBufferBytes)
 	}
-	r.count, r.errno = transferDatagrams(unix.SYS_RECVMMSG, fd, r.batch.headers[:])
+	r.count, r.errno = transferDatagrams(unix.SYS_RECVMMSG, fd, r.headers[:])
 	return r.errno != unix.EAGAIN
 }
 
-func (r *Receiver) decodeDatagrams() []Message {
-	s, wireBytes := r.socket, 0
-	r.messages = r.messages[:0]
-	for i, header := range r.batch.headers[:r.count] {
-		sealed := r.batch.buffers[i][:header.length]
-		wireBytes += len(sealed) + wireOverheadBytes
-		plaintext, from, err := s.opener.Open(r.plaintexts[i][:0], sealed)
-		if err == nil {
-			var arrivalTime time.Time
-			if s.config.IsFenceSocket {
-				arrivalTime = transport.ParseArrivalTime(r.controls[i][:header.header.Controllen])
+func (r *Receiver) decodeDatagrams(handleBatch func([]Message)) {
+	wireBytes := 0
+	for i := range r.count {
+		buffer, control := r.buffers[i][:r.headers[i].length], r.controls[i][:r.headers[i].header.Controllen]
+		var arrivalTime time.Time
+		segmentSize := len(buffer)
+		if r.socket.config.Role == RoleFence {
+			arrivalTime = transport.ParseArrivalTime(control)
+		} else if len(control) >= unix.CmsgLen(4) { // UDP_GRO is the only control message that is enabled.
+			segmentSize = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
+		}
+		for segment := range slices.Chunk(buffer, max(segmentSize, 1)) {
+			if len(r.plaintexts)+len(segment) > cap(r.plaintexts) {
+				r.flushMessages(handleBatch)
 			}
-			r.messages, err = decodeMessages(r.messages, from, arrivalTime, plaintext)
-		}
-		if err != nil {
-			s.invalidDatagramCount.Add(1)
+			wireBytes += len(segment) + wireOverheadBytes
+			r.decodeDatagram(segment[channelSize:], arrivalTime)
 		}
 	}
-	if s.config.Scheduler != nil {
-		s.config.Scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
+	if scheduler := r.socket.config.Scheduler; scheduler != nil {
+		scheduler.RecordReceived(linksched.ClassGuestIO, wireBytes)
 	}
-	return r.messages
+	r.flushMessages(handleBatch)
+}
+
+func (r *Receiver) decodeDatagram(sealed []byte, arrivalTime time.Time) {
+	plaintexts, from, err := r.socket.opener.Open(r.plaintexts, sealed)
+	if err == nil {
+		r.messages, err = decodeMessages(r.messages, from, arrivalTime, plaintexts[len(r.plaintexts):])
+		r.plaintexts = plaintexts
+	}
+	if err != nil {
+		r.socket.invalidDatagramCount.Add(1)
+	}
+}
+
+func (r *Receiver) flushMessages(handleBatch func([]Message)) {
+	handleBatch(r.messages)
+	r.plaintexts, r.messages = r.plaintexts[:0], r.messages[:0]
 }

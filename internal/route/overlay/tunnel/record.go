@@ -1,12 +1,13 @@
 // Package tunnel is the UDP protocol between agents and gateways.
 //
-// A datagram is sealed by package datagram. Its plaintext is a version byte followed by records,
+// A datagram is a channel byte followed by a packet of package datagram. The channel is not
+// authenticated and only selects a receive queue. The plaintext is a version byte followed by records,
 // so that the small packets of one batch share a seal and a pass through the kernel:
 //
 //	kind (1) | VMID (8) | epoch (8) | payload length (2) | payload        little-endian
 //
 // A datagram fits PathMTU over IPv4 and IPv6 with a payload of driver.MTU bytes. Records
-// from one Writer to one host are sent in order. Delivery is best effort.
+// on one channel to one host are sent in order. Delivery is best effort.
 //
 // A gateway has a second socket, the fence socket, which receives a copy of each KindAnnounce and
 // KindRedirect of a change of owner, each KindProbe, and no packets.
@@ -27,8 +28,9 @@ const PathMTU = 1460
 
 const (
 	formatVersion    = 1
+	channelSize      = 1
 	recordHeaderSize = 1 + 8 + 8 + 2
-	// maxPlaintextSize leaves 48 bytes for the seal and 48 for the IPv6 and UDP headers.
+	// maxPlaintextSize leaves 48 bytes for the channel and the seal, and 48 for the IPv6 and UDP headers.
 	maxPlaintextSize = 1 + recordHeaderSize + driver.MTU
 	maxDatagramSize  = 1500
 	ipv4HeaderSize   = 20
@@ -57,6 +59,8 @@ const (
 	KindProbe
 	// KindEcho goes to a gateway, which returns it unchanged.
 	KindEcho
+	// KindPing is like KindEcho. Its Epoch is a sequence number, with which the sender measures the round trip.
+	KindPing
 )
 
 // Record is one message.

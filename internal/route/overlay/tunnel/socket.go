@@ -3,14 +3,9 @@ package tunnel
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -24,18 +19,27 @@ const (
 	PortOffset = 2
 	// FencePortOffset is the distance from a gateway's port to that of its fence socket.
 	FencePortOffset = 3
-	// socketBufferBytes absorbs a flushed hold queue or a scheduling delay of hundreds of ms.
-	socketBufferBytes = 16 << 20
-	// batchSize is the number of datagrams in one recvmmsg or sendmmsg call.
-	batchSize = 32
+	// ChannelCount is the number of channels, and so the most queues that can receive traffic.
+	ChannelCount = 16
 	// wireOverheadBytes is the size of the Ethernet, IPv4 and UDP headers.
 	wireOverheadBytes = 42
-	// controlBufferBytes holds one timestamp.
-	controlBufferBytes = unix.SizeofCmsghdr + 16
+)
+
+// Role is the purpose of a Socket.
+type Role uint8
+
+const (
+	// RoleAgent sends each VM's records on the VM's channel, and waits while a send buffer is full.
+	RoleAgent Role = iota
+	// RoleGateway sends all records on one channel and never waits. Its owner polls the queues.
+	RoleGateway
+	// RoleFence selects FencePortOffset, enables Message.ArrivalTime and does not send.
+	RoleFence
 )
 
 // Config configures Listen.
 type Config struct {
+	Role Role
 	Host ids.HostID
 	// Address is the node address, without PortOffset.
 	Address   netip.AddrPort
@@ -43,54 +47,33 @@ type Config struct {
 	Members   membership.Directory
 	// Scheduler, if not nil, counts all traffic as linksched.ClassGuestIO.
 	Scheduler *linksched.Scheduler
-	// IsFenceSocket selects FencePortOffset and enables Message.ArrivalTime.
-	IsFenceSocket bool
+	// QueueCount is the number of receive queues, at most ChannelCount. Zero means one.
+	QueueCount int
 }
 
-// Socket is a node's overlay socket.
+// Socket is a node's overlay port. The kernel puts a datagram into the queue whose index is its
+// channel modulo the number of queues.
 type Socket struct {
-	config     Config
-	connection *net.UDPConn
-	raw        syscall.RawConn
-	sealer     *datagram.Sealer
-	opener     *datagram.Opener
-	writers    sync.Pool
+	config Config
+	queues []*udpSocket
+	// senders has an element for each channel of an agent, or for each queue of a gateway.
+	senders []sender
+	opener  *datagram.Opener
+	writers sync.Pool
 
 	invalidDatagramCount, sendFailureCount atomic.Int64
 }
 
-// messageHeader is struct mmsghdr.
-type messageHeader struct {
-	header unix.Msghdr
-	length uint32
+// sender has sessions of its own, so a backlog in one queue of a receiver cannot fall behind the
+// replay window that another queue advances.
+type sender struct {
+	socket  *udpSocket
+	sealer  *datagram.Sealer
+	channel byte
 }
 
-// datagramBatch is the memory of one recvmmsg or sendmmsg call.
-type datagramBatch struct {
-	headers [batchSize]messageHeader
-	vectors [batchSize]unix.Iovec
-	buffers [batchSize][maxDatagramSize]byte
-}
-
-func (b *datagramBatch) initialize() {
-	for i := range batchSize {
-		b.vectors[i].Base = &b.buffers[i][0]
-		b.vectors[i].SetLen(maxDatagramSize)
-		b.headers[i].header.Iov = &b.vectors[i]
-		b.headers[i].header.SetIovlen(1)
-	}
-}
-
-// transferDatagrams calls recvmmsg or sendmmsg on a non-blocking socket. A raw system call does
-// not wake the Go runtime's monitor thread.
-func transferDatagrams(trap, fd uintptr, headers []messageHeader) (int, syscall.Errno) {
-	for {
-		count, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
-		if errno != unix.EINTR {
-			return int(count), errno
-		}
-	}
-}
+// GetChannel returns the channel on which agents send the records of vm.
+func GetChannel(vm ids.VMID) int { return int(vm % ChannelCount) }
 
 func getPortOffset(isFence bool) uint16 {
 	if isFence {
@@ -101,52 +84,55 @@ func getPortOffset(isFence bool) uint16 {
 
 // Listen binds the overlay port.
 func Listen(config Config) (*Socket, error) {
-	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+getPortOffset(config.IsFenceSocket))
-	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-	if err != nil {
-		return nil, fmt.Errorf("bind overlay socket: %w", err)
-	}
-	raw, err := connection.SyscallConn()
-	if err == nil {
-		err = raw.Control(enlargeBuffers)
-	}
-	if err == nil && config.IsFenceSocket {
-		err = enableTimestamps(raw)
+	s := &Socket{config: config, opener: datagram.NewOpener(config.Authority.GetKeyring("overlay"), config.Host)}
+	s.writers.New = func() any { return newWriter(s, nil) }
+	address := netip.AddrPortFrom(config.Address.Addr(), config.Address.Port()+getPortOffset(config.Role == RoleFence))
+	var err error
+	if s.queues, err = bindQueues(address, max(config.QueueCount, 1), config.Role); err == nil {
+		err = s.createSenders()
 	}
 	if err != nil {
-		_ = connection.Close()
-		return nil, fmt.Errorf("configure overlay socket %s: %w", address, err)
+		_ = s.Close()
+		return nil, fmt.Errorf("bind overlay socket %s: %w", address, err)
 	}
-	keys := config.Authority.GetKeyring("overlay")
-	s := &Socket{
-		config:     config,
-		connection: connection,
-		raw:        raw,
-		sealer:     datagram.NewSealer(keys, config.Host),
-		opener:     datagram.NewOpener(keys, config.Host),
-	}
-	s.writers.New = func() any { return s.NewWriter() }
 	return s, nil
 }
 
-// enlargeBuffers sets socketBufferBytes, or without CAP_NET_ADMIN as much of it as
-// net.core.rmem_max and net.core.wmem_max allow.
-func enlargeBuffers(fd uintptr) {
-	for _, options := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
-		if unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, options[0], socketBufferBytes) != nil {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, options[1], socketBufferBytes)
+func (s *Socket) createSenders() error {
+	addSender := func(socket *udpSocket, channel int) {
+		s.senders = append(s.senders, sender{socket, datagram.NewSealer(s.config.Authority.GetKeyring("overlay"), s.config.Host), byte(channel)})
+	}
+	switch s.config.Role {
+	case RoleGateway:
+		for _, queue := range s.queues {
+			addSender(queue, int(s.config.Host%ChannelCount))
+		}
+	case RoleAgent:
+		// Each channel has a source port. Otherwise the receiver's GRO would merge datagrams of several
+		// channels and steer them by the first, and its network card would use one processor for all.
+		for channel := range ChannelCount {
+			socket, err := bindSocket(netip.AddrPortFrom(s.config.Address.Addr(), 0), 0, nil)
+			if err != nil {
+				return err
+			}
+			addSender(socket, channel)
 		}
 	}
-}
-
-func enableTimestamps(raw syscall.RawConn) error {
-	var optionErr error
-	err := raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) })
-	return errors.Join(err, optionErr)
+	return nil
 }
 
 // Close makes Receive return.
-func (s *Socket) Close() error { return s.connection.Close() }
+func (s *Socket) Close() (err error) {
+	for _, queue := range s.queues {
+		err = errors.Join(err, queue.file.Close())
+	}
+	if s.config.Role == RoleAgent {
+		for _, sender := range s.senders {
+			err = errors.Join(err, sender.socket.file.Close())
+		}
+	}
+	return err
+}
 
 // GetInvalidDatagramCount returns the number of datagrams that were malformed, replayed or not authentic.
 func (s *Socket) GetInvalidDatagramCount() int64 { return s.invalidDatagramCount.Load() }

@@ -2,8 +2,10 @@ package tunnel
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,7 +27,7 @@ func listenPair(t *testing.T) (sender, receiver *Socket) {
 	members := membership.NewStatic()
 	listen := func(host ids.HostID) *Socket {
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(250)), byte(host)}), uint16(20000+rand.IntN(10000)))
-		socket, err := Listen(Config{Host: host, Address: address, Authority: authority, Members: members.Join(membership.Member{ID: host, Address: address})})
+		socket, err := Listen(Config{Host: host, Address: address, Authority: authority, QueueCount: 3, Members: members.Join(membership.Member{ID: host, Address: address})})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -36,7 +38,7 @@ func listenPair(t *testing.T) (sender, receiver *Socket) {
 }
 
 func TestDatagramFitsPathMTUOverIPv6(t *testing.T) {
-	if size := maxPlaintextSize + datagram.Overhead + 48; size > PathMTU {
+	if size := channelSize + maxPlaintextSize + datagram.Overhead + 48; size > PathMTU {
 		t.Errorf("largest IPv6 packet has %d bytes", size)
 	}
 }
@@ -45,16 +47,18 @@ func TestRecordsArriveIntactAndInOrder(t *testing.T) {
 	sender, receiver := listenPair(t)
 	received := make(chan Message, 1000)
 	go func() {
-		_ = receiver.Receive(func(messages []Message) {
-			for _, message := range messages {
-				message.Payload = bytes.Clone(message.Payload)
-				received <- message
+		_ = receiver.Receive(func() func([]Message) {
+			return func(messages []Message) {
+				for _, message := range messages {
+					message.Payload = bytes.Clone(message.Payload)
+					received <- message
+				}
 			}
 		})
 	}()
 	rapid.Check(t, func(t *rapid.T) {
-		lengths := rapid.SliceOfN(rapid.IntRange(0, driver.MTU), 1, 80).Draw(t, "lengths")
-		writer := sender.AcquireWriter()
+		lengths := rapid.SliceOfN(rapid.OneOf(rapid.IntRange(0, driver.MTU), rapid.Just(driver.MTU)), 1, 200).Draw(t, "lengths")
+		writer := sender.AcquireWriter(7)
 		for i, length := range lengths {
 			writer.Append(2, Record{Kind: KindToGuest, VM: 7, Epoch: ids.Epoch(i), Payload: bytes.Repeat([]byte{byte(i)}, length)})
 			writer.Append(3, Record{Kind: KindAnnounce}) // Host 3 has no address.
@@ -76,14 +80,23 @@ func TestRecordsArriveIntactAndInOrder(t *testing.T) {
 	}
 }
 
-func TestWriterDoesNotAllocate(t *testing.T) {
-	sender, _ := listenPair(t)
-	writer, payload := sender.NewWriter(), make([]byte, 100)
+func TestWriterAndReceiverDoNotAllocate(t *testing.T) {
+	sender, socket := listenPair(t)
+	writer, receiver, payload, receivedCount := sender.AcquireWriter(1), socket.NewReceiver(1), make([]byte, 100), 0
+	countMessages := func(messages []Message) { receivedCount += len(messages) }
 	if count := testing.AllocsPerRun(100, func() {
 		writer.Append(2, Record{Kind: KindToGuest, Payload: payload})
 		writer.Flush()
-	}); count != 0 {
-		t.Errorf("one datagram needs %v allocations", count)
+		receiver.ReceiveBatch(countMessages)
+	}); count != 0 || receivedCount == 0 {
+		t.Errorf("one datagram needs %v allocations, and %d arrived in the queue of their channel", count, receivedCount)
+	}
+}
+
+func TestListenRefusesPortInUse(t *testing.T) {
+	socket, _ := listenPair(t)
+	if _, err := Listen(socket.config); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("error %v, expected EADDRINUSE", err)
 	}
 }
 

@@ -3,6 +3,8 @@ package tunnel
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,45 +13,84 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// Writer packs records into datagrams and sends them in batches. It does not allocate and is not
-// safe for concurrent use.
+const (
+	// sendBatchSize is the number of datagrams in one flush. It does not exceed the kernel's limit for
+	// the segments of one message.
+	sendBatchSize = 64
+	// maxSegmentedBytes is the largest UDP payload over IPv4.
+	maxSegmentedBytes = 65507
+	// addressCacheDuration is how long a writer keeps the addresses of hosts.
+	addressCacheDuration = 100 * time.Millisecond
+	// sendPollTimeoutMS is how soon a writer that waits for buffer space notices Close.
+	sendPollTimeoutMS = 100
+)
+
+// Writer packs records into datagrams and sends them in batches. Datagrams of equal size to one host
+// pass the kernel as one message (UDP GSO). It does not allocate and is not safe for concurrent use.
 type Writer struct {
-	socket       *Socket
-	pending      [batchSize]pendingDatagram
-	pendingCount int
+	socket *Socket
+	sender *sender
 	// isFence directs the pending datagrams to fence sockets.
 	isFence bool
 
-	batch datagramBatch
-	// addresses is large enough for both address families.
-	addresses [batchSize]unix.RawSockaddrInet6
-	unsent    []messageHeader
-	// These are sendUnsent, bound once because a method value allocates.
-	trySend   func(fd uintptr)
-	awaitSend func(fd uintptr) bool
+	// destinations and plaintexts have an element for each pending datagram.
+	destinations []ids.HostID
+	plaintexts   [sendBatchSize][]byte
+
+	addresses     map[ids.HostID]netip.AddrPort
+	addressExpiry time.Time
+
+	// sealed holds the data of the first messageCount messages, which headers describe.
+	sealed       []byte
+	messages     [sendBatchSize]outgoingMessage
+	headers      [sendBatchSize]messageHeader
+	messageCount int
+	unsent       []messageHeader
+	// trySend is sendUnsent, bound once because a method value allocates.
+	trySend func(fd uintptr)
 }
 
-type pendingDatagram struct {
-	to        ids.HostID
-	length    int
-	plaintext [maxPlaintextSize]byte
+// outgoingMessage is datagrams of segmentSize bytes to one host. The last may be shorter.
+type outgoingMessage struct {
+	vector unix.Iovec
+	// control and segmentSize form the UDP_SEGMENT control message.
+	control     unix.Cmsghdr
+	segmentSize uint16
+	// address is large enough for both address families.
+	address unix.RawSockaddrInet6
 }
 
-// NewWriter returns a writer for long-term use.
-func (s *Socket) NewWriter() *Writer {
-	w := &Writer{socket: s}
-	w.batch.initialize()
-	w.awaitSend = w.sendUnsent
-	w.trySend = func(fd uintptr) { w.sendUnsent(fd) }
+func newWriter(socket *Socket, sender *sender) *Writer {
+	w := &Writer{
+		socket: socket, sender: sender, destinations: make([]ids.HostID, 0, sendBatchSize),
+		addresses: map[ids.HostID]netip.AddrPort{}, sealed: make([]byte, 0, sendBatchSize*maxDatagramSize),
+	}
+	w.trySend = w.sendUnsent
+	storage := make([]byte, sendBatchSize*maxPlaintextSize)
+	for i := range sendBatchSize {
+		w.plaintexts[i] = storage[i*maxPlaintextSize:][:0:maxPlaintextSize]
+		message, header := &w.messages[i], &w.headers[i].header
+		message.control.Level, message.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+		message.control.SetLen(unix.CmsgLen(2))
+		header.Name, header.Iov, header.Control = (*byte)(unsafe.Pointer(&message.address)), &message.vector, (*byte)(unsafe.Pointer(&message.control))
+		header.SetIovlen(1)
+	}
 	return w
 }
 
-// AcquireWriter returns a pooled writer. The caller must call Release.
-func (s *Socket) AcquireWriter() *Writer { return s.writers.Get().(*Writer) }
+// NewWriter returns the writer that belongs to a queue of a gateway.
+func (s *Socket) NewWriter(queueIndex int) *Writer { return newWriter(s, &s.senders[queueIndex]) }
+
+// AcquireWriter returns a pooled writer of an agent for the channel of vm. The caller must call Release.
+func (s *Socket) AcquireWriter(vm ids.VMID) *Writer {
+	w := s.writers.Get().(*Writer)
+	w.sender = &s.senders[GetChannel(vm)]
+	return w
+}
 
 // SendFence sends record to both sockets of each gateway.
 func (s *Socket) SendFence(gateways []ids.HostID, record Record) {
-	w := s.AcquireWriter()
+	w := s.AcquireWriter(record.VM)
 	defer w.Release()
 	for _, w.isFence = range [...]bool{true, false} {
 		for _, gateway := range gateways {
@@ -67,83 +108,123 @@ func (w *Writer) Release() {
 
 // Append queues a copy of record, whose payload must not exceed driver.MTU. It may flush.
 func (w *Writer) Append(to ids.HostID, record Record) {
-	var target *pendingDatagram
-	for i := w.pendingCount - 1; i >= 0 && target == nil; i-- {
-		if w.pending[i].to == to {
-			target = &w.pending[i]
-		}
-	}
-	if target == nil || target.length+recordHeaderSize+len(record.Payload) > maxPlaintextSize {
-		if w.pendingCount == batchSize {
-			w.Flush()
-		}
-		target = &w.pending[w.pendingCount]
-		w.pendingCount++
-		target.to, target.length, target.plaintext[0] = to, 1, formatVersion
-	}
-	if length := len(appendRecord(target.plaintext[:target.length], record)); length <= maxPlaintextSize {
-		target.length = length
-	} else {
+	size := recordHeaderSize + len(record.Payload)
+	if 1+size > maxPlaintextSize {
 		w.socket.sendFailureCount.Add(1)
-	}
-}
-
-// Flush hands the queued records to the kernel. It blocks only while the send buffer is full.
-func (w *Writer) Flush() {
-	s, count := w.socket, 0
-	for i := range w.pendingCount {
-		pending := &w.pending[i]
-		member, ok := s.config.Members.GetMember(pending.to)
-		if !ok || !member.Address.IsValid() {
-			s.sendFailureCount.Add(1)
-			continue
-		}
-		sealed := s.sealer.Seal(w.batch.buffers[count][:0], pending.plaintext[:pending.length], pending.to)
-		w.batch.vectors[count].Base = &sealed[0]
-		w.batch.vectors[count].SetLen(len(sealed))
-		w.setDestination(count, member.Address)
-		count++
-		if s.config.Scheduler != nil {
-			s.config.Scheduler.RecordSent(linksched.ClassGuestIO, pending.to, len(sealed)+wireOverheadBytes)
-		}
-	}
-	w.pendingCount = 0
-	if count == 0 {
 		return
 	}
-	w.unsent = w.batch.headers[:count]
-	// Control, unlike Write, does not serialize the writers of one socket. Both fail only after Close.
-	if s.raw.Control(w.trySend) == nil && len(w.unsent) > 0 {
-		_ = s.raw.Write(w.awaitSend)
+	index := len(w.destinations) - 1
+	for index >= 0 && w.destinations[index] != to {
+		index--
 	}
-}
-
-// sendUnsent returns false if the send buffer is full.
-func (w *Writer) sendUnsent(fd uintptr) bool {
-	for len(w.unsent) > 0 {
-		count, errno := transferDatagrams(unix.SYS_SENDMMSG, fd, w.unsent)
-		if errno == unix.EAGAIN {
-			return false
-		} else if errno != 0 {
-			// The error, such as EHOSTUNREACH, concerns only the first datagram.
-			w.socket.sendFailureCount.Add(1)
-			count = 1
+	if index < 0 || len(w.plaintexts[index])+size > maxPlaintextSize {
+		if len(w.destinations) == sendBatchSize {
+			w.Flush()
 		}
-		w.unsent = w.unsent[count:]
+		index, w.destinations = len(w.destinations), append(w.destinations, to)
+		w.plaintexts[index] = append(w.plaintexts[index][:0], formatVersion)
 	}
-	return true
+	w.plaintexts[index] = appendRecord(w.plaintexts[index], record)
 }
 
-func (w *Writer) setDestination(index int, node netip.AddrPort) {
-	storage, header := &w.addresses[index], &w.batch.headers[index].header
-	header.Name = (*byte)(unsafe.Pointer(storage))
+// Flush hands the queued records to the kernel. While the send buffer is full, an agent blocks and a
+// gateway drops them.
+func (w *Writer) Flush() {
+	if len(w.destinations) == 0 {
+		return
+	}
+	if now := time.Now(); now.After(w.addressExpiry) {
+		clear(w.addresses)
+		w.addressExpiry = now.Add(addressCacheDuration)
+	}
+	w.sealed, w.messageCount = w.sealed[:0], 0
+	for index, to := range w.destinations {
+		if !slices.Contains(w.destinations[:index], to) {
+			w.sealDatagrams(to, index)
+		}
+	}
+	w.destinations, w.unsent = w.destinations[:0], w.headers[:w.messageCount]
+	for len(w.unsent) > 0 && w.sender.socket.raw.Control(w.trySend) == nil { // Control fails only after Close.
+	}
+}
+
+func (w *Writer) resolveAddress(host ids.HostID) netip.AddrPort {
+	address := w.addresses[host]
+	if !address.IsValid() {
+		member, _ := w.socket.config.Members.GetMember(host)
+		address, w.addresses[host] = member.Address, member.Address
+	}
+	return address
+}
+
+// sealDatagrams adds messages for the pending datagrams to one host, from firstIndex on.
+func (w *Writer) sealDatagrams(to ids.HostID, firstIndex int) {
+	address, wireBytes := w.resolveAddress(to), 0
+	var message *outgoingMessage // nil unless a datagram may follow in the last message
+	for index := firstIndex; index < len(w.destinations); index++ {
+		if w.destinations[index] != to {
+			continue
+		} else if !address.IsValid() {
+			w.socket.sendFailureCount.Add(1)
+			continue
+		}
+		start := len(w.sealed)
+		w.sealed = w.sender.sealer.Seal(append(w.sealed, w.sender.channel), w.plaintexts[index], to)
+		size := len(w.sealed) - start
+		wireBytes += size + wireOverheadBytes
+		if message == nil || size > int(message.segmentSize) || int(message.vector.Len)+size > maxSegmentedBytes {
+			message = w.addMessage(address, w.sealed[start:])
+			continue
+		}
+		message.vector.SetLen(int(message.vector.Len) + size)
+		w.headers[w.messageCount-1].header.SetControllen(unix.CmsgLen(2))
+		if size < int(message.segmentSize) {
+			message = nil
+		}
+	}
+	if scheduler := w.socket.config.Scheduler; scheduler != nil && wireBytes > 0 {
+		scheduler.RecordSent(linksched.ClassGuestIO, to, wireBytes)
+	}
+}
+
+func (w *Writer) addMessage(node netip.AddrPort, datagram []byte) *outgoingMessage {
+	message, header := &w.messages[w.messageCount], &w.headers[w.messageCount].header
+	w.messageCount++
+	message.vector.Base, message.segmentSize = &datagram[0], uint16(len(datagram))
+	message.vector.SetLen(len(datagram))
+	header.SetControllen(0)
 	if address := node.Addr().Unmap(); address.Is4() {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(storage)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()}
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&message.address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: address.As4()}
 		header.Namelen = unix.SizeofSockaddrInet4
 	} else {
-		*storage = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16()}
+		message.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: address.As16()}
 		header.Namelen = unix.SizeofSockaddrInet6
 	}
 	// The port has the same offset in both families.
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&storage.Port))[:], node.Port()+getPortOffset(w.isFence))
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&message.address.Port))[:], node.Port()+getPortOffset(w.isFence))
+	return message
+}
+
+// sendUnsent makes one attempt to send w.unsent, and removes what it has sent or dropped.
+func (w *Writer) sendUnsent(fd uintptr) {
+	count, errno := transferDatagrams(unix.SYS_SENDMMSG, fd, w.unsent)
+	switch header := &w.unsent[0].header; {
+	case errno == 0:
+		w.unsent = w.unsent[count:]
+	case errno == unix.EAGAIN && w.socket.config.Role == RoleAgent:
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, sendPollTimeoutMS)
+	default: // The error, such as EHOSTUNREACH, concerns only the first message.
+		// The kernel refuses to segment a message whose datagrams it would have to fragment.
+		message := &w.messages[w.messageCount-len(w.unsent)]
+		data := unsafe.Slice(message.vector.Base, message.vector.Len)
+		header.SetControllen(0)
+		for datagram := range slices.Chunk(data, int(message.segmentSize)) {
+			message.vector.Base = &datagram[0]
+			message.vector.SetLen(len(datagram))
+			if _, errno := transferDatagrams(unix.SYS_SENDMMSG, fd, w.unsent[:1]); errno != 0 {
+				w.socket.sendFailureCount.Add(1)
+			}
+		}
+		w.unsent = w.unsent[1:]
+	}
 }

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/base/ids"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+const (
+	// roundMessageCount is the number of messages that a shard handles between two reads of its socket.
+	roundMessageCount = 256
+	// maxReadDuration limits the reading in one round, so that a shard also forwards under any load.
+	maxReadDuration = time.Millisecond
+	// spareThreadCount is the number of threads for heartbeats and gossip. A busy shard does not yield its own.
+	spareThreadCount = 2
+	// stopPollTimeoutMS is how soon an idle shard notices the end of its context.
+	stopPollTimeoutMS = 250
+)
+
+// shardCount is fixed before reserveThreads changes GOMAXPROCS.
+var shardCount = min(runtime.GOMAXPROCS(0), tunnel.ChannelCount)
+
+func reserveThreads() { runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), shardCount+spareThreadCount)) }
+
+// shard forwards a part of the packets in one goroutine, with a socket queue and a TUN queue of its
+// own. It takes no lock that another shard takes for each packet. The kernel passes all packets and
+// changes of owner of one VM to one shard, in their order of arrival, and assigns each inbound flow to a shard.
+type shard struct {
+	*forwarder
+	index    int
+	queue    *tunQueue
+	receiver *tunnel.Receiver
+	backlog  fairQueue
+	// isBusy is false while the shard waits for input.
+	isBusy atomic.Bool
+
+	forwardedPacketCount, forwardedByteCount atomic.Int64
+
+	// outboundMu guards the next fields. It is held from a lease check to the TUN write, so the
+	// epochs of a VM never decrease on the device. It is acquired before the inboundMu of any shard.
+	outboundMu     sync.Mutex
+	outboundRoutes *routelease.Cache
+	outboundHeld   holdQueues[ids.VMID]
+	// reportedSenders have been sent KindStale since lastReportReset.
+	reportedSenders map[staleSender]struct{}
+	lastReportReset time.Time
+	// needsFlush is true if outbound processing has appended to writer.
+	needsFlush bool
+
+	// inboundMu guards the next fields. It is held from a route lookup to the append to writer.
+	inboundMu     sync.Mutex
+	inboundRoutes *routelease.Cache
+	inboundHeld   holdQueues[netip.Addr]
+	writer        *tunnel.Writer
+}
+
+// forwardPackets serves both directions in turn until ctx ends or the device fails. It empties the
+// socket before it forwards: to queue or drop a packet costs a small part of its write to the device,
+// so a backlog forms in the fair queue and not in the kernel, where it would delay all VMs.
+func (s *shard) forwardPackets(ctx context.Context) error {
+	pushMessages := s.backlog.pushMessages
+	descriptors := []unix.PollFd{{Fd: int32(s.receiver.GetDescriptor()), Events: unix.POLLIN}, {Fd: int32(s.queue.fd), Events: unix.POLLIN}}
+	for stop := ctx.Done(); ; {
+		select {
+		case <-stop:
+			return nil
+		default:
+		}
+		timeoutMS := 0
+		if s.backlog.isEmpty() {
+			timeoutMS = stopPollTimeoutMS
+			s.isBusy.Store(false)
+		}
+		if count, err := unix.Poll(descriptors, timeoutMS); err == unix.EINTR || count == 0 && timeoutMS > 0 {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("poll the overlay socket and the TUN device: %w", err)
+		}
+		s.isBusy.Store(true)
+		if descriptors[0].Revents != 0 {
+			for start := time.Now(); s.receiver.ReceiveBatch(pushMessages) && time.Since(start) < maxReadDuration; {
+			}
+		}
+		s.handleBacklog()
+		if descriptors[1].Revents != 0 {
+			packets, err := s.queue.readPackets()
+			if err != nil {
+				return err
+			}
+			s.handleDeviceBatch(packets)
+		}
+	}
+}
+
+func (s *shard) countForwarded(packet []byte) {
+	s.forwardedPacketCount.Add(1)
+	s.forwardedByteCount.Add(int64(len(packet)))
+}

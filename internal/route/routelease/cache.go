@@ -1,0 +1,95 @@
+package routelease
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+)
+
+// maxCachedRouteCount is the size at which a Cache drops its entries, among them those of deleted VMs.
+const maxCachedRouteCount = 1 << 16
+
+// grant states that the Table routes an address and accepts its owner until expiry. The Table revokes
+// it before any change that could alter that answer. Only isRevoked is mutable.
+type grant struct {
+	Route
+	expiry    time.Time
+	isRevoked atomic.Bool
+}
+
+// isValid requires both the monotonic and the wall clock to be before g.expiry. g may be nil.
+func (g *grant) isValid() bool {
+	return g != nil && !g.isRevoked.Load() && getElapsed(g.expiry, time.Now()) < 0
+}
+
+func (r *routeState) revokeGrant() {
+	if r != nil && r.grant != nil {
+		r.grant.isRevoked.Store(true)
+		r.grant = nil
+	}
+}
+
+// getGrant returns nil unless GetRoute would return the route of vm.
+func (t *Table) getGrant(vm ids.VMID) *grant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	route := t.routes[vm]
+	if route == nil || route.Owner == 0 || t.routesByAddress[route.Address] != route || !t.isLeaseValidLocked(route) {
+		return nil
+	}
+	if !route.grant.isValid() {
+		route.revokeGrant()
+		// A freeze voids leases only after freezeThreshold without a tick, so it needs no revocation.
+		now := time.Now()
+		duration := min(LeaseDuration-getElapsed(route.leaseStart, now), freezeThreshold-now.Sub(t.lastTick))
+		route.grant = &grant{Route: route.Route, expiry: now.Add(duration)}
+	}
+	return route.grant
+}
+
+// Cache gives the answers of a Table, but takes its lock only about once a second for each route that
+// does not change. It is not safe for concurrent use.
+type Cache struct {
+	table           *Table
+	grantsByVM      map[ids.VMID]*grant
+	grantsByAddress map[[4]byte]*grant
+}
+
+// NewCache returns an empty cache.
+func (t *Table) NewCache() *Cache {
+	return &Cache{table: t, grantsByVM: map[ids.VMID]*grant{}, grantsByAddress: map[[4]byte]*grant{}}
+}
+
+// GetRoute is Table.GetRoute for an IPv4 address.
+func (c *Cache) GetRoute(address netip.Addr) (Route, bool) {
+	if cached := c.grantsByAddress[address.As4()]; cached.isValid() {
+		return cached.Route, true
+	}
+	if route, ok := c.table.GetRoute(address); ok {
+		c.loadGrant(route.VM)
+	}
+	return c.table.GetRoute(address)
+}
+
+// ObserveOwner is Table.ObserveOwner.
+func (c *Cache) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Route, Verdict) {
+	cached := c.grantsByVM[vm]
+	if !cached.isValid() {
+		c.loadGrant(vm)
+	} else if cached.Owner == owner && cached.Epoch == epoch {
+		return cached.Route, VerdictAccepted
+	}
+	return c.table.ObserveOwner(vm, owner, epoch)
+}
+
+func (c *Cache) loadGrant(vm ids.VMID) {
+	if len(c.grantsByVM) >= maxCachedRouteCount {
+		clear(c.grantsByVM)
+		clear(c.grantsByAddress)
+	}
+	if loaded := c.table.getGrant(vm); loaded != nil {
+		c.grantsByVM[vm], c.grantsByAddress[loaded.Address.As4()] = loaded, loaded
+	}
+}
