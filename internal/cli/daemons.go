@@ -285,7 +285,7 @@ func handleStopSignals(abort func()) <-chan struct{} {
 
 func newGatewayCommand() *cobra.Command {
 	var node nodeFlags
-	var tunName string
+	var tunName, zone string
 	var shutdownDelay time.Duration
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -316,7 +316,7 @@ func newGatewayCommand() *cobra.Command {
 			})()
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
-				Authority: authority, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
+				Authority: authority, Zone: zone, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
 				},
@@ -324,6 +324,7 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	node.registerFlags(command)
+	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents prefer it")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")

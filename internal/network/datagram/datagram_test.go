@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,8 +46,8 @@ func TestReplayIsRejectedAfterSenderRestartAndSessionExpiration(t *testing.T) {
 		time.Sleep(3 * MaxClockSkew)
 		requireOpenError(t, opener, NewSealer(testKey, 1).Seal(nil, nil, 2), nil)
 		requireOpenError(t, opener, recorded, ErrClockSkew)
-		if len(opener.sessions) != 1 {
-			t.Errorf("opener holds %d sessions, expected 1", len(opener.sessions))
+		if len(maps.Collect(opener.sessions.Range)) != 1 {
+			t.Errorf("opener holds %d sessions, expected 1", len(maps.Collect(opener.sessions.Range)))
 		}
 	})
 }
