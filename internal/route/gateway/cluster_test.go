@@ -43,6 +43,9 @@ func TestMain(m *testing.M) {
 	if directory := os.Getenv(authorityVariable); directory != "" {
 		runGatewayProcess(directory)
 	}
+	if peerIndex := os.Getenv(echoPeerVariable); peerIndex != "" {
+		runEchoPeer(peerIndex)
+	}
 	if os.Getenv(namespaceVariable) != "" || os.Geteuid() != 0 || unix.Access(tunControlPath, unix.W_OK) != nil {
 		os.Exit(m.Run())
 	}
@@ -93,7 +96,9 @@ func getNodeAddress(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + index)}), 7400)
 }
 
-func getVMAddress(vm ids.VMID) netip.Addr { return netip.AddrFrom4([4]byte{10, 200, 0, byte(vm)}) }
+func getVMAddress(vm ids.VMID) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 200, byte(vm >> 8), byte(vm)})
+}
 
 func startCluster(t testing.TB) *testCluster {
 	if os.Getenv(namespaceVariable) == "" {

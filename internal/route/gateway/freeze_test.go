@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -38,17 +39,27 @@ func runGatewayProcess(authorityDirectory string) {
 	os.Exit(1)
 }
 
-// startGatewayProcess starts gateway 0 in a child process. The returned function calls action while
-// that process is stopped, and continues it freezeDuration later.
-func (c *testCluster) startGatewayProcess() (runWhileFrozen func(action func())) {
+func getExecutablePath() string {
+	path, _ := os.Executable()
+	return path
+}
+
+// runGatewayCommand starts gateway 0 with child, which must run the test binary.
+func (c *testCluster) runGatewayCommand(child *exec.Cmd) {
 	directory := c.TempDir()
 	c.requireSuccess(c.authority.Save(vfs.Default, directory))
-	child := exec.Command("/proc/self/exe")
 	child.Env, child.Stderr = append(os.Environ(), authorityVariable+"="+directory), os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.requireSuccess(child.Start())
 	c.Cleanup(func() { _, _ = child.Process.Kill(), child.Wait() })
 	c.waitUntilGatewayIsKnown(0)
+}
+
+// startGatewayProcess starts gateway 0 in a child process. The returned function calls action while
+// that process is stopped, and continues it freezeDuration later.
+func (c *testCluster) startGatewayProcess() (runWhileFrozen func(action func())) {
+	child := exec.Command(getExecutablePath())
+	c.runGatewayCommand(child)
 	return func(action func()) {
 		c.requireSuccess(child.Process.Signal(syscall.SIGSTOP))
 		c.requireSuccess(unix.Waitid(unix.P_PID, child.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
@@ -88,9 +99,13 @@ func (c *testCluster) startMarkerClient() (markerClient, *overlay.Port) {
 	return client, port
 }
 
-// sendMarker sends a UDP packet without a UDP checksum from port to the client.
 func (m markerClient) sendMarker(port *overlay.Port, marker byte) {
-	packet := append(buildPacket(getVMAddress(1), clientAddress, 0), marker)
+	port.SendPackets([][]byte{m.buildMarker(marker, 1)})
+}
+
+// buildMarker returns a UDP packet without a UDP checksum from VM 1 to the client.
+func (m markerClient) buildMarker(marker byte, payloadSize int) []byte {
+	packet := append(buildPacket(getVMAddress(1), clientAddress, 0), bytes.Repeat([]byte{marker}, payloadSize)...)
 	packet[3], packet[8], packet[9] = byte(len(packet)), 64, unix.IPPROTO_UDP
 	var sum uint32
 	for offset := 0; offset < 20; offset += 2 {
@@ -99,7 +114,7 @@ func (m markerClient) sendMarker(port *overlay.Port, marker byte) {
 	binary.BigEndian.PutUint16(packet[10:], ^uint16(sum+sum>>16))
 	packet[21], packet[25] = 7, byte(len(packet)-20)
 	binary.BigEndian.PutUint16(packet[22:], netip.MustParseAddrPort(m.connection.LocalAddr().String()).Port())
-	port.SendPackets([][]byte{packet})
+	return packet
 }
 
 func (m markerClient) requireMarker(expected byte) {
