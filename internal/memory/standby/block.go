@@ -31,8 +31,9 @@ import (
 //
 //	stream  from -> to        request payload           reply
 //	upload  owner -> holder   contents                  none, but an empty mask is echoed
-//	        kindQuery         none                      one pagedelta signature per page
-//	        kindPatches       one patch per page        none; it directly follows a query of these pages
+//	        kindProbe         none                      one pagedelta signature per page
+//	        kindQuery         none                      the same, and an empty mask ends a batch of queries
+//	        kindPatches       one patch per page        none; the latest batch has queried these pages
 //	fetch   target -> holder  none                      contents
 //	verify  source -> target  one uint64 hash per page  the mask of the installed pages
 //
@@ -59,6 +60,7 @@ const (
 	kindContents messageKind = iota
 	kindQuery
 	kindPatches
+	kindProbe
 
 	kindShift = 24
 )
@@ -218,9 +220,9 @@ func (s *blockStream) readTypedMessage() (messageKind, selection, []byte, error)
 	}
 	pages := selection{block: binary.LittleEndian.Uint32(header[:]), mask: binary.LittleEndian.Uint64(header[4:])}
 	kind, length := messageKind(header[15]), int(binary.LittleEndian.Uint32(header[12:])%(1<<kindShift))
-	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindPatches {
+	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindProbe {
 		return 0, selection{}, nil, fmt.Errorf("message with block %d, mask %#x, %d bytes and kind %d exceeds %d pages, %d bytes or kind %d",
-			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindPatches)
+			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindProbe)
 	}
 	s.payload = slices.Grow(s.payload[:0], length)[:length]
 	_, err := io.ReadFull(s.connection, s.payload)

@@ -58,25 +58,30 @@ func (v *blockVersion) advancePages(mask uint64) {
 	}
 }
 
-// applyKeystream encrypts or decrypts pages, which lie at their offsets in buffer. It clears the pages that
-// were never written.
+// applyKeystream encrypts or decrypts pages, which lie at their offsets in buffer.
 func (v *blockVersion) applyKeystream(key cipher.Block, pages selection, buffer []byte) {
 	for offset, length := range pages.iterateRuns() {
-		for runEnd := offset + length; offset < runEnd; {
-			pageVersion, end := v.getPageVersion(offset/memory.PageSize), offset+memory.PageSize
-			for end < runEnd && v.getPageVersion(end/memory.PageSize) == pageVersion {
-				end += memory.PageSize
-			}
-			if data := buffer[offset:end]; pageVersion == 0 {
-				clear(data)
-			} else {
-				var counter [aes.BlockSize]byte
-				binary.BigEndian.PutUint32(counter[:], v.generation)
-				binary.BigEndian.PutUint32(counter[4:], uint32(pageVersion))
-				binary.BigEndian.PutUint64(counter[8:], (uint64(pages.block)*blockBytes+uint64(offset))/aes.BlockSize)
-				cipher.NewCTR(key, counter[:]).XORKeyStream(data, data)
-			}
-			offset = end
+		v.transformRun(key, pages.block, offset, buffer[offset:][:length], buffer[offset:])
+	}
+}
+
+// transformRun fills output with the encryption or decryption of input, which starts at offset in block. It clears
+// the pages that were never written.
+func (v *blockVersion) transformRun(key cipher.Block, block uint32, offset int, output, input []byte) {
+	for len(output) > 0 {
+		pageVersion, length := v.getPageVersion(offset/memory.PageSize), memory.PageSize
+		for length < len(output) && v.getPageVersion((offset+length)/memory.PageSize) == pageVersion {
+			length += memory.PageSize
 		}
+		if pageVersion == 0 {
+			clear(output[:length])
+		} else {
+			var counter [aes.BlockSize]byte
+			binary.BigEndian.PutUint32(counter[:], v.generation)
+			binary.BigEndian.PutUint32(counter[4:], uint32(pageVersion))
+			binary.BigEndian.PutUint64(counter[8:], (uint64(block)*blockBytes+uint64(offset))/aes.BlockSize)
+			cipher.NewCTR(key, counter[:]).XORKeyStream(output, input[:length])
+		}
+		offset, output, input = offset+length, output[length:], input[length:]
 	}
 }

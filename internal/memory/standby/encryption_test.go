@@ -25,7 +25,7 @@ func TestFilesHoldNoPlaintextAndRepeatNoKeystream(t *testing.T) {
 		for range 12 * maxPageVersion {
 			pages := selection{block: random.Uint32N(2), mask: random.Uint64N(1 << 9)}
 			copy(buffer, plaintext)
-			requireSuccess(t, file.writePages(pages, plaintext[:pages.getSizeBytes()], buffer))
+			requireSuccess(t, file.writePages(pages, plaintext[:pages.getSizeBytes()], blockImage{buffer: buffer}))
 			_, _ = file.file.ReadAt(stored, 0) // The file may be shorter.
 			if bytes.Contains(stored, plaintext[:aes.BlockSize]) {
 				t.Fatalf("the file has plaintext after a write of %+v", pages)

@@ -90,8 +90,10 @@ func (f *pageFile) getWrittenMask(block uint32) uint64 {
 }
 
 // newBlockBuffer returns blockBytes that are aligned for direct I/O.
-func newBlockBuffer() []byte {
-	buffer := make([]byte, blockBytes+memory.PageSize)
+func newBlockBuffer() []byte { return alignBlockBuffer(make([]byte, blockBytes+memory.PageSize)) }
+
+// alignBlockBuffer returns a part of buffer, which has a page more than blockBytes.
+func alignBlockBuffer(buffer []byte) []byte {
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%memory.PageSize:][:blockBytes]
 }
 
@@ -158,24 +160,62 @@ func (f *pageFile) readPages(pages selection, buffer []byte) ([]byte, error) {
 	return buffer[start:end], nil
 }
 
-// writePages stores contents by way of buffer, which is from newBlockBuffer. A block with many
-// runs is written whole, which also keeps the file's extents long.
-func (f *pageFile) writePages(pages selection, contents, buffer []byte) error {
+// isWrittenWhole reports whether a write of pages has so many runs that it replaces the whole block, which also
+// keeps the file's extents long.
+func (s selection) isWrittenWhole() bool {
+	return bits.OnesCount64(s.mask&^(s.mask<<1)) > maxSeparateRuns || s.countPages() > blockPages/2
+}
+
+// blockImage is the buffer of one write.
+type blockImage struct {
+	// buffer is from newBlockBuffer.
+	buffer []byte
+	// version is nil unless buffer holds the ciphertext of the block that will be written, as of that version.
+	version *blockVersion
+}
+
+// readImage is readPages into contents, and also returns the image of the block in buffer, which saves the next
+// write its read. It must not overlap writePages.
+func (f *pageFile) readImage(pages selection, contents, buffer []byte) (blockImage, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.file == nil || f.isDropped.Load() {
+		return blockImage{}, fmt.Errorf("read %s: %w", f.path, fs.ErrClosed)
+	}
+	version := f.getVersion(pages.block)
+	if err := f.readKeptPagesLocked(selection{block: pages.block, mask: ^version.selectPages(0)}, buffer); err != nil {
+		return blockImage{}, err
+	}
+	for offset, length := range pages.iterateRuns() {
+		version.transformRun(f.key, pages.block, offset, contents[:length], buffer[offset:])
+		contents = contents[length:]
+	}
+	return blockImage{buffer: buffer, version: &version}, nil
+}
+
+// readKeptPagesLocked clears the rest of buffer, whose plaintext must not reach the file in place of an unwritten page.
+func (f *pageFile) readKeptPagesLocked(kept selection, buffer []byte) error {
+	start, end := kept.getSpan()
+	clear(buffer[:min(start, end)])
+	clear(buffer[end:])
+	return f.readSpanLocked(kept, buffer)
+}
+
+// writePages stores contents by way of image.
+func (f *pageFile) writePages(pages selection, contents []byte, image blockImage) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.file == nil || f.isDropped.Load() {
 		return fmt.Errorf("write %s: %w", f.path, fs.ErrClosed)
 	}
 	blockOffset := int64(pages.block) * blockBytes
-	buffer = buffer[:min(blockBytes, int64(f.pageCount)*memory.PageSize-blockOffset)]
+	buffer := image.buffer[:min(blockBytes, int64(f.pageCount)*memory.PageSize-blockOffset)]
 	version := f.getVersion(pages.block)
 	kept := selection{block: pages.block, mask: ^version.selectPages(0) &^ pages.mask}
 	isExhausted := version.selectPages(maxPageVersion)&pages.mask != 0
-	isWhole := isExhausted || bits.OnesCount64(pages.mask&^(pages.mask<<1)) > maxSeparateRuns || pages.countPages() > blockPages/2
-	if isWhole {
-		// The buffer may hold plaintext, which must not reach the file in place of an unwritten page.
-		clear(buffer)
-		if err := f.readSpanLocked(kept, buffer); err != nil {
+	isWhole := isExhausted || pages.isWrittenWhole()
+	if isWhole && (image.version == nil || *image.version != version) {
+		if err := f.readKeptPagesLocked(kept, buffer); err != nil {
 			return err
 		}
 	}

@@ -37,22 +37,31 @@ func TestFileWithDirectIOMatchesReference(t *testing.T) {
 		}
 		defer func() { _ = file.removeFile(context.Background()) }()
 		reference, buffer, random := make([]byte, pageCount*memory.PageSize), newBlockBuffer(), rand.NewChaCha8([32]byte{})
-		for range 3 {
-			written, read := drawSelection(t, pageCount), drawSelection(t, pageCount)
-			var contents, expected []byte
-			for _, page := range written.appendPages(nil) {
-				content := reference[page*memory.PageSize:][:memory.PageSize]
-				_, _ = random.Read(content)
-				contents = append(contents, content...)
+		listContents := func(pages selection) (contents []byte) {
+			for _, page := range pages.appendPages(nil) {
+				contents = append(contents, reference[page*memory.PageSize:][:memory.PageSize]...)
 			}
-			for _, page := range read.appendPages(nil) {
-				expected = append(expected, reference[page*memory.PageSize:][:memory.PageSize]...)
+			return contents
+		}
+		writeRandomPages := func(pages selection, image blockImage) {
+			for _, page := range pages.appendPages(nil) {
+				_, _ = random.Read(reference[page*memory.PageSize:][:memory.PageSize])
 			}
-			if err := file.writePages(written, contents, buffer); err != nil {
+			if err := file.writePages(pages, listContents(pages), image); err != nil {
 				t.Fatal(err)
 			}
-			if actual, err := file.readPages(read, buffer); err != nil || !bytes.Equal(actual, expected) {
-				t.Fatalf("read %d bytes that differ from the expected %d: %v", len(actual), len(expected), err)
+		}
+		for range 3 {
+			queried, read, bases := drawSelection(t, pageCount), drawSelection(t, pageCount), newBlockBuffer()
+			image, err := file.readImage(queried, bases, newBlockBuffer())
+			if err != nil || !bytes.Equal(bases[:queried.getSizeBytes()], listContents(queried)) {
+				t.Fatalf("the bases of %+v differ from the expected ones: %v", queried, err)
+			}
+			// This write outdates the image if it has the same block.
+			writeRandomPages(drawSelection(t, pageCount), blockImage{buffer: buffer})
+			writeRandomPages(queried, image)
+			if actual, err := file.readPages(read, buffer); err != nil || !bytes.Equal(actual, listContents(read)) {
+				t.Fatalf("the pages %+v differ from the expected ones: %v", read, err)
 			}
 		}
 		if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 || info.Size() > int64(len(reference)) {
@@ -116,7 +125,7 @@ func TestLargeFileIsRemoved(t *testing.T) {
 	path := filepath.Join(t.TempDir(), testFileName)
 	file, err := createPageFile(vfs.Default, path, blockCount*blockPages)
 	requireSuccess(t, err)
-	requireSuccess(t, file.writePages(selection{block: blockCount - 1, mask: 1}, make([]byte, memory.PageSize), newBlockBuffer()))
+	requireSuccess(t, file.writePages(selection{block: blockCount - 1, mask: 1}, make([]byte, memory.PageSize), blockImage{buffer: newBlockBuffer()}))
 	requireSuccess(t, file.removeFile(t.Context()))
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Errorf("stat of the removed file returned %v", err)

@@ -2,16 +2,22 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 
+	"evac/internal/base/bufferpool"
 	"evac/internal/memory"
 	"evac/internal/memory/pagedelta"
 )
 
 // The holder patches the very pages whose signatures it has sent, and stores the results whole. An eviction or an
 // aborted migration between a query and its patches therefore does no harm.
+
+// maxQueryCount is the number of blocks that share a round trip, whose system calls and wake-ups cost as much CPU
+// time as the pages of one block. The holder keeps two buffers for each until the patches have arrived.
+const maxQueryCount = 4
 
 // readSignatures returns the reply to the oldest query, which must have named pages.
 func (u *uploader) readSignatures(pages selection) ([]byte, error) {
@@ -22,11 +28,26 @@ func (u *uploader) readSignatures(pages selection) ([]byte, error) {
 	return signatures, err
 }
 
-// uploadPatches omits the pages that the holder has, and sends those whole that share no part with its versions.
-func (u *uploader) uploadPatches(ctx context.Context, pages selection) error {
-	if err := u.writeUpload(ctx, kindQuery, pages, nil); err != nil {
+// uploadPatches takes at most maxQueryCount different blocks.
+func (u *uploader) uploadPatches(ctx context.Context, batch []selection) error {
+	for _, pages := range batch {
+		if err := u.writeUpload(ctx, kindQuery, pages, nil); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(u.stream.writeTypedMessage(kindQuery, selection{}, nil), u.stream.writer.Flush()); err != nil {
 		return err
 	}
+	for _, pages := range batch {
+		if err := u.uploadBlockPatches(ctx, pages); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uploadBlockPatches omits the pages that the holder has, and sends those whole that share no part with its versions.
+func (u *uploader) uploadBlockPatches(ctx context.Context, pages selection) error {
 	signatures, err := u.readSignatures(pages)
 	if err == nil {
 		err = u.readGuestPages(ctx, pages)
@@ -53,10 +74,11 @@ func (u *uploader) uploadPatches(ctx context.Context, pages selection) error {
 	return err
 }
 
-// queriedPages are the pages of the latest message, if that was a query, and their contents.
+// queriedPages are the pages of one query and their contents.
 type queriedPages struct {
 	selection
 	contents []byte
+	image    blockImage
 }
 
 // applyPatches returns the pages that have the hash in their patch, and their contents, which replace q.contents.
@@ -88,7 +110,8 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 		return err
 	}
 	stream.pageCount = held.PageCount
-	server := uploadServer{Manager: m, held: held, stream: stream, codec: pagedelta.Codec{Seed: header.Seed}, storeBuffer: newBlockBuffer()}
+	server := uploadServer{Manager: m, held: held, stream: stream, codec: pagedelta.Codec{Seed: header.Seed}}
+	defer server.releaseBuffers()
 	for err == nil {
 		err = server.serveMessage()
 	}
@@ -98,47 +121,94 @@ func (m *Manager) serveUpload(stream *blockStream, header streamHeader) error {
 // uploadServer is the holder's end of an upload stream.
 type uploadServer struct {
 	*Manager
-	held    *heldCopy
-	stream  *blockStream
-	codec   pagedelta.Codec
-	queried queriedPages
-	// queryBuffer is nil before the first query.
-	storeBuffer, queryBuffer, signatures []byte
+	held   *heldCopy
+	stream *blockStream
+	codec  pagedelta.Codec
+	// queried is the latest batch of queries, and buffers holds its memory.
+	queried         []queriedPages
+	isBatchComplete bool
+	buffers         []*bufferpool.Buffer
+	signatures      []byte
+}
+
+func acquireBlockBuffer() *bufferpool.Buffer {
+	buffer := bufferpool.Acquire(blockBytes + memory.PageSize)
+	buffer.Bytes = alignBlockBuffer(buffer.Bytes)
+	return buffer
+}
+
+func (s *uploadServer) releaseBuffers() {
+	for _, buffer := range s.buffers {
+		buffer.Release()
+	}
+	s.queried, s.buffers, s.isBatchComplete = nil, nil, false
 }
 
 func (s *uploadServer) serveMessage() error {
 	kind, pages, payload, err := s.stream.readTypedMessage()
-	queried := s.queried
-	s.queried = queriedPages{}
 	switch {
 	case err != nil:
+		return err
+	case pages.mask == 0 && kind == kindQuery:
+		s.isBatchComplete = true
+		return s.stream.writer.Flush()
 	case pages.mask == 0:
+		s.releaseBuffers()
 		return s.stream.sendMessage(pages, nil)
 	case kind == kindQuery:
 		return s.answerQuery(pages)
 	case kind == kindPatches:
-		pages, payload, err = queried.applyPatches(s.codec, pages, payload)
-	default:
-		payload, err = s.stream.decompressContents(pages, payload)
+		return s.storePatches(pages, payload)
 	}
-	if err != nil || pages.mask == 0 {
+	buffer := acquireBlockBuffer()
+	defer buffer.Release()
+	if kind == kindProbe {
+		contents, err := s.held.readPages(pages, buffer.Bytes)
+		return errors.Join(s.writeSignatures(pages, contents, err), s.stream.writer.Flush())
+	}
+	if payload, err = s.stream.decompressContents(pages, payload); err != nil {
 		return err
 	}
-	return s.storePages(s.held, pages, payload, s.storeBuffer)
+	return s.storePages(s.held, pages, payload, blockImage{buffer: buffer.Bytes})
 }
 
 func (s *uploadServer) answerQuery(pages selection) error {
-	if s.queryBuffer == nil {
-		s.queryBuffer = newBlockBuffer()
+	if s.isBatchComplete {
+		s.releaseBuffers()
 	}
-	contents, err := s.held.readPages(pages, s.queryBuffer)
-	if err != nil {
-		s.dropCopy(s.held.ID, err.Error())
-		return err
+	if len(s.queried) == maxQueryCount {
+		return fmt.Errorf("query of %+v exceeds a batch of %d", pages, maxQueryCount)
 	}
-	s.queried, s.signatures = queriedPages{pages, contents}, s.signatures[:0]
+	contentBuffer, imageBuffer := acquireBlockBuffer(), acquireBlockBuffer()
+	contents, image, err := s.held.readPatchBases(pages, contentBuffer.Bytes, imageBuffer.Bytes)
+	s.queried, s.buffers = append(s.queried, queriedPages{pages, contents, image}), append(s.buffers, contentBuffer, imageBuffer)
+	return s.writeSignatures(pages, contents, err)
+}
+
+// writeSignatures drops the copy if the read of contents has failed with readErr.
+func (s *uploadServer) writeSignatures(pages selection, contents []byte, readErr error) error {
+	if readErr != nil {
+		s.dropCopy(s.held.ID, readErr.Error())
+		return readErr
+	}
+	s.signatures = s.signatures[:0]
 	for content := range slices.Chunk(contents, memory.PageSize) {
 		s.signatures = s.codec.AppendSignature(s.signatures, content)
 	}
-	return s.stream.sendMessage(pages, s.signatures)
+	return s.stream.writeMessage(pages, s.signatures)
+}
+
+// storePatches uses up the query of the block, whose contents and image it overwrites.
+func (s *uploadServer) storePatches(pages selection, patches []byte) error {
+	index := slices.IndexFunc(s.queried, func(queried queriedPages) bool { return queried.block == pages.block && queried.mask != 0 })
+	if index < 0 {
+		return fmt.Errorf("patches of %+v follow no query of that block", pages)
+	}
+	queried := s.queried[index]
+	s.queried[index] = queriedPages{}
+	patched, contents, err := queried.applyPatches(s.codec, pages, patches)
+	if err != nil || patched.mask == 0 {
+		return err
+	}
+	return s.storePages(s.held, patched, contents, queried.image)
 }

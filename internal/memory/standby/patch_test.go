@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,34 @@ func TestRefreshSendsOnlyChangedBlocks(t *testing.T) {
 	}
 }
 
+func TestHolderEndsStreamThatViolatesBatchRules(t *testing.T) {
+	for name, kinds := range map[string][]messageKind{
+		"oversized batch":       slices.Repeat([]messageKind{kindQuery}, maxQueryCount+1),
+		"patches without query": {kindProbe, kindPatches},
+		"repeated patches":      {kindQuery, kindPatches, kindPatches},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, Options{}, func(t *testing.T, c *testCluster) {
+				guest := c.bootGuest(1)
+				guest.waitUntilFilled()
+				held := guest.copy.getLocation()
+				stream, err := guest.host.openStream(t.Context(), held.Holder, uploadStream, linksched.ClassStandby, streamHeader{Location: held}, testPageCount)
+				requireSuccess(t, err)
+				defer stream.close()
+				for _, kind := range kinds {
+					requireSuccess(t, stream.writeTypedMessage(kind, selection{mask: 1}, make([]byte, pagedelta.HeaderBytes)))
+				}
+				requireSuccess(t, stream.sendMessage(selection{}, nil))
+				for reply := (selection{mask: 1}); err == nil; reply, _, err = stream.readMessage() {
+					if reply.mask == 0 {
+						t.Fatalf("the holder has confirmed the messages %v", kinds)
+					}
+				}
+			})
+		})
+	}
+}
+
 func FuzzApplyPatches(f *testing.F) {
 	var codec pagedelta.Codec
 	base := make([]byte, 3*memory.PageSize)
@@ -48,7 +77,7 @@ func FuzzApplyPatches(f *testing.F) {
 	f.Add(uint64(0b010), patch)
 	f.Add(uint64(0b101), patch)
 	f.Fuzz(func(t *testing.T, mask uint64, patches []byte) {
-		queried := queriedPages{selection{mask: 0b1101}, bytes.Clone(base)}
+		queried := queriedPages{selection: selection{mask: 0b1101}, contents: bytes.Clone(base)}
 		patched, contents, err := queried.applyPatches(codec, selection{mask: mask}, patches)
 		if err == nil && (patched.mask&^(mask&queried.mask) != 0 || len(contents) != patched.getSizeBytes()) {
 			t.Fatalf("patches of mask %#x gave mask %#x and %d bytes", mask, patched.mask, len(contents))

@@ -114,9 +114,12 @@ func (u *uploader) probePatches(ctx context.Context, sampleCount int) error {
 		return nil
 	}
 	for _, page := range sample {
-		if err := u.writeUpload(ctx, kindQuery, page, nil); err != nil {
+		if err := u.writeUpload(ctx, kindProbe, page, nil); err != nil {
 			return err
 		}
+	}
+	if err := u.stream.writer.Flush(); err != nil {
+		return err
 	}
 	var wholeBytes, savedBytes, unchangedBytes float64
 	for _, page := range sample {

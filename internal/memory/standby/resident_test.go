@@ -238,7 +238,7 @@ func TestWritebackCoalescesRefreshes(t *testing.T) {
 		requireSuccess(t, err)
 		held := holder.listByShare()[0]
 		for start := time.Now(); time.Since(start) < rewriteInterval*5/2; time.Sleep(time.Second) {
-			requireSuccess(t, holder.storePages(held, selection{mask: 1}, make([]byte, memory.PageSize), newBlockBuffer()))
+			requireSuccess(t, holder.storePages(held, selection{mask: 1}, make([]byte, memory.PageSize), blockImage{buffer: newBlockBuffer()}))
 			_, err := holder.handleRenew(t.Context(), 1, renewRequest{ID: request.ID})
 			requireSuccess(t, err)
 		}
@@ -259,10 +259,10 @@ func TestWritebackDelaysNoUploadToAnotherFile(t *testing.T) {
 		}
 		resident, other := holder.listByShare()[0], holder.listByShare()[1]
 		time.Sleep(time.Millisecond)
-		requireSuccess(t, holder.storePages(resident, selection{mask: 1}, contents, newBlockBuffer()))
+		requireSuccess(t, holder.storePages(resident, selection{mask: 1}, contents, blockImage{buffer: newBlockBuffer()}))
 		time.Sleep(writebackCheckInterval)
 		start := time.Now()
-		requireSuccess(t, holder.storePages(other, selection{mask: 1}, contents, newBlockBuffer()))
+		requireSuccess(t, holder.storePages(other, selection{mask: 1}, contents, blockImage{buffer: newBlockBuffer()}))
 		if elapsed := time.Since(start); elapsed > 0 || other.file.getWrittenMask(0) != 1 || resident.file.getWrittenMask(0) != 0 {
 			t.Errorf("the upload took %v, or did not reach its file before the write-back", elapsed)
 		}

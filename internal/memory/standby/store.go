@@ -72,9 +72,27 @@ func (s *pageStore) readPages(pages selection, buffer []byte) ([]byte, error) {
 	return s.file.readPages(pages, buffer)
 }
 
+// readPatchBases is readPages for pages that are about to be stored again by way of the returned image. contents and
+// buffer are from newBlockBuffer.
+func (s *pageStore) readPatchBases(pages selection, contents, buffer []byte) ([]byte, blockImage, error) {
+	s.mu.RLock()
+	hasRegion := s.getRegionLocked() != nil
+	s.mu.RUnlock()
+	if hasRegion || !pages.isWrittenWhole() {
+		contents, err := s.readPages(pages, contents)
+		return contents, blockImage{buffer: buffer}, err
+	}
+	s.fileMu.Lock()
+	defer s.fileMu.Unlock()
+	image, err := s.file.readImage(pages, contents, buffer)
+	return contents[:pages.getSizeBytes()], image, err
+}
+
+// readRegion needs no system call, because a resident region keeps its page tables.
 func readRegion(region *memory.Region, pages selection, buffer []byte) ([]byte, error) {
-	// No page of a resident region is missing, so the call does not wait.
-	err := region.ReadPages(context.Background(), pages.appendPages(make([]uint32, 0, blockPages)), buffer, readerThread)
+	err := region.VisitPages(pages.appendPages(make([]uint32, 0, blockPages)), func(index int, content []byte) {
+		copy(buffer[index*memory.PageSize:], content)
+	})
 	return buffer[:pages.getSizeBytes()], err
 }
 
@@ -94,10 +112,10 @@ func (s *pageStore) storeInMemory(pages selection, contents []byte) (bool, error
 	return true, region.InstallPages(pages.appendPages(make([]uint32, 0, blockPages)), contents)
 }
 
-func (s *pageStore) storeInFile(pages selection, contents, buffer []byte) error {
+func (s *pageStore) storeInFile(pages selection, contents []byte, image blockImage) error {
 	s.fileMu.Lock()
 	defer s.fileMu.Unlock()
-	if err := s.file.writePages(pages, contents, buffer); err != nil {
+	if err := s.file.writePages(pages, contents, image); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -109,9 +127,9 @@ func (s *pageStore) storeInFile(pages selection, contents, buffer []byte) error 
 	return nil
 }
 
-// storePages stores whole pages by way of buffer, which is from newBlockBuffer and does not overlap
-// contents. It drops the copy if the disk fails or is full.
-func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer []byte) error {
+// storePages stores whole pages by way of image, which does not overlap contents. It drops the copy if the
+// disk fails or is full.
+func (m *Manager) storePages(held *heldCopy, pages selection, contents []byte, image blockImage) error {
 	if err := m.waitForMigrations(); err != nil {
 		return err
 	}
@@ -125,7 +143,7 @@ func (m *Manager) storePages(held *heldCopy, pages selection, contents, buffer [
 		return err
 	}
 	m.writeSlots <- struct{}{}
-	err := held.storeInFile(pages, contents, buffer)
+	err := held.storeInFile(pages, contents, image)
 	<-m.writeSlots
 	if err != nil {
 		m.dropCopy(held.ID, err.Error())

@@ -139,50 +139,74 @@ func (u *uploader) useGrant(ctx context.Context) error {
 	}
 	patches, limitBytes := u.getPatchEstimate(), u.wireBytes+grant.wireBytes-u.debtBytes
 	defer func() { u.debtBytes = max(u.wireBytes-limitBytes, 0) }()
-	bytesPerPage := u.estimateRefreshBytesPerPage(patches)
-	refreshBlock := func(pages selection) (bool, error) {
-		for maxCount := math.Ceil((limitBytes - u.wireBytes) / bytesPerPage); float64(pages.countPages()) > maxCount; {
-			pages.mask &^= 1 << (bits.Len64(pages.mask) - 1)
-		}
-		u.sweepPage = uint32(pages.getEndPage())
-		isLast := float64(pages.countPages())*bytesPerPage >= limitBytes-u.wireBytes
-		err := u.refreshPages(ctx, pages, patches.getSavedFraction() > 0)
-		return !isLast && u.wireBytes < limitBytes, err
-	}
 	if u.wireBytes >= limitBytes {
 		return nil
 	}
-	isAtEnd, err := u.visitBlocks(ctx, u.stale, u.sweepPage, grant.maxScore, refreshBlock)
-	if isAtEnd {
-		_, err = u.visitBlocks(ctx, u.stale, 0, grant.maxScore, refreshBlock)
+	bytesPerPage := u.estimateRefreshBytesPerPage(patches)
+	var batch []selection
+	// batchBytes is the expected cost of batch.
+	var batchBytes float64
+	sendBatch := func() error {
+		defer func() { batch, batchBytes = batch[:0], 0 }()
+		return u.refreshBlocks(ctx, batch, patches.getSavedFraction() > 0)
 	}
-	if err != nil {
-		return err
+	addBlock := func(pages selection) (bool, error) {
+		for maxCount := math.Ceil((limitBytes - u.wireBytes - batchBytes) / bytesPerPage); float64(pages.countPages()) > maxCount; {
+			pages.mask &^= 1 << (bits.Len64(pages.mask) - 1)
+		}
+		u.sweepPage, batch, batchBytes = uint32(pages.getEndPage()), append(batch, pages), batchBytes+float64(pages.countPages())*bytesPerPage
+		isLast := batchBytes >= limitBytes-u.wireBytes
+		if !isLast && len(batch) < maxQueryCount {
+			return true, nil
+		}
+		err := sendBatch()
+		return !isLast && u.wireBytes < limitBytes, err
+	}
+	for _, firstPage := range [...]uint32{u.sweepPage, 0} {
+		isAtEnd, err := u.visitBlocks(ctx, u.stale, firstPage, grant.maxScore, addBlock)
+		if err == nil {
+			err = sendBatch()
+		}
+		if err != nil {
+			return err
+		}
+		if !isAtEnd || u.wireBytes >= limitBytes {
+			break
+		}
 	}
 	return u.confirmPages(ctx)
 }
 
-func (u *uploader) refreshPages(ctx context.Context, pages selection, usesPatches bool) (err error) {
-	if err := u.claimPages(ctx, u.stale, pages); err != nil {
+func (u *uploader) refreshBlocks(ctx context.Context, batch []selection, usesPatches bool) (err error) {
+	if len(batch) == 0 {
+		return nil
+	}
+	if err := u.claimPages(ctx, u.stale, batch...); err != nil {
 		return err
 	}
-	startBytes := u.wireBytes + messageOverheadBytes
+	pageCount := 0
+	for _, pages := range batch {
+		pageCount += pages.countPages()
+	}
+	startBytes := u.wireBytes + float64(len(batch))*messageOverheadBytes
 	if usesPatches {
-		startBytes += 2*messageOverheadBytes + float64(pages.countPages())*pagedelta.SignatureBytes*wireOverhead
-		err = u.uploadPatches(ctx, pages)
+		startBytes += float64(2*len(batch))*messageOverheadBytes + float64(pageCount)*pagedelta.SignatureBytes*wireOverhead
+		err = u.uploadPatches(ctx, batch)
 	} else {
-		err = u.uploadContents(ctx, pages)
+		for index := 0; index < len(batch) && err == nil; index++ {
+			err = u.uploadContents(ctx, batch[index])
+		}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.refreshedBytes += max(u.wireBytes-startBytes, 0)
-	u.patches.probedStaleCount = max(u.patches.probedStaleCount-pages.countPages(), 0)
+	u.patches.probedStaleCount = max(u.patches.probedStaleCount-pageCount, 0)
 	return err
 }
 
 // claimPages marks the pages as current before they are read, so that the next collection applies
 // any write that the read misses.
-func (u *uploader) claimPages(ctx context.Context, origin *memory.Bitmap, pages selection) error {
+func (u *uploader) claimPages(ctx context.Context, origin *memory.Bitmap, blocks ...selection) error {
 	if len(u.unconfirmed) >= maxUnconfirmedBlocks {
 		if err := u.confirmPages(ctx); err != nil {
 			return err
@@ -190,8 +214,10 @@ func (u *uploader) claimPages(ctx context.Context, origin *memory.Bitmap, pages 
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.movePagesLocked(u.current, pages)
-	u.unconfirmed = append(u.unconfirmed, claimedPages{pages, origin})
+	u.movePagesLocked(u.current, blocks...)
+	for _, pages := range blocks {
+		u.unconfirmed = append(u.unconfirmed, claimedPages{pages, origin})
+	}
 	return nil
 }
 
@@ -225,9 +251,6 @@ func (u *uploader) writeUpload(ctx context.Context, kind messageKind, pages sele
 }
 
 func (u *uploader) readReply() (selection, []byte, error) {
-	if err := u.stream.writer.Flush(); err != nil {
-		return selection{}, nil, err
-	}
 	pages, payload, err := u.stream.readMessage()
 	u.countMessage(payload)
 	return pages, payload, err
@@ -251,6 +274,9 @@ func (u *uploader) confirmPages(ctx context.Context) error {
 		return nil
 	}
 	if err := u.writeUpload(ctx, kindContents, selection{}, nil); err != nil {
+		return err
+	}
+	if err := u.stream.writer.Flush(); err != nil {
 		return err
 	}
 	if _, _, err := u.readReply(); err != nil {

@@ -113,7 +113,7 @@ func (s *pageStore) saveBlock(block uint32, contents, buffer []byte) (saved sele
 	if saved.mask == 0 || err != nil {
 		return saved, err
 	}
-	return saved, s.file.writePages(saved, contents, buffer)
+	return saved, s.file.writePages(saved, contents, blockImage{buffer: buffer})
 }
 
 // promoteBlock copies the pages of block that are only in the file to the resident region, if there is one.
