@@ -61,6 +61,12 @@ func (b *Bitmap) Clone() *Bitmap {
 	return &Bitmap{words: append([]uint64(nil), b.words...), pageCount: b.pageCount, setCount: b.setCount}
 }
 
+// CopyFrom replaces the pages by those of other. Unlike Clone, it cannot start a garbage collection.
+func (b *Bitmap) CopyFrom(other *Bitmap) {
+	copy(b.words, other.words)
+	b.setCount = other.setCount
+}
+
 // AddAll inserts the pages of other.
 func (b *Bitmap) AddAll(other *Bitmap) {
 	if other.setCount == 0 {

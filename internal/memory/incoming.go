@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -117,8 +116,7 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 }
 
 func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uint64) error {
-	r.storeMu.RLock()
-	defer r.storeMu.RUnlock()
+	runs := make([]pageRun, 0, len(pages))
 	for start := 0; start < len(pages); start++ {
 		if stored&(1<<start) == 0 {
 			continue
@@ -131,9 +129,15 @@ func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uin
 			}
 			content, start = data[start*PageSize:end*PageSize], end-1
 		}
-		if err := r.backend.writeRun(first, content, isHole); err != nil {
-			return fmt.Errorf("store %d bytes at page %d: %w", len(content), first, err)
-		}
+		runs = append(runs, pageRun{first, isHole, content})
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	r.storeMu.RLock()
+	defer r.storeMu.RUnlock()
+	if err := r.backend.writeRuns(runs); err != nil {
+		return fmt.Errorf("store %d pages from page %d on: %w", len(pages), pages[0], err)
 	}
 	return nil
 }
@@ -338,27 +342,6 @@ func (r *Region) waitUntilPresent(ctx context.Context, pages []uint32, thread ui
 			return ErrClosed
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		}
-	}
-	return nil
-}
-
-// ReadPages copies pages to data. It requests missing pages on behalf of thread, and waits for
-// them. A page that the guest writes concurrently may be torn; the next scan reports it.
-func (r *Region) ReadPages(ctx context.Context, pages []uint32, data []byte, thread uint32) error {
-	if err := r.validatePages(pages); err != nil {
-		return err
-	}
-	if err := r.waitUntilPresent(ctx, pages, thread); err != nil {
-		return err
-	}
-	copied := r.readMappedPages(pages, data)
-	for start, length := range iterateRuns(pages) {
-		if bits.TrailingZeros64(^(copied >> start)) >= length {
-			continue
-		}
-		if err := r.backend.readRun(pages[start], data[start*PageSize:(start+length)*PageSize]); err != nil {
-			return fmt.Errorf("read %d pages at page %d: %w", length, pages[start], err)
 		}
 	}
 	return nil

@@ -61,7 +61,7 @@ func newKernelBackend(name string, sizeBytes int64) (*kernelBackend, error) {
 // openKernelBackend takes ownership of the memfd file.
 func openKernelBackend(file *os.File, sizeBytes int64) (k *kernelBackend, err error) {
 	k = &kernelBackend{file: file, sizeBytes: sizeBytes}
-	k.mapping, err = unix.Mmap(int(file.Fd()), 0, int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	k.mapping, err = mapFile(int(file.Fd()), int(sizeBytes), unix.PROT_READ|unix.PROT_WRITE)
 	if err == nil {
 		k.userfaultfd, err = openLocalUserfaultfd(k.mapping)
 	}
@@ -100,13 +100,22 @@ func (k *kernelBackend) readRun(first uint32, data []byte) error {
 	return err
 }
 
-func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
+func (k *kernelBackend) writeRuns(runs []pageRun) error {
 	k.mappingMu.RLock()
 	defer k.mappingMu.RUnlock()
-	if k.mapping == nil {
+	mapping := k.mapping
+	if mapping == nil {
 		return ErrClosed
 	}
-	destination := k.mapping[int64(first)*PageSize:][:len(data)]
+	for _, run := range runs {
+		k.writeRun(mapping, run)
+	}
+	return nil
+}
+
+func (k *kernelBackend) writeRun(mapping []byte, run pageRun) {
+	first, data, isHole := run.first, run.data, run.isHole
+	destination := mapping[int64(first)*PageSize:][:len(data)]
 	copiedBytes := 0
 	if isHole {
 		// On an error, such as a page that has storage, the stores below write the remainder.
@@ -119,17 +128,17 @@ func (k *kernelBackend) writeRun(first uint32, data []byte, isHole bool) error {
 	} else if due != nil {
 		go k.releasePageTables(due)
 	}
-	return nil
 }
 
 func (k *kernelBackend) viewPages(view func(getContent func(page uint32) []byte)) {
 	k.mappingMu.RLock()
 	defer k.mappingMu.RUnlock()
+	mapping := k.mapping // The field shares its cache line with the mutex.
 	view(func(page uint32) []byte {
-		if k.mapping == nil {
+		if mapping == nil {
 			return zeroPage[:]
 		}
-		return k.mapping[int64(page)*PageSize:][:PageSize]
+		return mapping[int64(page)*PageSize:][:PageSize]
 	})
 }
 
@@ -153,7 +162,8 @@ func (k *kernelBackend) releasePageTables(due *Bitmap) {
 	}
 }
 
-// finishWrites removes the agent's mapping.
+// finishWrites removes the agent's mapping, unless it has kept all its page tables. Dropping those would
+// interrupt every thread of the agent once per table just after the cutover, and the next migration needs them.
 func (k *kernelBackend) finishWrites() {
 	k.mappingMu.Lock()
 	mapping := k.mapping
@@ -162,8 +172,11 @@ func (k *kernelBackend) finishWrites() {
 	if mapping == nil {
 		return
 	}
-	k.pageTables.releaseAll()
-	_ = unix.Munmap(mapping)
+	if k.pageTables.isUnlimited.Load() && k.readMapping.inheritMapping(mapping, k.userfaultfd) {
+		k.pageTables.takeUsedTables()
+		return
+	}
+	k.pageTables.removeMapping()
 	_ = k.userfaultfd.Close()
 }
 
@@ -221,6 +234,7 @@ func (k *kernelBackend) close(released func()) {
 	}
 	k.faultLoop.Wait()
 	go func() {
+		k.readMapping.closeMapping()
 		k.finishWrites()
 		k.readMapping.removals.Wait()
 		_ = k.file.Close()

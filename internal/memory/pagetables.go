@@ -19,7 +19,7 @@ const (
 	unmapChunkTables = 8
 )
 
-// activeMappingCount counts the mappings of this process between their first write and releaseAll.
+// activeMappingCount counts the mappings of this process between their first write and takeUsedTables.
 var activeMappingCount atomic.Int32
 
 // pageTableSet bounds the page tables of a shared mapping, which would grow to 2 MiB per GiB.
@@ -73,7 +73,7 @@ func (p *pageTableSet) releaseTables(due *Bitmap) {
 	p.releaseCount--
 }
 
-// removeLimit keeps all tables until releaseAll. Several passes over scattered pages would each map
+// removeLimit keeps all tables until removeMapping. Several passes over scattered pages would each map
 // all of them again.
 func (p *pageTableSet) removeLimit() {
 	p.mu.Lock()
@@ -83,17 +83,23 @@ func (p *pageTableSet) removeLimit() {
 	p.isUnlimited.Store(true)
 }
 
-// releaseAll drops the entries of all recorded writes.
-func (p *pageTableSet) releaseAll() {
+// removeMapping first drops the entries of all recorded writes, in short steps.
+func (p *pageTableSet) removeMapping() {
+	p.dropEntries(p.takeUsedTables())
+	_ = unix.Munmap(p.mapping)
+}
+
+// takeUsedTables follows the last write.
+func (p *pageTableSet) takeUsedTables() *Bitmap {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	due := p.used
 	if p.isActive {
 		activeMappingCount.Add(-1)
 	}
 	p.used, p.isActive = NewBitmap(due.pageCount), false
 	p.isUnlimited.Store(false)
-	p.mu.Unlock()
-	p.dropEntries(due)
+	return due
 }
 
 // dropEntries ignores errors, because the calls cannot fail on a range that mmap returned.

@@ -24,7 +24,7 @@ func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 	}
 	for version := range byte(2) {
 		for table := range uint32(tableCount) {
-			if err := backend.writeRun(table*(pageTableSpanBytes/PageSize), createPage(table, version), version == 0); err != nil {
+			if err := backend.writeRuns([]pageRun{{table * (pageTableSpanBytes / PageSize), version == 0, createPage(table, version)}}); err != nil {
 				t.Fatal(err)
 			}
 		}

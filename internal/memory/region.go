@@ -40,25 +40,31 @@ const MaxSizeBytes = 1 << 40
 // ErrClosed is returned by operations on a closed Region.
 var ErrClosed = errors.New("memory region is closed")
 
+// pageRun is the content of consecutive pages. isHole is a hint that the first has no storage.
+type pageRun struct {
+	first  uint32
+	isHole bool
+	data   []byte
+}
+
 // backend is the part of a Region that differs between the kernel and a simulation. Its methods
 // are safe for concurrent use and fail after close.
 type backend interface {
 	attach(mapping driver.Mapping) error
 	readRun(first uint32, data []byte) error
-	// writeRun stores whole pages without marking them as written or mapping them in the guest.
-	// isHole is a hint that the first page has no storage.
-	writeRun(first uint32, data []byte, isHole bool) error
+	// writeRuns stores whole pages without marking them as written or mapping them in the guest.
+	writeRuns(runs []pageRun) error
 	// viewPages passes view a function that returns a page with storage without copying it. After
 	// finishWrites the contents may be zeros.
 	viewPages(view func(getContent func(page uint32) []byte))
 	// addStoredPages completes stored, a subset of the pages that have storage.
 	addStoredPages(stored *Bitmap) error
-	// prepareRewrites makes writeRun and viewPages faster on pages with storage, and slower on holes.
+	// prepareRewrites makes writeRuns and viewPages faster on pages with storage, and slower on holes.
 	prepareRewrites()
 	keepPageTables()
 	// reopenPages returns a backend with the same pages and no guest. Only close may follow.
 	reopenPages() (backend, error)
-	// finishWrites releases the resources of writeRun, which is not called again.
+	// finishWrites releases the resources of writeRuns, which is not called again.
 	finishWrites()
 	// scanWritten adds to the empty bitmap written the pages that the guest wrote since the
 	// previous call with shouldProtect.

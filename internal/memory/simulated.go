@@ -105,8 +105,13 @@ func (s *simulatedBackend) readRun(first uint32, data []byte) error {
 	return s.read(int64(first)*PageSize, data)
 }
 
-func (s *simulatedBackend) writeRun(first uint32, data []byte, _ bool) error {
-	return s.write(int64(first)*PageSize, data, false)
+func (s *simulatedBackend) writeRuns(runs []pageRun) error {
+	for _, run := range runs {
+		if err := s.write(int64(run.first)*PageSize, run.data, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *simulatedBackend) viewPages(view func(getContent func(page uint32) []byte)) {

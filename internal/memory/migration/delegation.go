@@ -100,6 +100,25 @@ func (s *Sender) ResolveDelegated(pages []uint32, isInstalled bool) {
 			s.pages.bulk.pages.Add(page)
 		}
 	}
+	s.finishResolutionLocked(isInstalled)
+}
+
+// RevokeDelegation is ResolveDelegated without an installation for all pages that are still delegated.
+func (s *Sender) RevokeDelegation() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.handoff != nil {
+		return
+	}
+	pages := &s.pages
+	pages.patchable.AddAll(pages.delegated)
+	pages.deferred.RemoveAll(pages.delegated)
+	pages.bulk.pages.AddAll(pages.delegated)
+	pages.delegated.Clear()
+	s.finishResolutionLocked(false)
+}
+
+func (s *Sender) finishResolutionLocked(isInstalled bool) {
 	s.updateReclaimingLocked()
 	if isInstalled {
 		s.progress.LastProgress = time.Now()

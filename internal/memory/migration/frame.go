@@ -43,6 +43,8 @@ type frameEncoder struct {
 	options                      Options
 	codec                        pagedelta.Codec
 	message, patches, compressed pooledBuffer
+	// emptyPatches replaces the contents of a frameVerified.
+	emptyPatches [maxFramePages][pagedelta.HeaderBytes]byte
 	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
 	gainSeconds       float64
 	skippedFrameCount int
@@ -54,6 +56,12 @@ func getContentsOffset(pageCount int) int { return messageHeaderBytes + frameHea
 func (f *frameEncoder) prepareContents(pageCount int) []byte {
 	offset := getContentsOffset(pageCount)
 	return f.message.resizeStorage(offset + pageCount*memory.PageSize)[offset:]
+}
+
+// hashPage records the page at index of a frameVerified. A page that the guest writes meanwhile gets some hash,
+// and the next scan reports it.
+func (f *frameEncoder) hashPage(index int, content []byte) {
+	f.codec.AppendEmptyPatch(f.emptyPatches[index][:0], content)
 }
 
 // releaseBuffers invalidates the last message.
@@ -79,12 +87,12 @@ func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 	for index, page := range pages {
 		start := offset + index*memory.PageSize
 		content := message[start : start+memory.PageSize]
-		isZero, isPatched := !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]), false
+		var isZero, isPatched bool
 		switch {
-		case isZero:
-			page |= zeroPageBit
 		case frame.kind == frameVerified:
-			patches, isPatched = f.codec.AppendEmptyPatch(patches, content), true
+			patches, isPatched = append(patches, f.emptyPatches[index][:]...), true
+		case !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]):
+			page, isZero = page|zeroPageBit, true
 		case frame.patchable&(1<<index) != 0:
 			patches, isPatched = f.codec.AppendPatch(patches, content, signatures[index*pagedelta.SignatureBytes:])
 		}

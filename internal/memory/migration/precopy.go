@@ -31,7 +31,7 @@ const (
 // precopyState is accessed only by Precopy and Finalize.
 type precopyState struct {
 	observation
-	// dirty is scratch space for a scan.
+	// dirty is scratch space for a scan, until the handoff takes it.
 	dirty *memory.Bitmap
 	// recent holds the pages of the last scan, and those of the scan before if that was brief.
 	recent           *memory.Bitmap

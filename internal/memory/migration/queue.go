@@ -114,24 +114,23 @@ func (p *pageSets) requeueInFlight() {
 	p.inFlight.Clear()
 }
 
-// getMissing returns every page that is not known to be current on the target.
-func (p *pageSets) getMissing() *memory.Bitmap {
-	missing := p.deferred.Clone()
+// collectMissing sets missing to every page that is not known to be current on the target.
+func (p *pageSets) collectMissing(missing *memory.Bitmap) {
+	missing.CopyFrom(p.deferred)
 	missing.AddAll(p.bulk.pages)
 	missing.AddAll(p.urgent.pages)
 	missing.AddAll(p.unverified.pages)
 	missing.AddAll(p.inFlight)
 	missing.AddAll(p.delegated)
-	return missing
 }
 
 // queueFinal replaces the queues with the pages of missing; those in urgent use the urgent queue.
 func (p *pageSets) queueFinal(missing, urgent *memory.Bitmap, order []memory.ScoreRange) {
 	p.unverified.pages.Clear()
-	p.bulk.pages = missing.Clone()
+	p.bulk.pages.CopyFrom(missing)
 	p.bulk.pages.RemoveAll(urgent)
 	p.bulk.restart(order)
-	p.urgent.pages = missing.Clone()
+	p.urgent.pages.CopyFrom(missing)
 	p.urgent.pages.RemoveAll(p.bulk.pages)
 	p.urgent.restart(addressOrder)
 }

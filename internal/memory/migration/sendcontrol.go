@@ -64,11 +64,10 @@ func (s *Sender) writeHandoff(session *sendSession, handoff *pendingHandoff) err
 }
 
 func (s *Sender) writeFaultReply(ctx context.Context, control *sendFlow, encoder *frameEncoder, page uint32, linkRate int64) error {
-	pages := []uint32{page}
-	if err := s.readPages(ctx, encoder, pages, urgentReaderThread); err != nil {
+	message, err := s.encodeFrame(ctx, encoder, &sentFrame{pages: []uint32{page}, isFinal: true}, urgentReaderThread, linkRate)
+	if err != nil {
 		return err
 	}
-	message := encoder.encodeMessage(&sentFrame{pages: pages, isFinal: true}, linkRate)
 	if _, err := control.stream.Write(message); err != nil {
 		return err
 	}

@@ -210,7 +210,9 @@ func (s *Sender) createHandoff(deviceState []byte) error {
 	pausePages := max(computePausePages(s.getAchievableRate()), int(minPausePages*s.updatePatchGain()/2))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	missing := s.pages.getMissing()
+	// An allocation of this size could start a garbage collection, which would lengthen the pause.
+	missing := s.precopy.dirty
+	s.pages.collectMissing(missing)
 	handoff := &pendingHandoff{missing: missing, required: missing}
 	message := handoffMessage{DeviceState: deviceState, Missing: missing.Encode()}
 	if missing.GetCount() > 2*pausePages {

@@ -107,12 +107,12 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 		}
 	}
 	for _, frame := range batch.frames {
-		if err := s.readPages(ctx, &flow.encoder, frame.pages, thread); err != nil {
+		message, err := s.encodeFrame(ctx, &flow.encoder, frame, thread, max(1, flow.linkRate/int64(flowCount)))
+		if err != nil {
 			return err
 		}
-		message := flow.encoder.encodeMessage(frame, max(1, flow.linkRate/int64(flowCount)))
 		frame.sentBytes = len(message)
-		_, err := flow.writer.Write(message)
+		_, err = flow.writer.Write(message)
 		if err == nil && (frame.isFinal || frame.kind == frameWhole) {
 			err = flow.writer.Flush()
 		}
@@ -143,13 +143,21 @@ func (s *Sender) isHistoryUseful() bool {
 	return s.handoff == nil && !s.engine.options.DisableHistoryTransfer
 }
 
-// readPages fills the encoder. Any error but the end of the session is permanent.
-func (s *Sender) readPages(ctx context.Context, encoder *frameEncoder, pages []uint32, thread uint32) error {
-	err := s.region.ReadPages(ctx, pages, encoder.prepareContents(len(pages)), thread)
-	if err != nil && ctx.Err() == nil {
+// encodeFrame reads the pages of frame and returns their message. Any error but the end of the session is permanent.
+func (s *Sender) encodeFrame(ctx context.Context, encoder *frameEncoder, frame *sentFrame, thread uint32, flowRate int64) (message []byte, err error) {
+	contents := encoder.prepareContents(len(frame.pages))
+	if frame.kind == frameVerified {
+		err = s.region.ViewPages(ctx, frame.pages, contents, thread, encoder.hashPage)
+	} else {
+		err = s.region.ReadPages(ctx, frame.pages, contents, thread)
+	}
+	if err == nil {
+		return encoder.encodeMessage(frame, flowRate), nil
+	}
+	if ctx.Err() == nil {
 		s.cancel(err)
 	}
-	return err
+	return nil, err
 }
 
 // advanceBatch records that batch was written, and replaces it by the next one. It does a bounded

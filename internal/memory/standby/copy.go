@@ -69,6 +69,7 @@ func (m *Manager) TrackGuest(guest Guest, load *Load) *Copy {
 		m.copies[c] = struct{}{}
 		m.mu.Unlock()
 		c.tasks.Go(c.maintainReplicas)
+		c.tasks.Go(c.maintainReadMapping)
 	}
 	return c
 }

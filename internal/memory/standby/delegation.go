@@ -93,12 +93,7 @@ func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
 		if !d.isAdopted {
 			installedCount, err = d.runLoad(key, sender)
 		}
-		for block := range d.pages.GetWordCount() {
-			// The sender ignores the pages that are resolved already.
-			if mask := d.pages.GetWord(block); mask != 0 && sender.HasDelegatedPages() {
-				sender.ResolveDelegated(selection{block: block, mask: mask}.appendPages(make([]uint32, 0, blockPages)), false)
-			}
-		}
+		sender.RevokeDelegation()
 		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.replica.location.Holder, "adopted", d.isAdopted,
 			"holder", d.replica.location.Holder, "source_count", 1+len(d.otherSources), "duration", time.Since(start), "delegated_pages", d.pages.GetCount(), "installed_pages", installedCount, "error", err)
 	})
