@@ -170,34 +170,45 @@ func (b *Bitmap) Encode() []byte {
 
 // DecodeBitmap is the inverse of Encode. It rejects page indexes of pageCount or more.
 func DecodeBitmap(data []byte, pageCount uint32) (*Bitmap, error) {
-	if len(data) == 0 {
-		return nil, fmt.Errorf("bitmap of %d pages has no encoding byte", pageCount)
-	}
 	b := NewBitmap(pageCount)
+	if err := b.Decode(data); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Decode is DecodeBitmap into b, whose pages are undefined after an error.
+func (b *Bitmap) Decode(data []byte) error {
+	pageCount := b.pageCount
+	if len(data) == 0 {
+		return fmt.Errorf("bitmap of %d pages has no encoding byte", pageCount)
+	}
+	clear(b.words)
+	b.setCount = 0
 	encoding, data := data[0], data[1:]
 	switch encoding {
 	case encodingGaps:
 		for next := uint64(0); len(data) > 0; {
 			gap, length := binary.Uvarint(data)
 			if length <= 0 || gap >= uint64(pageCount)-next {
-				return nil, fmt.Errorf("bitmap gap %d after page %d is invalid for %d pages", gap, next, pageCount)
+				return fmt.Errorf("bitmap gap %d after page %d is invalid for %d pages", gap, next, pageCount)
 			}
 			b.Add(uint32(next + gap))
 			next, data = next+gap+1, data[length:]
 		}
 	case encodingWords:
 		if len(data) != 8*len(b.words) {
-			return nil, fmt.Errorf("bitmap has %d bytes, expected %d", len(data), 8*len(b.words))
+			return fmt.Errorf("bitmap has %d bytes, expected %d", len(data), 8*len(b.words))
 		}
 		for index := range b.words {
 			b.words[index] = binary.LittleEndian.Uint64(data[8*index:])
 		}
 		if pageCount%64 != 0 && b.words[len(b.words)-1]>>(pageCount%64) != 0 {
-			return nil, fmt.Errorf("bitmap contains a page index of %d or more", pageCount)
+			return fmt.Errorf("bitmap contains a page index of %d or more", pageCount)
 		}
 		b.updateCount()
 	default:
-		return nil, fmt.Errorf("bitmap encoding %d is unknown", encoding)
+		return fmt.Errorf("bitmap encoding %d is unknown", encoding)
 	}
-	return b, nil
+	return nil
 }

@@ -198,7 +198,9 @@ func (r *Region) SetMissing(missing *Bitmap) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.incoming.missing = missing
-	r.incoming.installing = NewBitmap(r.pageCount)
+	if r.incoming.installing == nil {
+		r.incoming.installing = NewBitmap(r.pageCount)
+	}
 	r.incoming.waiters = map[uint32]pageWaiter{}
 }
 

@@ -138,7 +138,7 @@ func (k *kernelBackend) viewPages(view func(getContent func(page uint32) []byte)
 		if mapping == nil {
 			return zeroPage[:]
 		}
-		return mapping[int64(page)*PageSize:][:PageSize]
+		return getPage(mapping, page)
 	})
 }
 

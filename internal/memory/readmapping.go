@@ -4,7 +4,9 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +15,7 @@ import (
 // fill of the guest's next copy, whose owner then holds the mapping.
 const inheritedMappingLifetime = 2 * time.Minute
 
-// MapForReading makes ReadPages and ViewPages use a mapping until release is called. A pass over mapped pages
+// MapForReading makes ReadPages and HashPages use a mapping until release is called. A pass over mapped pages
 // takes a third of the time of system calls and no lock of the kernel's LRU lists, but needs 2 MiB of page tables
 // per GiB. release does not block.
 func (r *Region) MapForReading() (release func()) {
@@ -26,38 +28,35 @@ func (r *Region) MapForReading() (release func()) {
 // PopulateReadMapping creates the page table entries of MapForReading for the populated pages, until ctx ends.
 // Their page faults would otherwise more than double the processor time of the first pass.
 func (r *Region) PopulateReadMapping(ctx context.Context) {
-	pages := make([]uint32, 0, MaxBatchPages)
-	for first := uint32(0); first < r.pageCount && ctx.Err() == nil; first += MaxBatchPages {
-		pages = pages[:0]
-		for page := first; page < min(first+MaxBatchPages, r.pageCount); page++ {
-			pages = append(pages, page)
-		}
-		var firstByte [1]byte
-		r.viewMappedPages(pages, func(_ int, content []byte) { copy(firstByte[:], content) })
+	pages := make([]uint32, 0, WordPages)
+	for index := uint32(0); index < r.written.GetWordCount() && ctx.Err() == nil; index++ {
+		r.mu.Lock()
+		pages = AppendWordPages(pages[:0], index, r.populated.GetWord(index))
+		r.mu.Unlock()
+		r.viewMapping(func(mapping []byte) {
+			for _, page := range pages {
+				// The compiler keeps an atomic load although its result is unused.
+				atomic.LoadUint32((*uint32)(unsafe.Pointer(&getPage(mapping, page)[0])))
+			}
+		})
 	}
 }
 
-// viewMappedPages calls visit for the populated pages if there is a read mapping, and returns their mask.
-func (r *Region) viewMappedPages(pages []uint32, visit func(index int, content []byte)) uint64 {
+// viewMapping calls view and returns true if the agent has a mapping that keeps its page tables. view must read
+// only populated pages, because reading a hole would allocate it.
+func (r *Region) viewMapping(view func(mapping []byte)) bool {
 	kernel, ok := r.backend.(*kernelBackend)
-	if !ok || len(pages) > MaxBatchPages {
-		return 0
+	return ok && (kernel.pageTables.isUnlimited.Load() && viewLocked(&kernel.mappingMu, &kernel.mapping, view) ||
+		viewLocked(&kernel.readMapping.mu, &kernel.readMapping.data, view))
+}
+
+func viewLocked(mu *sync.RWMutex, mapping *[]byte, view func(mapping []byte)) bool {
+	mu.RLock()
+	defer mu.RUnlock()
+	if *mapping != nil {
+		view(*mapping)
 	}
-	m := &kernel.readMapping
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	data := m.data
-	if data == nil {
-		return 0
-	}
-	// Reading a hole would allocate it.
-	populated := r.getPopulatedMask(pages)
-	for index, page := range pages {
-		if populated&(1<<index) != 0 {
-			visit(index, data[int64(page)*PageSize:][:PageSize])
-		}
-	}
-	return populated
+	return *mapping != nil
 }
 
 // readMapping is a mapping of a memfd that exists while it has users, and through which nothing is written.

@@ -21,11 +21,13 @@
 package memory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/vm/driver"
@@ -216,19 +218,28 @@ func iterateRuns(pages []uint32) iter.Seq2[int, int] {
 	}
 }
 
-// processInParallel splits [0, pageCount) at multiples of 512 pages, which is one page table,
-// and calls process on up to maxThreadCount goroutines, one per 512 MiB.
+// processInParallel calls process for chunks of [0, pageCount) on up to maxThreadCount goroutines, one per 512 MiB.
+// The caller is one of them, and it does not wait for one that is scheduled too late to take a chunk.
 func processInParallel(pageCount uint32, maxThreadCount int, process func(first, end uint32) error) error {
+	const chunkPages = 128 << 20 / PageSize
 	threadCount := min(uint32(maxThreadCount), pageCount/(512<<20/PageSize))
 	if threadCount <= 1 {
 		return process(0, pageCount)
 	}
-	length := (pageCount/threadCount + 512) &^ 511
-	errs := make([]error, threadCount)
-	var group sync.WaitGroup
-	for index := range threadCount {
-		group.Go(func() { errs[index] = process(index*length, min((index+1)*length, pageCount)) })
+	errs := make([]error, (pageCount+chunkPages-1)/chunkPages)
+	var takenCount atomic.Uint32
+	var pendingChunks sync.WaitGroup
+	pendingChunks.Add(len(errs))
+	processChunks := func() {
+		for index := takenCount.Add(1) - 1; int(index) < len(errs); index = takenCount.Add(1) - 1 {
+			errs[index] = process(index*chunkPages, min((index+1)*chunkPages, pageCount))
+			pendingChunks.Done()
+		}
 	}
-	group.Wait()
-	return errors.Join(errs...)
+	for range threadCount - 1 {
+		go processChunks()
+	}
+	processChunks()
+	pendingChunks.Wait()
+	return cmp.Or(errs...)
 }

@@ -13,6 +13,7 @@ func (r *Region) AdoptStoredPages() (*Bitmap, error) {
 	}
 	r.mu.Lock()
 	stored := r.populated.Clone()
+	r.incoming.installing = NewBitmap(r.pageCount) // SetMissing would allocate it during the pause.
 	r.mu.Unlock()
 	if stored.GetCount() > int(r.pageCount/2) {
 		r.backend.prepareRewrites()

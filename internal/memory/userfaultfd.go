@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,6 +58,8 @@ type scanArguments struct {
 
 // scannedRange is struct page_region, whose last field is the categories.
 type scannedRange struct{ start, end, _ uint64 }
+
+var scanVectors = sync.Pool{New: func() any { return new([scanVectorLength]scannedRange) }}
 
 // guestMapping operates on the page tables of a guest process.
 type guestMapping struct {
@@ -165,12 +168,14 @@ func registerRange(userfaultfd *os.File, extent addressRange, mode uint64) error
 // would invalidate the whole range in a secondary MMU, once for each filled vector.
 func (g *guestMapping) scanRange(first, end uint32, written *Bitmap, shouldProtect bool) error {
 	extent := g.getRange(first, end-first)
+	vector := scanVectors.Get().(*[scanVectorLength]scannedRange)
+	defer scanVectors.Put(vector)
 	arguments := &scanArguments{
 		size:         uint64(unsafe.Sizeof(scanArguments{})),
 		flags:        scanFlagCheckAsync,
 		start:        extent.start,
 		end:          extent.start + extent.length,
-		vector:       new([scanVectorLength]scannedRange),
+		vector:       vector,
 		vectorLength: scanVectorLength,
 		categoryMask: categoryWritten,
 		returnMask:   categoryWritten,

@@ -36,6 +36,9 @@ func BenchmarkMigrateProcess(b *testing.B) {
 		{"2GiB/copy/unpatched", 2 << 30, 5000, 0.6, 288, Options{DisablePatches: true}},
 		{"2GiB/pread/whole", 2 << 30, 5000, 0.15, memory.PageSize, Options{DisableReadMapping: true}},
 		{"2GiB/pread/partial", 2 << 30, 5000, 0.6, 288, Options{DisableReadMapping: true}},
+		{"8GiB/empty", 8 << 30, 38_400, 0, 0, Options{}},
+		{"8GiB/copy/whole", 8 << 30, 38_400, 0.1, memory.PageSize, Options{}},
+		{"8GiB/copy/partial", 8 << 30, 20_000, 0.5, 288, Options{}},
 		{"16GiB/calm", 16 << 30, 38_400, 0, 0, Options{}},
 		{"16GiB/hot", 16 << 30, 1_000_000, 0, 0, Options{}},
 		{"16GiB/copy", 16 << 30, 38_400, 0.15, memory.PageSize, Options{}},
@@ -75,6 +78,10 @@ func (p processBenchmark) measureMigrations(b *testing.B) {
 		target, options := memorytest.StartGuest(b, p.sizeBytes), SenderOptions{}
 		if p.staleFraction > 0 {
 			options.DelegatedPages = p.fillStaleCopy(b, cluster.guest.Region, target.Region)
+			if !p.options.DisableReadMapping {
+				b.Cleanup(cluster.guest.Region.MapForReading())
+				cluster.guest.Region.PopulateReadMapping(b.Context())
+			}
 		}
 		b.StartTimer()
 		cpuTime -= runtimetune.GetProcessorTime()

@@ -15,8 +15,8 @@
 // # Connections
 //
 // A session is one control stream, bulk flows in ClassMigration, and urgent flows in
-// ClassControl, all opened before the pause. Urgent flows carry only the last small rounds and
-// the required pages, so those never wait behind bulk data. Acknowledgements, page faults and
+// ClassControl, all opened before the pause. Urgent flows carry only hashes (verification.go), the last
+// small rounds and the required pages, so those never wait behind bulk data. Acknowledgements, page faults and
 // their replies use the control stream. Any error, or a silent control stream, ends the session,
 // and the source opens the next one. The bytes of all streams are counted under ClassMigration.
 // A session can run through a third host (path.go). protocol.go has the message formats.

@@ -43,8 +43,6 @@ type frameEncoder struct {
 	options                      Options
 	codec                        pagedelta.Codec
 	message, patches, compressed pooledBuffer
-	// emptyPatches replaces the contents of a frameVerified.
-	emptyPatches [maxFramePages][pagedelta.HeaderBytes]byte
 	// gainSeconds is the moving average of link time saved minus encoding time, per frame.
 	gainSeconds       float64
 	skippedFrameCount int
@@ -58,12 +56,6 @@ func (f *frameEncoder) prepareContents(pageCount int) []byte {
 	return f.message.resizeStorage(offset + pageCount*memory.PageSize)[offset:]
 }
 
-// hashPage records the page at index of a frameVerified. A page that the guest writes meanwhile gets some hash,
-// and the next scan reports it.
-func (f *frameEncoder) hashPage(index int, content []byte) {
-	f.codec.AppendEmptyPatch(f.emptyPatches[index][:0], content)
-}
-
 // releaseBuffers invalidates the last message.
 func (f *frameEncoder) releaseBuffers() {
 	f.message.releaseStorage()
@@ -75,11 +67,9 @@ func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 	pages, offset := frame.pages, getContentsOffset(len(frame.pages))
 	message, end := f.message.resizeStorage(offset+len(pages)*memory.PageSize), offset
 	var patches, signatures []byte
-	if frame.kind != frameWhole {
+	if frame.kind == framePatched {
 		patches = f.patches.resizeStorage(len(pages) * memory.PageSize)[:0]
 		defer f.patches.releaseStorage()
-	}
-	if frame.kind == framePatched {
 		signatures = frame.signatures.resizeStorage(len(pages) * pagedelta.SignatureBytes)
 		defer frame.signatures.releaseStorage()
 	}
@@ -87,12 +77,10 @@ func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 	for index, page := range pages {
 		start := offset + index*memory.PageSize
 		content := message[start : start+memory.PageSize]
-		var isZero, isPatched bool
+		isZero, isPatched := !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]), false
 		switch {
-		case frame.kind == frameVerified:
-			patches, isPatched = append(patches, f.emptyPatches[index][:]...), true
-		case !f.options.DisableZeroSkipping && bytes.Equal(content, zeroPage[:]):
-			page, isZero = page|zeroPageBit, true
+		case isZero:
+			page |= zeroPageBit
 		case frame.patchable&(1<<index) != 0:
 			patches, isPatched = f.codec.AppendPatch(patches, content, signatures[index*pagedelta.SignatureBytes:])
 		}
@@ -114,10 +102,7 @@ func (f *frameEncoder) encodeContents(frame *sentFrame) []byte {
 // share of the link, in bytes per second, that the calling goroutine has to fill.
 func (f *frameEncoder) encodeMessage(frame *sentFrame, flowRate int64) []byte {
 	pages, message := frame.pages, f.encodeContents(frame)
-	var compressed []byte
-	if frame.kind != frameVerified {
-		compressed = f.compressMessage(message, getContentsOffset(len(pages)), flowRate)
-	}
+	compressed := f.compressMessage(message, getContentsOffset(len(pages)), flowRate)
 	var flags byte
 	if frame.isFinal {
 		flags |= flagFinal

@@ -182,7 +182,7 @@ func (s *Sender) advanceRounds() action {
 	isRoundSent := s.pages.countQueued() == 0
 	state.remainingCount = s.pages.countRemaining()
 	state.isDrained = isRoundSent && s.pages.inFlight.GetCount() == 0
-	if s.pages.delegated.GetCount()+s.pages.unverified.pages.GetCount() > 0 {
+	if s.pages.delegated.GetCount()+s.pages.unverified.GetCount() > 0 {
 		// Further rounds would be invalidated while the target is still loading. What is invalidated
 		// meanwhile had the link to itself, and says nothing about convergence.
 		state.wastedCount = 0

@@ -46,7 +46,7 @@ const (
 	messageHandoff                        // CBOR handoffMessage.
 	// From the target; all but messageWelcome use the control stream.
 	messageWelcome   // CBOR welcome.
-	messageAck       // Stream index byte, and a uvarint mask of the rejected entries of its oldest unacknowledged frame.
+	messageAck       // Stream index byte, and uvarint masks of the rejected entries of its oldest unacknowledged frame.
 	messageFault     // uint32 page, uint32 thread.
 	messageHeartbeat // Empty.
 	messageComplete  // Empty: no page is missing.
@@ -55,6 +55,8 @@ const (
 	// From the source on a flow, and the reply on the control stream; see sendpatch.go.
 	messageQuery      // One uint32 per page.
 	messageSignatures // Stream index byte, and one signature per page of its oldest unanswered query.
+	// From the source on a flow, and acknowledged like a page frame.
+	messageHashes // See verification.go.
 )
 
 type hello struct {
@@ -156,16 +158,27 @@ func decodeQuery(payload []byte) ([]uint32, error) {
 	return pages, err
 }
 
-func encodeAck(streamIndex uint8, rejected uint64) []byte {
-	return binary.AppendUvarint([]byte{streamIndex}, rejected)
+// encodeAck takes one mask for a page frame, and one per word for a messageHashes.
+func encodeAck(streamIndex uint8, rejected ...uint64) []byte {
+	payload := []byte{streamIndex}
+	for _, mask := range rejected {
+		payload = binary.AppendUvarint(payload, mask)
+	}
+	return payload
 }
 
-func decodeAck(payload []byte) (streamIndex int, rejected uint64, ok bool) {
+func decodeAck(payload []byte) (streamIndex int, rejected []uint64, ok bool) {
 	if len(payload) < 2 {
-		return 0, 0, false
+		return 0, nil, false
 	}
-	rejected, length := binary.Uvarint(payload[1:])
-	return int(payload[0]), rejected, length == len(payload)-1
+	for rest := payload[1:]; len(rest) > 0; {
+		mask, length := binary.Uvarint(rest)
+		if length <= 0 {
+			return 0, nil, false
+		}
+		rejected, rest = append(rejected, mask), rest[length:]
+	}
+	return int(payload[0]), rejected, true
 }
 
 func encodeFault(fault memory.Fault) []byte {
@@ -183,22 +196,24 @@ func decodeFault(payload []byte, pageCount uint32) (memory.Fault, error) {
 	return fault, nil
 }
 
-func decodeHandoff(payload []byte, pageCount uint32) (deviceState []byte, missing, required *memory.Bitmap, err error) {
+// decodeHandoff sets missing and required.
+func decodeHandoff(payload []byte, missing, required *memory.Bitmap) (deviceState []byte, err error) {
 	message, err := wire.Decode[handoffMessage](payload)
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
-	if missing, err = memory.DecodeBitmap(message.Missing, pageCount); err != nil {
-		return nil, nil, nil, fmt.Errorf("missing pages: %w", err)
+	if err := missing.Decode(message.Missing); err != nil {
+		return nil, fmt.Errorf("missing pages: %w", err)
 	}
 	if message.Required == nil {
-		return message.DeviceState, missing, missing.Clone(), nil
+		required.CopyFrom(missing)
+		return message.DeviceState, nil
 	}
-	if required, err = memory.DecodeBitmap(message.Required, pageCount); err != nil {
-		return nil, nil, nil, fmt.Errorf("required pages: %w", err)
+	if err := required.Decode(message.Required); err != nil {
+		return nil, fmt.Errorf("required pages: %w", err)
 	}
 	if commonCount := required.CountCommon(missing); commonCount != required.GetCount() {
-		return nil, nil, nil, fmt.Errorf("only %d of %d required pages are missing", commonCount, required.GetCount())
+		return nil, fmt.Errorf("only %d of %d required pages are missing", commonCount, required.GetCount())
 	}
-	return message.DeviceState, missing, required, nil
+	return message.DeviceState, nil
 }

@@ -47,8 +47,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	var encoder frameEncoder
 	encoder.prepareContents(2)[0] = 1
 	f.Add(slices.Clone(encoder.encodeMessage(&sentFrame{pages: []uint32{3, 4}, isFinal: true}, 1)))
-	encoder.prepareContents(1)[0] = 1
-	f.Add(encoder.encodeMessage(&sentFrame{pages: []uint32{3}, kind: frameVerified}, 1))
+	f.Add(encoder.encodeHashes(memory.Span{Masks: []uint64{0b1010}}, []uint64{7, 8}))
 	f.Add(appendMessage(nil, messageQuery, encodeQuery([]uint32{3, 4})))
 	f.Add(appendMessage(nil, messageFault, encodeFault(memory.Fault{Page: 5})))
 	f.Add(appendMessage(nil, messageHandoff, wire.Encode(handoffMessage{Missing: []byte{1, 4, 2}, Required: []byte{1, 4}})))
@@ -71,7 +70,14 @@ func FuzzDecodeMessages(f *testing.F) {
 		if fault, err := decodeFault(payload, pageCount); err == nil && fault.Page >= pageCount {
 			t.Errorf("fault on page %d was accepted", fault.Page)
 		}
-		if _, missing, required, err := decodeHandoff(payload, pageCount); err == nil && required.GetCount() > missing.GetCount() {
+		if span, hashes, err := decodeHashes(payload, pageCount); err == nil {
+			pages := memory.NewBitmap(pageCount)
+			if pages.AddSpan(span); len(hashes) != hashBytes*len(slices.Collect(pages.IterateAll())) {
+				t.Errorf("span %+v has %d bytes of hashes", span, len(hashes))
+			}
+		}
+		missing, required := memory.NewBitmap(pageCount), memory.NewBitmap(pageCount)
+		if _, err := decodeHandoff(payload, missing, required); err == nil && required.GetCount() > missing.GetCount() {
 			t.Errorf("handoff requires %d of %d missing pages", required.GetCount(), missing.GetCount())
 		}
 	})

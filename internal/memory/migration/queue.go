@@ -47,7 +47,9 @@ type pageSets struct {
 	bulk   pageQueue
 	urgent pageQueue
 	// unverified holds the pages that the target had before the migration and that are probably current.
-	unverified pageQueue
+	unverified *memory.Bitmap
+	// unverifiedWord is at most the index of the lowest word of unverified that is not zero.
+	unverifiedWord uint32
 	// deferred holds the pages for the next round.
 	deferred *memory.Bitmap
 	// inFlight holds the pages of unacknowledged frames.
@@ -69,7 +71,7 @@ func newPageSets(pageCount uint32) pageSets {
 	return pageSets{
 		bulk:       pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
 		urgent:     pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
-		unverified: pageQueue{pages: memory.NewBitmap(pageCount), order: addressOrder},
+		unverified: memory.NewBitmap(pageCount),
 		patchable:  memory.NewBitmap(pageCount),
 		deferred:   memory.NewBitmap(pageCount),
 		inFlight:   memory.NewBitmap(pageCount),
@@ -79,7 +81,7 @@ func newPageSets(pageCount uint32) pageSets {
 }
 
 func (p *pageSets) countQueued() int {
-	return p.bulk.pages.GetCount() + p.urgent.pages.GetCount() + p.unverified.pages.GetCount()
+	return p.bulk.pages.GetCount() + p.urgent.pages.GetCount() + p.unverified.GetCount()
 }
 
 func (p *pageSets) countRemaining() int {
@@ -90,7 +92,7 @@ func (p *pageSets) countRemaining() int {
 // addDirty defers the dirty pages that are not queued, and returns how many copies that
 // invalidates. It modifies dirty.
 func (p *pageSets) addDirty(dirty *memory.Bitmap) int {
-	p.unverified.pages.RemoveAll(dirty)
+	p.unverified.RemoveAll(dirty)
 	dirty.RemoveAll(p.bulk.pages)
 	dirty.RemoveAll(p.urgent.pages)
 	dirty.RemoveAll(p.deferred)
@@ -119,14 +121,14 @@ func (p *pageSets) collectMissing(missing *memory.Bitmap) {
 	missing.CopyFrom(p.deferred)
 	missing.AddAll(p.bulk.pages)
 	missing.AddAll(p.urgent.pages)
-	missing.AddAll(p.unverified.pages)
+	missing.AddAll(p.unverified)
 	missing.AddAll(p.inFlight)
 	missing.AddAll(p.delegated)
 }
 
 // queueFinal replaces the queues with the pages of missing; those in urgent use the urgent queue.
 func (p *pageSets) queueFinal(missing, urgent *memory.Bitmap, order []memory.ScoreRange) {
-	p.unverified.pages.Clear()
+	p.unverified.Clear()
 	p.bulk.pages.CopyFrom(missing)
 	p.bulk.pages.RemoveAll(urgent)
 	p.bulk.restart(order)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/runtimetune"
 	"evac/internal/memory"
 )
 
@@ -42,8 +43,9 @@ type Receiver struct {
 	session  *receiveSession
 	progress Progress
 	handoff  Handoff
-	// required holds the missing pages without which the guest must not resume.
-	required *memory.Bitmap
+	// required holds the missing pages without which the guest must not resume. The handoff sets it and passes
+	// missing to the region. Both exist before, because their allocation could start a garbage collection.
+	required, missing *memory.Bitmap
 	// arrived holds the pages that were stored, received or delegated, and delegatedInstalls those that
 	// InstallDelegated is writing.
 	arrived, delegatedInstalls *memory.Bitmap
@@ -60,6 +62,7 @@ type Receiver struct {
 // old copy of the guest, but only the Receiver may write it from now on. Receive
 // replaces a Receiver with the same key. The region must stay open until Close.
 func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
+	runtimetune.DeferCollection()
 	r := &Receiver{
 		engine:    e,
 		key:       key,
@@ -72,6 +75,7 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 		complete:  make(chan struct{}),
 	}
 	r.delegatedPages, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
+	r.required, r.missing = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	stored, err := region.AdoptStoredPages()
 	if err != nil {
@@ -155,14 +159,15 @@ func (r *Receiver) getOutcome() receiverOutcome {
 // before the pause.
 func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 	start := time.Now()
-	deviceState, missing, required, err := decodeHandoff(payload, r.region.GetPageCount())
-	if err != nil {
-		return fmt.Errorf("handoff: %w", err)
-	}
 	r.installMu.Lock()
 	defer r.installMu.Unlock()
 	if err := session.ctx.Err(); err != nil || isClosed(r.handedOff) {
 		return err
+	}
+	missing, required := r.missing, r.required
+	deviceState, err := decodeHandoff(payload, missing, required)
+	if err != nil {
+		return fmt.Errorf("handoff: %w", err)
 	}
 	lockDuration := time.Since(start)
 	isPostcopy := required.GetCount() < missing.GetCount()
@@ -180,7 +185,7 @@ func (r *Receiver) applyHandoff(session *receiveSession, payload []byte) error {
 	r.engine.logger.Debug("handoff applied", "vm", r.key.VM, "epoch", r.key.Epoch, "decode_and_lock", lockDuration, "arm", time.Since(start)-lockDuration)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.handoff, r.required = Handoff{DeviceState: deviceState, Postcopy: isPostcopy}, required
+	r.handoff = Handoff{DeviceState: deviceState, Postcopy: isPostcopy}
 	r.progress.Postcopy = isPostcopy
 	closeOnce(r.ending)
 	close(r.handedOff)

@@ -155,6 +155,8 @@ func (r *Receiver) readStream(session *receiveSession, reader *messageReader, st
 			pages.releaseContents()
 		case messageQuery:
 			err = r.answerQuery(session, streamIndex, payload)
+		case messageHashes:
+			err = r.verifyHashes(session, streamIndex, payload)
 		case messageHistory:
 			err = r.region.ImportHistory(payload)
 		case messageEnding:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/runtimetune"
 	"evac/internal/base/workqueue"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
@@ -121,6 +122,7 @@ type pendingHandoff struct {
 // NewSender starts to connect to target. The region must stay open until Close. If it belongs to
 // an incoming migration, that must have become resumable; missing pages are waited for.
 func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
+	runtimetune.DeferCollection()
 	if options.Throttle == nil {
 		options.Strategy = StrategyPostcopy
 	}
@@ -306,7 +308,7 @@ func (s *Sender) GetProgress() Progress {
 	case errors.Is(context.Cause(s.ctx), errComplete):
 	case s.handoff == nil:
 		progress.RemainingBytes = int64(s.pages.countRemaining()) * memory.PageSize
-		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()+s.pages.unverified.pages.GetCount()) * memory.PageSize
+		progress.DelegatedBytes = int64(s.pages.delegated.GetCount()+s.pages.unverified.GetCount()) * memory.PageSize
 		if !s.wasConnected {
 			// Only ResolveDelegated has queued pages so far, and the first welcome may show that the target stores them.
 			progress.DelegatedBytes += int64(s.pages.bulk.pages.GetCount()) * memory.PageSize
@@ -326,9 +328,14 @@ func (s *Sender) Close() {
 	s.tracker.Close()
 }
 
+// wakeSessionLocked skips the bulk flows unless they may have pages to take, because each would take the mutex.
 func (s *Sender) wakeSessionLocked() {
-	if s.session != nil {
-		for _, flow := range s.session.flows {
+	if s.session == nil {
+		return
+	}
+	hasBulkPages := s.pages.bulk.pages.GetCount()+s.pages.delegated.GetCount() > 0
+	for _, flow := range s.session.flows {
+		if !flow.isBulk || hasBulkPages || flow.answeredCount > 0 {
 			workqueue.Notify(flow.wake)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"evac/internal/base/runtimetune"
@@ -21,11 +22,10 @@ const (
 
 const (
 	maxBatchFrames = 16
-	// writeBufferBytes joins queries and frames of hashes, which are short, into fewer records.
+	// writeBufferBytes joins queries and frames of patches, which are short, into fewer records.
 	writeBufferBytes = 8 << 10
 	// The link scheduler paces neither signatures nor hashes, so each gets this fraction of a flow's window.
 	unpacedWindowDivisor = 8
-	verifiedFrameBytes   = maxFramePages * (4 + pagedelta.HeaderBytes)
 )
 
 func (t tuning) getUnpacedWindowBytes() int {
@@ -38,13 +38,14 @@ const (
 	frameWhole frameKind = iota
 	// framePatched is queried first, and has a patch for each page that it shortens.
 	framePatched
-	// frameVerified has an empty patch for each page.
+	// frameVerified is a messageHashes. It has a span instead of pages.
 	frameVerified
 )
 
 // sentFrame is a frame from its claim until its acknowledgement.
 type sentFrame struct {
 	pages   []uint32
+	span    memory.Span
 	kind    frameKind
 	isFinal bool
 	// chargedPageCount is the expected size in pages before compression, which the windows limit.
@@ -113,7 +114,7 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 		}
 		frame.sentBytes = len(message)
 		_, err = flow.writer.Write(message)
-		if err == nil && (frame.isFinal || frame.kind == frameWhole) {
+		if err == nil && (frame.isFinal || frame.kind != framePatched) {
 			err = flow.writer.Flush()
 		}
 		if flow.encoder.releaseBuffers(); err != nil {
@@ -125,7 +126,7 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 
 func (s *Sender) recordWriteLocked(session *sendSession, flow *sendFlow, frame *sentFrame) {
 	s.progress.SentBytes += int64(frame.sentBytes)
-	s.progress.SavedBytes += int64(frame.savedBytes)
+	s.progress.SavedBytes += int64(frame.savedBytes + frame.span.CountPages()*(memory.PageSize-hashBytes))
 	if frame.kind == framePatched {
 		s.recordPatchesLocked(flow, frame)
 	}
@@ -145,13 +146,12 @@ func (s *Sender) isHistoryUseful() bool {
 
 // encodeFrame reads the pages of frame and returns their message. Any error but the end of the session is permanent.
 func (s *Sender) encodeFrame(ctx context.Context, encoder *frameEncoder, frame *sentFrame, thread uint32, flowRate int64) (message []byte, err error) {
-	contents := encoder.prepareContents(len(frame.pages))
 	if frame.kind == frameVerified {
-		err = s.region.ViewPages(ctx, frame.pages, contents, thread, encoder.hashPage)
-	} else {
-		err = s.region.ReadPages(ctx, frame.pages, contents, thread)
-	}
-	if err == nil {
+		var hashes []uint64
+		if hashes, err = s.region.HashPages(ctx, frame.span, s.id, thread); err == nil {
+			return encoder.encodeHashes(frame.span, hashes), nil
+		}
+	} else if err = s.region.ReadPages(ctx, frame.pages, encoder.prepareContents(len(frame.pages)), thread); err == nil {
 		return encoder.encodeMessage(frame, flowRate), nil
 	}
 	if ctx.Err() == nil {
@@ -192,6 +192,10 @@ func (s *Sender) claimBatchLocked(session *sendSession, flow *sendFlow, batch *f
 		if frame == nil {
 			return hasWork
 		}
+		if frame.kind == frameVerified {
+			batch.frames = append(batch.frames, frame)
+			break
+		}
 		if pageCount += frame.chargedPageCount; frame.kind == framePatched {
 			batch.queries, flow.queried = append(batch.queries, frame), append(flow.queried, frame)
 			flow.queriedPageCount += len(frame.pages)
@@ -223,10 +227,10 @@ func (s *Sender) claimFrameLocked(session *sendSession, flow *sendFlow) (frame *
 	case s.handoff == nil && !s.isPrecopying:
 	case queue.pages.GetCount() > 0:
 		frame, hasWork = s.takeFrameLocked(session, flow, queue), true
-	case !flow.isBulk && s.pages.unverified.pages.GetCount() > 0 && len(flow.unacknowledged)*verifiedFrameBytes < session.tuning.getUnpacedWindowBytes():
-		frame, hasWork = &sentFrame{kind: frameVerified, pages: s.pages.unverified.takePages(s.region, make([]uint32, 0, maxFramePages))}, true
+	case !flow.isBulk && s.pages.unverified.GetCount() > 0 && len(flow.unacknowledged) < session.tuning.getVerificationWindow():
+		frame = s.takeUnverifiedLocked(session.tuning)
 	}
-	if frame == nil || len(frame.pages) == 0 {
+	if frame == nil || len(frame.pages)+len(frame.span.Masks) == 0 {
 		return nil, hasWork
 	}
 	s.registerFrameLocked(session, flow, frame)
@@ -250,10 +254,9 @@ func (s *Sender) registerFrameLocked(session *sendSession, flow *sendFlow, frame
 	frame.isFinal = s.handoff != nil
 	for _, page := range frame.pages {
 		s.pages.inFlight.Add(page)
-		if frame.kind != frameVerified {
-			s.pages.sent.Add(page)
-		}
+		s.pages.sent.Add(page)
 	}
+	s.pages.inFlight.AddSpan(frame.span)
 	s.chargeWindowsLocked(flow, frame.chargedPageCount)
 	if !flow.isBulk {
 		session.urgentWriterCount++
@@ -270,12 +273,15 @@ func (s *Sender) chargeWindowsLocked(flow *sendFlow, pageCount int) {
 }
 
 // acknowledgeFrameLocked ends the oldest frame of flow, and queues the pages of its rejected entries.
-func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow, rejected uint64) {
+func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow, rejected []uint64) {
 	frame := flow.unacknowledged[0]
 	flow.unacknowledged = flow.unacknowledged[1:]
+	if frame.kind == frameVerified {
+		s.acknowledgeHashesLocked(frame.span, rejected)
+	}
 	for index, page := range frame.pages {
 		s.pages.inFlight.Remove(page)
-		if rejected&(1<<index) == 0 {
+		if rejected[0]&(1<<index) == 0 {
 			s.pages.patchable.Add(page)
 		} else {
 			s.requeueRejectedLocked(flow, frame, page)
@@ -288,7 +294,7 @@ func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow, re
 		session.urgentFrameCount--
 	}
 	switch {
-	case rejected != 0, !flow.isBulk && session.urgentFrameCount == 0 && s.handoff != nil:
+	case slices.Max(rejected) != 0, !flow.isBulk && session.urgentFrameCount == 0 && s.handoff != nil:
 		s.wakeSessionLocked()
 	case flow.isBulk, frame.kind == frameVerified:
 		workqueue.Notify(flow.wake)
@@ -298,12 +304,9 @@ func (s *Sender) acknowledgeFrameLocked(session *sendSession, flow *sendFlow, re
 	}
 }
 
-// requeueRejectedLocked has a page patched after its verification has failed, and sent whole after
-// its patch has.
+// requeueRejectedLocked has a page sent whole after its patch has failed.
 func (s *Sender) requeueRejectedLocked(flow *sendFlow, frame *sentFrame, page uint32) {
-	if frame.kind != frameVerified {
-		s.pages.patchable.Remove(page)
-	}
+	s.pages.patchable.Remove(page)
 	switch {
 	case s.handoff == nil:
 		s.pages.deferred.Remove(page)

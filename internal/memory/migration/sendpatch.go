@@ -11,9 +11,8 @@ import (
 )
 
 // A page of which the target has an older version can travel as a patch. The source sends the frame's
-// page indexes in a messageQuery, and reads the pages when their signatures have arrived. A page
-// that is probably unchanged needs no query: an empty patch verifies it. The target acknowledges
-// each frame with the patches that did not lead to their hash, and the source sends those again.
+// page indexes in a messageQuery, and reads the pages when their signatures have arrived. The target
+// acknowledges each frame with the patches that did not lead to their hash, and the source sends those again.
 
 const (
 	// patchCPUTime is what a query and a patch cost both hosts per page.
@@ -125,12 +124,12 @@ func (s *Sender) adoptStoredLocked(stored *memory.Bitmap) {
 		return
 	}
 	// The target refuses InstallDelegated for stored pages, so they are delegated still, or queued.
-	pages.unverified.pages.AddAll(pages.delegated)
-	pages.unverified.pages.AddAll(pages.bulk.pages)
-	pages.unverified.pages.Intersect(stored)
-	pages.unverified.pages.RemoveAll(pages.deferred)
+	pages.unverified.AddAll(pages.delegated)
+	pages.unverified.AddAll(pages.bulk.pages)
+	pages.unverified.Intersect(stored)
+	pages.unverified.RemoveAll(pages.deferred)
 	pages.delegated.RemoveAll(stored)
 	pages.bulk.pages.RemoveAll(stored)
 	pages.deferred.AddAll(stored)
-	pages.deferred.RemoveAll(pages.unverified.pages)
+	pages.deferred.RemoveAll(pages.unverified)
 }

@@ -298,7 +298,8 @@ func (s *Sender) handleControlMessageLocked(session *sendSession, kind messageTy
 	switch kind {
 	case messageAck:
 		index, rejected, ok := decodeAck(payload)
-		if !ok || index >= len(session.flows) || len(session.flows[index].unacknowledged) == 0 {
+		if !ok || index >= len(session.flows) || len(session.flows[index].unacknowledged) == 0 ||
+			len(rejected) != max(len(session.flows[index].unacknowledged[0].span.Masks), 1) {
 			return fmt.Errorf("acknowledgement %x matches no frame", payload)
 		}
 		s.acknowledgeFrameLocked(session, session.flows[index], rejected)
