@@ -114,7 +114,7 @@ func (s *Sender) writeBatch(ctx context.Context, session *sendSession, flow *sen
 		}
 		frame.sentBytes = len(message)
 		_, err = flow.writer.Write(message)
-		if err == nil && (frame.isFinal || frame.kind != framePatched) {
+		if err == nil && (frame.isFinal || frame.kind == frameWhole || frame.kind == frameVerified) {
 			err = flow.writer.Flush()
 		}
 		if flow.encoder.releaseBuffers(); err != nil {
