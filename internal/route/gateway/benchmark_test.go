@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
 
 	"evac/internal/base/ids"
 	"evac/internal/route/overlay"
@@ -39,11 +40,11 @@ func pinCommand(coreCount int, arguments ...string) *exec.Cmd {
 }
 
 // pinLoad keeps this process off the processors of pinCommand.
-func (c *testCluster) pinLoad() {
-	if runtime.NumCPU() < 24 {
-		c.Skip("needs 24 processors")
+func (c *testCluster) pinLoad(coreCount int) {
+	if runtime.NumCPU() < 2*coreCount {
+		c.Skipf("needs %d processors", 2*coreCount)
 	}
-	c.requireSuccess(exec.Command("sh", "-c", fmt.Sprintf("taskset -apc 8-%d $PPID", runtime.NumCPU()-1)).Run())
+	c.requireSuccess(exec.Command("sh", "-c", fmt.Sprintf("taskset -apc %d-%d $PPID", coreCount, runtime.NumCPU()-1)).Run())
 }
 
 func newMessages(size int) []ipv4.Message {
@@ -59,7 +60,11 @@ func (c *testCluster) runEchoClient(ctx context.Context, size int, echoCount *at
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: clientAddress.AsSlice()})
 	c.requireSuccess(err)
 	defer socket.Close()
-	c.requireSuccess(socket.SetReadBuffer(4 << 20))
+	raw, err := socket.SyscallConn()
+	c.requireSuccess(err)
+	c.requireSuccess(raw.Control(func(fd uintptr) {
+		c.requireSuccess(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20))
+	}))
 	connection, requests, replies := ipv4.NewPacketConn(socket), newMessages(size), newMessages(size)
 	var addresses [benchmarkVMCount]net.UDPAddr
 	for index := range addresses {
@@ -158,7 +163,7 @@ func BenchmarkGateway(b *testing.B) {
 	for _, coreCount := range benchmarkCoreCounts {
 		b.Run(fmt.Sprint("cores=", coreCount), func(b *testing.B) {
 			c := startCluster(b)
-			c.pinLoad()
+			c.pinLoad(coreCount)
 			for len(c.agents) < benchmarkHostCount {
 				c.agents = append(c.agents, c.startAgent(getNodeAddress(20+len(c.agents))))
 			}

@@ -70,7 +70,7 @@ func BenchmarkWireGuard(b *testing.B) {
 	for _, coreCount := range benchmarkCoreCounts {
 		b.Run(fmt.Sprint("cores=", coreCount), func(b *testing.B) {
 			c := startCluster(b)
-			c.pinLoad()
+			c.pinLoad(coreCount)
 			privateKey, publicKey := getWireGuardKeys(wireGuardPeerCount)
 			script := fmt.Sprintf(`set -e; mount -t tmpfs tmpfs /run
 				startDevice() { # name, private key, prefix of the command
