@@ -78,8 +78,8 @@ const testSecret = "0123456789abcdef"
 
 func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 	runInSandbox(t, func(directory string) {
-		const gatewayCount, hostMachineCount = 2, 6
-		m := createMachines(t, directory, 1+gatewayCount+hostMachineCount)
+		const gatewayCount, clientMachineCount, hostMachineCount = 2, 2, 6
+		m := createMachines(t, directory, 1+gatewayCount+clientMachineCount+hostMachineCount)
 		var waitFunctions []func(int) string
 		for index := range m.addresses {
 			waitFunctions = append(waitFunctions, m.startDrill(index, testSecret, "--host-machines", strconv.Itoa(hostMachineCount)))
@@ -94,8 +94,8 @@ func TestDrillRunsOnMachinesWithSkewedClocks(t *testing.T) {
 		}
 		merged, err := history.ReadFile(m.getOutputDirectory(0))
 		requireNoError(t, err)
-		if len(merged.Clocks) != gatewayCount {
-			t.Fatalf("the history has %d clocks, expected %d", len(merged.Clocks), gatewayCount)
+		if len(merged.Clocks) != gatewayCount+clientMachineCount {
+			t.Fatalf("the history has %d clocks, expected %d", len(merged.Clocks), gatewayCount+clientMachineCount)
 		}
 		for _, clock := range merged.Clocks {
 			expected := time.Duration(clock.MachineIndex) * clockSkewStep

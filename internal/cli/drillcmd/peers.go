@@ -33,7 +33,7 @@ func (o *machineOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.peers, "peers", nil, "names or IPv4 addresses of all machines of the drill, in the same order on each")
 	flags.IntVar(&o.index, "machine-index", 0, "index of this machine in --peers, from 0")
-	flags.IntVar(&o.hostMachineCount, "host-machines", 0, "run the hosts on at most this many machines, to leave more for the gateways (default: one for each host)")
+	flags.IntVar(&o.hostMachineCount, "host-machines", 0, "run the hosts on at most this many machines, to leave more for the gateways and clients (default: one for each host)")
 	flags.Uint16Var(&o.port, "peer-port", 7399, "UDP port that carries all traffic between the machines")
 	flags.StringVar(&o.secretPath, "secret-file", "", "file with a random secret that all machines of the drill share")
 }

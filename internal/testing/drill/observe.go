@@ -40,6 +40,12 @@ func (r *runner) startObservers(ctx context.Context) {
 	repeat(max(slowPollInterval, statusIntervalPerHost*time.Duration(len(r.plan.Hosts))), func() { _, _ = r.recordClusterStatus(ctx) })
 	repeat(slowPollInterval, func() { _, _ = r.recordUsages(r.listNodes(func(n *node) bool { return n.isRunning && !n.isGateway })) })
 	repeat(evacuationUsageInterval, func() { _, _ = r.recordUsages(r.listNodes((*node).isEvacuating)) })
+	repeat(slowPollInterval, func() {
+		saturations, _ := r.testbed.FindSaturations()
+		for _, saturation := range saturations {
+			r.history.Append(saturation)
+		}
+	})
 	var cursor string
 	repeat(slowPollInterval/2, func() {
 		if events, nextCursor, err := r.recordEvents(ctx, cursor); err == nil {

@@ -78,6 +78,7 @@ func Check(h *history.History) *Result {
 	c.summarizePartialFaults()
 	c.checkExpectations()
 	c.checkZoneDelay()
+	c.checkSaturations()
 	c.summarizePromises()
 	r := c.result
 	r.Passed = len(r.Violations) == 0 && len(r.FailedExpectations) == 0 && len(r.Untested) == 0

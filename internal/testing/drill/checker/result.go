@@ -25,6 +25,8 @@ type Result struct {
 	Untested           []string `json:"untested"`
 	// Warnings name the limits of this run's evidence. They do not fail it.
 	Warnings []string `json:"warnings"`
+	// Saturations are ordered by duration, longest first.
+	Saturations []SaturationResult `json:"saturations,omitempty"`
 
 	LiveFraction          *float64           `json:"live_fraction"`
 	LiveFractionOf        map[string]float64 `json:"live_fraction_of"`

@@ -80,6 +80,7 @@ type History struct {
 	HostsGone       []HostGone
 	HostStatuses    []HostStatus
 	HostUsages      []HostUsage
+	Saturations     []Saturation
 	ClusterStatuses []ClusterStatus
 	Calls           []Call
 	Events          []Event

@@ -19,6 +19,7 @@ var decoders = map[string]func(data []byte) (Record, error){
 	HostGone{}.getType():      decodeRecord[HostGone],
 	HostStatus{}.getType():    decodeRecord[HostStatus],
 	HostUsage{}.getType():     decodeRecord[HostUsage],
+	Saturation{}.getType():    decodeRecord[Saturation],
 	ClusterStatus{}.getType(): decodeRecord[ClusterStatus],
 	Call{}.getType():          decodeRecord[Call],
 	Event{}.getType():         decodeRecord[Event],

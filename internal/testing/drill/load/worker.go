@@ -42,6 +42,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	w := &worker{output: newQueue[workerOutput](), payloadBytes: make([]byte, 2*maxPayloadBytes), sessions: map[sessionKey]*session{}}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.payloadBytes) // ChaCha8.Read never fails.
 	w.goroutines.Go(func() { cancel(w.writeOutput(ctx, output)) })
+	w.goroutines.Go(func() { w.recordLateTimers(ctx) })
 	commands := make(chan command)
 	// A read cannot be interrupted, so RunWorker does not wait for this goroutine.
 	go func() { cancel(readCommands(ctx, input, commands)) }()

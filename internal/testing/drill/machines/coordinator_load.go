@@ -17,12 +17,12 @@ import (
 // clockSampleCount is the number of round trips of which the shortest is a clock sample.
 const clockSampleCount = 32
 
-// distributedLoad is the load.Driver that spreads the VMs over the machines with gateways.
+// distributedLoad is the load.Driver that spreads the VMs over the machines with clients.
 type distributedLoad struct {
 	*Coordinator
 	history *history.Writer
-	// machineIndexes lists the machines with clients.
-	machineIndexes []int
+	// machineIndexes lists the machines with a generator, and clientMachineIndexes those that drive VMs.
+	machineIndexes, clientMachineIndexes []int
 	// clocks is indexed by machine.
 	clocks []history.Clock
 	// clientMachines maps the name of each added VM to the index of its clients' machine.
@@ -31,7 +31,8 @@ type distributedLoad struct {
 
 // StartLoad starts the clients. Their records reach writer in Finish.
 func (c *Coordinator) StartLoad(ctx context.Context, writer *history.Writer) (load.Driver, error) {
-	d := &distributedLoad{Coordinator: c, history: writer, machineIndexes: c.layout.listGatewayMachines(), clocks: make([]history.Clock, len(c.connections))}
+	d := &distributedLoad{Coordinator: c, history: writer, clocks: make([]history.Clock, len(c.connections))}
+	d.machineIndexes, d.clientMachineIndexes = c.layout.listLoadMachines(), c.layout.listClientMachines()
 	return d, workqueue.RunForEach(d.machineIndexes, func(index int) (err error) {
 		d.clocks[index].MachineIndex = index
 		if d.clocks[index].First, err = d.sampleClock(ctx, index); err != nil {
@@ -60,12 +61,12 @@ func (d *distributedLoad) getClientMachine(vm string) int {
 	if machineIndex, isAdded := d.clientMachines.Load(vm); isAdded {
 		return machineIndex.(int)
 	}
-	return d.machineIndexes[0]
+	return d.clientMachineIndexes[0]
 }
 
 func (d *distributedLoad) AddVM(ctx context.Context, vm load.VM) error {
 	hostIndex := slices.IndexFunc(d.layout.hosts, func(host scenario.Host) bool { return host.Name == vm.FirstHost })
-	d.clientMachines.Store(vm.Name, d.machineIndexes[max(hostIndex, 0)%len(d.machineIndexes)])
+	d.clientMachines.Store(vm.Name, d.clientMachineIndexes[max(hostIndex, 0)%len(d.clientMachineIndexes)])
 	return d.sendMessage(ctx, d.getClientMachine(vm.Name), "AddVM", vm)
 }
 
@@ -82,10 +83,13 @@ func (d *distributedLoad) StopProbes(names ...string) {
 	_ = forEachOwner(names, d.getClientMachine, func(index int, names []string) error { return d.sendMessage(d.ctx, index, "StopProbes", names) })
 }
 
+// Finish ends the clients first, so that the captures see the packets of their final checks.
 func (d *distributedLoad) Finish(ctx context.Context) error {
-	return workqueue.RunForEach(d.machineIndexes, func(index int) error {
+	finishMachine := func(index int) error {
 		return errors.Join(d.sendMessage(ctx, index, "FinishLoad", Empty{}), d.mergeHistory(ctx, index))
-	})
+	}
+	err := workqueue.RunForEach(d.clientMachineIndexes, finishMachine)
+	return errors.Join(err, workqueue.RunForEach(d.machineIndexes[:len(d.machineIndexes)-len(d.clientMachineIndexes)], finishMachine))
 }
 
 // Close does nothing: each machine ends its clients with its nodes.

@@ -4,8 +4,8 @@
 // its own testbed. The testbeds are joined by a testbed.Span. Machine 0 is also the coordinator: it
 // keeps the scenario's time, selects the hosts of each event, and tells their machines to apply it.
 //
-// The first machines carry the gateways and the clients, the others the hosts. With a machine to
-// spare, machine 0 carries neither, so that its polls share no link with clients. All clients of one
+// The first machines carry the gateways, the next the clients and the others the hosts. With too few
+// machines the clients share those of the gateways, and machine 0 is one of them. All clients of one
 // VM run on one machine and record a history on that machine's clock. At the end each such history
 // is converted to the coordinator's clock (see history.Clock) and merged into the coordinator's.
 //
@@ -34,7 +34,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	minSecretBytes  = 16
 )
 
@@ -99,21 +99,52 @@ type layout struct {
 	// hosts includes those of add_hosts.
 	hosts        []scenario.Host
 	nodeMachines map[string]int
-	// From firstGatewayMachine, gatewayMachineCount machines have gateways and the next
-	// hostMachineCount have hosts.
-	firstGatewayMachine, gatewayMachineCount, hostMachineCount int
+	// From firstGatewayMachine, gatewayMachineCount machines have gateways, the next clientMachineCount
+	// have clients, and the next hostMachineCount have hosts. If clientMachineCount is 0, the machines of
+	// the gateways have the clients.
+	firstGatewayMachine, gatewayMachineCount, clientMachineCount, hostMachineCount int
 }
 
-func (l layout) getFirstHostMachine() int { return l.firstGatewayMachine + l.gatewayMachineCount }
+func (l layout) getFirstHostMachine() int {
+	return l.firstGatewayMachine + l.gatewayMachineCount + l.clientMachineCount
+}
 
-func (l layout) listGatewayMachines() []int {
+// listLoadMachines returns the machines that have clients, or gateways whose packets must be captured.
+func (l layout) listLoadMachines() []int {
 	return listIndexes(l.getFirstHostMachine())[l.firstGatewayMachine:]
+}
+
+func (l layout) listClientMachines() []int {
+	machines := l.listLoadMachines()
+	return machines[len(machines)-cmp.Or(l.clientMachineCount, l.gatewayMachineCount):]
+}
+
+// getNextGatewayMachine returns the value of testbed.Span.NextGatewayMachine.
+func (l layout) getNextGatewayMachine(machineIndex int) int {
+	if position := slices.Index(l.listLoadMachines(), machineIndex); position >= 0 {
+		return l.firstGatewayMachine + (position+1)%l.gatewayMachineCount
+	}
+	return machineIndex
+}
+
+func (l layout) describeMachine(machineIndex int) string {
+	switch position := machineIndex - l.firstGatewayMachine; {
+	case position < 0 || machineIndex >= l.getFirstHostMachine()+l.hostMachineCount:
+		return "no nodes"
+	case machineIndex >= l.getFirstHostMachine():
+		return "hosts"
+	case position >= l.gatewayMachineCount:
+		return "clients"
+	case l.clientMachineCount > 0:
+		return "gateways"
+	}
+	return "gateways and clients"
 }
 
 // computeLayout gives each host a machine of its own if there are enough and maxHostMachineCount is 0
 // or allows it. It spreads the gateways over the remaining machines, of which there is at least one.
-// If a machine is still left over, the coordinator runs only the object store. machineCount must be
-// at least 2.
+// If a machine is still left over, the coordinator runs only the object store. The clients get the rest,
+// in a multiple of the gateways' machines so that those have equal loads. machineCount must be at least 2.
 func computeLayout(plan *scenario.Plan, machineCount, maxHostMachineCount int) layout {
 	l := layout{hosts: slices.Clone(plan.Hosts), nodeMachines: map[string]int{}}
 	if plan.ObjectStore {
@@ -125,6 +156,8 @@ func computeLayout(plan *scenario.Plan, machineCount, maxHostMachineCount int) l
 	l.hostMachineCount = min(len(l.hosts), machineCount-1, cmp.Or(maxHostMachineCount, machineCount))
 	l.gatewayMachineCount = max(1, min(len(plan.Gateways), machineCount-l.hostMachineCount))
 	l.firstGatewayMachine = min(1, machineCount-l.gatewayMachineCount-l.hostMachineCount)
+	spareCount := machineCount - l.firstGatewayMachine - l.gatewayMachineCount - l.hostMachineCount
+	l.clientMachineCount = spareCount - spareCount%l.gatewayMachineCount
 	for index, name := range plan.Gateways {
 		l.nodeMachines[name] = l.firstGatewayMachine + index%l.gatewayMachineCount
 	}

@@ -2,6 +2,7 @@ package machines
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ func TestLayoutSeparatesGatewaysFromHosts(t *testing.T) {
 		plan.Hosts = append(plan.Hosts, scenario.Host{Name: fmt.Sprintf("a-%d", index)})
 	}
 	for _, expected := range []struct{ machineCount, maxHostMachineCount, firstGatewayMachine, gatewayMachineCount, hostMachineCount int }{
-		{2, 0, 0, 1, 1}, {4, 0, 0, 1, 3}, {7, 0, 0, 2, 5}, {8, 0, 0, 3, 5}, {9, 0, 1, 3, 5}, {20, 0, 1, 3, 5},
+		{2, 0, 0, 1, 1}, {4, 0, 0, 1, 3}, {7, 0, 0, 2, 5}, {8, 0, 0, 3, 5}, {9, 0, 1, 3, 5}, {11, 0, 1, 3, 5},
 		{6, 2, 1, 3, 2}, {4, 2, 0, 2, 2}, {2, 9, 0, 1, 1},
 	} {
 		l := computeLayout(plan, expected.machineCount, expected.maxHostMachineCount)
@@ -29,6 +30,31 @@ func TestLayoutSeparatesGatewaysFromHosts(t *testing.T) {
 		}
 		if len(l.nodeMachines) != 8 || l.hostMachineCount != expected.hostMachineCount || len(usedMachines) != expected.gatewayMachineCount+expected.hostMachineCount {
 			t.Errorf("layout %+v, expected %+v", l, expected)
+		}
+	}
+}
+
+func TestLayoutGivesSpareMachinesToClients(t *testing.T) {
+	plan := &scenario.Plan{Gateways: make([]string, 12), Hosts: make([]scenario.Host, 400)}
+	for machineCount, expected := range map[int]map[string]int{
+		104: {"no nodes": 12, "gateways and clients": 12, "hosts": 80},
+		105: {"no nodes": 1, "gateways": 12, "clients": 12, "hosts": 80},
+		118: {"no nodes": 2, "gateways": 12, "clients": 24, "hosts": 80},
+	} {
+		l, roleCounts, gatewayLoads := computeLayout(plan, machineCount, 80), map[string]int{}, map[int]int{}
+		for index := range machineCount {
+			roleCounts[l.describeMachine(index)]++
+		}
+		if !maps.Equal(roleCounts, expected) {
+			t.Errorf("%d machines have the roles %v, expected %v", machineCount, roleCounts, expected)
+		}
+		for _, index := range l.listClientMachines() {
+			gatewayLoads[l.getNextGatewayMachine(index)]++
+		}
+		for index := 1; index <= 12; index++ {
+			if gatewayLoads[index] != len(l.listClientMachines())/12 {
+				t.Errorf("%d machines: the client machines of each gateway machine are %v", machineCount, gatewayLoads)
+			}
 		}
 	}
 }

@@ -73,7 +73,7 @@ func newService(ctx context.Context, config Config) (_ *Service, err error) {
 	}
 	config.Testbed.Span = &testbed.Span{
 		Index: peers.Index, Addresses: peers.Addresses, Port: peers.Port, Network: peers.Network,
-		NodeMachines: s.layout.nodeMachines, GatewayMachines: s.layout.listGatewayMachines(),
+		NodeMachines: s.layout.nodeMachines, NextGatewayMachine: s.layout.getNextGatewayMachine(peers.Index),
 	}
 	config.Testbed.OnExit = func(name string, err error) {
 		select {

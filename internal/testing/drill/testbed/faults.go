@@ -114,8 +114,8 @@ func (l *Local) applyRateLocked(node *localNode) error {
 }
 
 // updateClientRouteLocked routes clients to the gateways that a load balancer would find healthy.
-// Like a load balancer, it uses every running gateway if none is healthy. If other machines have
-// gateways, it passes the packets to the next of them instead, which applies the same rule.
+// Like a load balancer, it uses every running gateway if none is healthy. If the span names
+// another machine with gateways, it passes the packets to that instead, which applies the same rule.
 func (l *Local) updateClientRouteLocked() error {
 	var running, healthy []*netlink.NexthopInfo
 	for _, gateway := range l.gateways {

@@ -52,6 +52,7 @@ type Local struct {
 	fabricMTU int
 	// touchedMemory is the mapping of TouchMemory, or nil.
 	touchedMemory []byte
+	processors    processorMonitor
 
 	// mu guards the fields below and the mutable fields of nodes and process trees.
 	mu                 sync.Mutex
@@ -110,6 +111,9 @@ func NewLocal(config Config) (*Local, error) {
 			return nil, err
 		}
 		l.fabricMTU = l.tunnels.mtu
+		if err := l.updateClientRouteLocked(); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
 	}
 	if config.ZoneRTT > 0 {
 		l.delay = &zoneDelay{fabric: fabric, oneWay: config.ZoneRTT / 2, tables: map[string]int{}}

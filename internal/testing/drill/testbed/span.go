@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -47,8 +46,8 @@ type Span struct {
 	Network *os.File
 	// NodeMachines maps the name of each node to the index of its machine.
 	NodeMachines map[string]int
-	// GatewayMachines holds the indexes of the machines that have gateways.
-	GatewayMachines []int
+	// NextGatewayMachine gets the clients' packets for which this machine has no healthy gateway, unless it is Index.
+	NextGatewayMachine int
 }
 
 // GetMachineAddress returns the address at which the client namespaces reach that of a machine.
@@ -66,7 +65,7 @@ type spanTunnels struct {
 	fabric                 *namespace
 	fabricLink, clientLink netlink.Link
 	mtu                    int
-	// nextGatewayMachine is nil unless this and another machine have gateways.
+	// nextGatewayMachine is nil if Span.NextGatewayMachine is this machine.
 	nextGatewayMachine *netlink.NexthopInfo
 }
 
@@ -100,10 +99,10 @@ func createTunnels(span *Span, fabric *namespace) (*spanTunnels, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect machine %d to its peers on UDP port %d: %w", span.Index, span.Port, err)
 	}
-	if position := slices.Index(span.GatewayMachines, span.Index); position >= 0 && len(span.GatewayMachines) > 1 {
+	if span.NextGatewayMachine != span.Index {
 		t.nextGatewayMachine = &netlink.NexthopInfo{
 			LinkIndex: t.clientLink.Attrs().Index, Flags: int(netlink.FLAG_ONLINK),
-			Gw: GetMachineAddress(span.GatewayMachines[(position+1)%len(span.GatewayMachines)]).AsSlice(),
+			Gw: GetMachineAddress(span.NextGatewayMachine).AsSlice(),
 		}
 	}
 	return t, nil

@@ -134,6 +134,8 @@ type Controller interface {
 
 	// GetUsages returns what the operating system shows of the nodes.
 	GetUsages(names []string) ([]history.HostUsage, error)
+	// FindSaturations returns the signs of overloaded machines since the previous call.
+	FindSaturations() ([]history.Saturation, error)
 	// IsZoneRTTApplied reports whether packets between zones are delayed.
 	IsZoneRTTApplied() bool
 }

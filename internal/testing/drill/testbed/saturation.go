@@ -1,0 +1,55 @@
+package testbed
+
+import (
+	"sync"
+
+	"github.com/prometheus/procfs"
+
+	"evac/internal/testing/drill/history"
+)
+
+const (
+	minIdleFraction   = 0.05
+	maxStolenFraction = 0.2
+)
+
+// processorMonitor compares successive readings of /proc/stat. Its methods are safe for concurrent use.
+type processorMonitor struct {
+	mu           sync.Mutex
+	previous     procfs.CPUStat
+	previousTime history.Time
+}
+
+func (m *processorMonitor) recordReading(current procfs.CPUStat, now history.Time) []history.Saturation {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sumTimes := func(s procfs.CPUStat) float64 {
+		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
+	}
+	previous, saturation := m.previous, history.Saturation{Start: m.previousTime, End: now, Component: "the machine"}
+	m.previous, m.previousTime = current, now
+	switch total := sumTimes(current) - sumTimes(previous); {
+	case saturation.Start == 0:
+		return nil
+	case current.Steal-previous.Steal > maxStolenFraction*total:
+		saturation.Symptom = history.SymptomStolenTime
+	case current.Idle+current.Iowait-previous.Idle-previous.Iowait < minIdleFraction*total:
+		saturation.Symptom = history.SymptomNoIdleTime
+	default:
+		return nil
+	}
+	return []history.Saturation{saturation}
+}
+
+// FindSaturations implements Controller.
+func (l *Local) FindSaturations() ([]history.Saturation, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	statistics, err := filesystem.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return l.processors.recordReading(statistics.CPUTotal, history.Now()), nil
+}
