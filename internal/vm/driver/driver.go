@@ -26,7 +26,7 @@ type Driver interface {
 	// ValidateOptions reports whether Start would accept options for a guest of memoryBytes.
 	ValidateOptions(memoryBytes int64, options map[string]string) error
 	// Start returns a paused instance that has mapped Config.Memory without accessing it.
-	// The guest process ends when the calling process does.
+	// The guest process ends when the calling process does, unless the instance is Adoptable.
 	Start(ctx context.Context, config Config) (Instance, error)
 }
 
@@ -70,8 +70,8 @@ type BlockDevice interface {
 type Mapping struct {
 	PID     int
 	Address uintptr
-	// Userfaultfd was created by the guest process, which keeps its own reference. No
-	// UFFDIO_API call has been made on it. The instance owns the file.
+	// Userfaultfd was created by the guest process, which keeps its own reference. Only an earlier
+	// agent may have made a UFFDIO_API call on it. The instance owns the file.
 	Userfaultfd *os.File
 	// HasSecondaryMMU is set if a hypervisor such as KVM may map the memory too. It loses its entries
 	// for every range that is write-protected, so only written pages must be protected again.

@@ -15,7 +15,7 @@ const (
 	// guestIOPriority is the lowest level of the best-effort class; see ioprio_set(2).
 	guestIOPriority  = 2<<13 | 7
 	ioPriorityThread = 1
-	// guestOOMScore makes the kernel kill every guest before the agent, which would take all guests with it.
+	// guestOOMScore makes the kernel kill every guest before the agent, on which all guests depend.
 	guestOOMScore = "1000"
 )
 

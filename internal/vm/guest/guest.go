@@ -58,7 +58,7 @@ type machine struct {
 	hasRun      bool
 }
 
-// Run serves the driver on the inherited descriptors until the driver closes its socket.
+// Run serves the driver on the inherited descriptors until no driver can adopt the guest any more.
 func Run(config Config) error {
 	if config.MemoryBytes < protocol.MinimumMemoryBytes || config.MemoryBytes%arena.PageSize != 0 {
 		return fmt.Errorf("memory size %d is not a multiple of %d from %d on", config.MemoryBytes, arena.PageSize, protocol.MinimumMemoryBytes)
@@ -79,12 +79,37 @@ func Run(config Config) error {
 	})
 	go m.service.GetWorkload().Run(context.Background())
 	for err == nil {
-		err = m.runIteration()
+		if err = m.runIteration(); errors.Is(err, errDisconnected) {
+			err = m.waitForAdoption()
+		}
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
+}
+
+// waitForAdoption stops the workload until another driver connects, and then makes the guest run.
+func (m *machine) waitForAdoption() error {
+	if m.isRunning {
+		m.stopRunning()
+	}
+	bootPayload, err := m.link.waitForDriver()
+	if err != nil {
+		return err
+	}
+	m.service.GetWorkload().SetThrottle(0)
+	if !m.hasRun && len(bootPayload) > 8 {
+		return m.handleBoot(binary.LittleEndian.Uint64(bootPayload), bootPayload[8:])
+	}
+	if m.header.deviceState.MemoryBytes != m.memoryBytes {
+		return fmt.Errorf("memory of %d bytes has the device state %+v, so it has not booted", m.memoryBytes, m.header.deviceState)
+	}
+	m.service.ReissueDiskRequests()
+	m.continueRunning()
+	m.service.Flush()
+	_ = m.link.flushOutput() // The next iteration returns the error.
+	return nil
 }
 
 // runIteration waits for input or a timer, handles all frames received, and sends the output.
@@ -155,11 +180,15 @@ func (m *machine) handleBoot(bootID uint64, encodedOptions []byte) error {
 	return nil
 }
 
-func (m *machine) handlePause() {
+func (m *machine) stopRunning() {
 	m.service.GetWorkload().Pause()
 	m.service.Flush()
 	m.isRunning = false
 	m.header.runTime, m.header.pausedAtUnixNanoseconds = time.Since(m.clockOrigin), time.Now().UnixNano()
+}
+
+func (m *machine) handlePause() {
+	m.stopRunning()
 	m.header.deviceState.PauseCount++
 	m.header.deviceState.AppendTo(m.link.appendFrame(protocol.KindPaused, protocol.DeviceStateSize)[:0])
 }
@@ -178,8 +207,12 @@ func (m *machine) handleResume(payload []byte) error {
 	if !m.hasRun {
 		m.service.ReissueDiskRequests()
 	}
-	m.startRunning(max(time.Duration(time.Now().UnixNano()-m.header.pausedAtUnixNanoseconds), 0))
+	m.continueRunning()
 	return nil
+}
+
+func (m *machine) continueRunning() {
+	m.startRunning(max(time.Duration(time.Now().UnixNano()-m.header.pausedAtUnixNanoseconds), 0))
 }
 
 func (m *machine) startRunning(pauseDuration time.Duration) {

@@ -21,6 +21,7 @@ const flushThresholdBytes = 32 << 10
 // makes only raw, non-blocking system calls, which do not wake the runtime's monitor thread.
 type link struct {
 	file       *os.File
+	descriptor uintptr
 	connection syscall.RawConn
 	decoder    protocol.Decoder
 	deadline   time.Time
@@ -32,18 +33,46 @@ type link struct {
 	readCallback, writeCallback func(descriptor uintptr) bool
 }
 
+// errDisconnected is the class of I/O errors, each of which means that the driver's process has ended.
+var errDisconnected = errors.New("the driver has closed the socket")
+
 func openLink() (*link, error) {
-	if err := unix.SetNonblock(protocol.SocketDescriptor, true); err != nil {
-		return nil, fmt.Errorf("make the driver socket non-blocking: %w", err)
-	}
-	l := &link{
-		file:   os.NewFile(protocol.SocketDescriptor, "driver"),
-		output: make([]byte, 0, flushThresholdBytes+protocol.MaximumFrameSize),
-	}
+	l := &link{output: make([]byte, 0, flushThresholdBytes+protocol.MaximumFrameSize)}
 	l.readCallback, l.writeCallback = l.tryRead, l.tryWrite
-	var err error
+	return l, l.setSocket(protocol.SocketDescriptor)
+}
+
+// setSocket discards the partial frames of the previous socket.
+func (l *link) setSocket(descriptor int) (err error) {
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return fmt.Errorf("make the driver socket non-blocking: %w", err)
+	}
+	l.descriptor, l.file = uintptr(descriptor), os.NewFile(uintptr(descriptor), "driver")
+	l.decoder, l.deadline, l.output, l.sentBytes, l.err = protocol.Decoder{}, time.Time{}, l.output[:0], 0, nil
 	l.connection, err = l.file.SyscallConn()
-	return l, err
+	return err
+}
+
+// waitForDriver continues with the socket of the driver that adopts the guest, and returns the payload of its
+// message. It returns io.EOF if no driver can do so any more.
+func (l *link) waitForDriver() ([]byte, error) {
+	l.file.Close()
+	data, control := make([]byte, 4096), make([]byte, unix.CmsgSpace(4))
+	dataSize, controlSize, _, _, err := unix.Recvmsg(protocol.AdoptionDescriptor, data, control, 0)
+	for errors.Is(err, unix.EINTR) {
+		dataSize, controlSize, _, _, err = unix.Recvmsg(protocol.AdoptionDescriptor, data, control, 0)
+	}
+	if err != nil || dataSize == 0 {
+		return nil, io.EOF
+	}
+	var descriptors []int
+	if messages, err := unix.ParseSocketControlMessage(control[:controlSize]); err == nil && len(messages) == 1 {
+		descriptors, _ = unix.ParseUnixRights(&messages[0]) // The length is checked below.
+	}
+	if len(descriptors) != 1 || dataSize < protocol.HeaderSize {
+		return nil, fmt.Errorf("adoption message has %d bytes and %d descriptors, expected a frame and one descriptor", dataSize, len(descriptors))
+	}
+	return data[protocol.HeaderSize:dataSize], l.setSocket(descriptors[0])
 }
 
 // receiveBytes returns when it has added bytes to the decoder, or at or before a non-zero deadline.
@@ -56,7 +85,7 @@ func (l *link) receiveBytes(deadline time.Time) error {
 	}
 	err := l.connection.Read(l.readCallback)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		l.tryRead(protocol.SocketDescriptor) // Input takes precedence over timers.
+		l.tryRead(l.descriptor) // Input takes precedence over timers.
 		err = l.setDeadline(time.Time{})
 	}
 	if err != nil {
@@ -76,10 +105,8 @@ func (l *link) tryRead(descriptor uintptr) (isDone bool) {
 	switch {
 	case errno == unix.EAGAIN:
 		return false
-	case errno != 0:
-		l.err = fmt.Errorf("read from the driver: %w", errno)
-	case count == 0:
-		l.err = io.EOF
+	case errno != 0, count == 0:
+		l.err = errDisconnected
 	default:
 		l.decoder.CommitBytes(int(count))
 	}
@@ -116,7 +143,7 @@ func (l *link) tryWrite(descriptor uintptr) (isDone bool) {
 		case 0:
 			l.sentBytes += int(count)
 		default:
-			l.err = fmt.Errorf("write to the driver: %w", errno)
+			l.err = errDisconnected
 		}
 	}
 	return true

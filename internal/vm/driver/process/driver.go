@@ -26,17 +26,18 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/child"
 	"evac/internal/vm/guest/arena"
 	"evac/internal/vm/guest/protocol"
 	"evac/internal/vm/guest/workload"
 )
 
 const (
+	processName        = "guest process"
 	maximumMemoryBytes = 1 << 40
 	// socketBufferBytes bounds what the agent and the guest exchange per scheduling delay of either.
 	socketBufferBytes = 4 << 20
@@ -86,58 +87,37 @@ func (d processDriver) startInstance(ctx context.Context, config driver.Config) 
 	if !config.Address.Is4() {
 		return nil, fmt.Errorf("address %s is not an IPv4 address", config.Address)
 	}
-	socket, guestSocket, err := createSocketPair()
-	if err != nil {
-		return nil, err
-	}
+	socket, guestSocket, socketErr := driver.CreateSocketPair(unix.SOCK_STREAM, socketBufferBytes)
+	adoptionSocket, guestAdoptionSocket, adoptionErr := driver.CreateSocketPair(unix.SOCK_SEQPACKET, 0)
+	i := &instance{config: config, options: options, socket: socket, adoptionSocket: adoptionSocket}
 	command := exec.Command(d.binaryPath,
 		"--name", config.Name, "--epoch", strconv.FormatUint(uint64(config.Epoch), 10),
 		"--host", config.HostName, "--address", config.Address.String(),
 		"--memory", strconv.FormatInt(config.MemoryBytes, 10), "--disk", strconv.FormatInt(config.DiskBytes, 10))
 	command.Env = guestEnvironment
-	command.ExtraFiles = []*os.File{guestSocket, config.Memory}
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	child, err := startChild(command)
+	command.ExtraFiles = []*os.File{guestSocket, config.Memory, guestAdoptionSocket}
+	if err = errors.Join(socketErr, adoptionErr); err == nil {
+		i.child, err = child.Start(command, nil)
+	}
 	guestSocket.Close()
+	guestAdoptionSocket.Close()
 	if err != nil {
-		socket.Close()
+		i.closeResources()
 		return nil, err
 	}
-	_ = driver.LowerPriority(command.Process.Pid) // The guest also works at the agent's priority.
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	mapping, err := receiveHello(socket)
+	i.mapping, err = receiveHello(socket)
 	if !stop() {
 		err = context.Cause(ctx)
 	}
-	var started *instance
-	if mapping.PID = command.Process.Pid; err == nil {
-		started, err = newInstance(config, options, child, socket, mapping)
+	if i.mapping.PID = i.child.PID; err == nil {
+		err = i.startWorkers()
 	}
 	if err != nil {
-		child.killProcess()
-		socket.Close()
-		mapping.Userfaultfd.Close()
-		return nil, fmt.Errorf("%w (%w)", err, child.waitForExit())
+		i.closeResources()
+		return nil, fmt.Errorf("%w (%w)", err, i.child.WaitForExit(processName))
 	}
-	return started, nil
-}
-
-func createSocketPair() (*net.UnixConn, *os.File, error) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, fmt.Errorf("create socket pair: %w", err)
-	}
-	for _, descriptor := range descriptors {
-		driver.SetSendBuffer(descriptor, socketBufferBytes)
-	}
-	local, remote := os.NewFile(uintptr(descriptors[0]), "guest"), os.NewFile(uintptr(descriptors[1]), "driver")
-	defer local.Close()
-	connection, err := net.FileConn(local)
-	if err != nil {
-		remote.Close()
-		return nil, nil, fmt.Errorf("open socket pair: %w", err)
-	}
-	return connection.(*net.UnixConn), remote, nil
+	return i, nil
 }
 
 // receiveHello may return a Userfaultfd together with an error.

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/child"
 	"evac/internal/vm/guest/protocol"
 	"evac/internal/vm/guest/workload"
 )
@@ -29,14 +32,15 @@ const (
 	statePaused
 )
 
-// instance implements driver.Instance and driver.HealthChecker.
+// instance implements driver.Instance, driver.Adoptable and driver.HealthChecker.
 type instance struct {
-	config  driver.Config
-	options workload.Options
-	mapping driver.Mapping
-	child   *child
-	socket  *net.UnixConn
-	sender  *sender
+	config         driver.Config
+	options        workload.Options
+	mapping        driver.Mapping
+	child          *child.Process
+	adoptionSocket *net.UnixConn
+	socket         *net.UnixConn
+	sender         *sender
 
 	pingAnswered workqueue.Signal
 
@@ -50,31 +54,49 @@ type instance struct {
 
 	mutex sync.Mutex
 	state runState
+	// unsentSocket is the guest's end of socket while an adopted guest is disconnected.
+	unsentSocket *os.File
 	// pauseReplies has one channel for each KindPause that the guest has not answered, in order.
 	pauseReplies []chan protocol.DeviceState
 	lastPause    protocol.DeviceState
 }
 
-func newInstance(config driver.Config, options workload.Options, guest *child, socket *net.UnixConn, mapping driver.Mapping) (*instance, error) {
-	frameSender, err := newSender(socket)
-	if err != nil {
-		return nil, err
+func (i *instance) startWorkers() (err error) {
+	if i.sender, err = newSender(i.socket); err != nil {
+		return err
 	}
-	i := &instance{
-		config: config, options: options, mapping: mapping, child: guest, socket: socket, sender: frameSender,
-		done: make(chan struct{}), pingAnswered: workqueue.NewSignal(),
-	}
+	i.done, i.pingAnswered = make(chan struct{}), workqueue.NewSignal()
 	i.ctx, i.cancel = context.WithCancelCause(context.Background())
-	i.workers.Go(func() { frameSender.run(i.ctx) })
+	i.workers.Go(func() { i.sender.run(i.ctx) })
 	i.workers.Go(i.runReceiver)
 	go func() {
-		<-i.ctx.Done()
-		guest.killProcess()
-		socket.Close()
-		<-guest.exited
-		close(i.done)
+		defer close(i.done)
+		select {
+		case <-i.ctx.Done():
+			i.child.SendSignal(syscall.SIGKILL)
+		case <-i.child.Exited:
+			i.cancel(i.child.WaitForExit(processName))
+		}
+		i.socket.Close()
+		<-i.child.Exited
 	}()
-	return i, nil
+	return nil
+}
+
+// closeResources accepts an instance that lacks any of them.
+func (i *instance) closeResources() {
+	if i.child != nil {
+		i.child.Close()
+	}
+	for _, socket := range []*net.UnixConn{i.socket, i.adoptionSocket} {
+		if socket != nil {
+			socket.Close()
+		}
+	}
+	i.mapping.Userfaultfd.Close()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.unsentSocket.Close()
 }
 
 func (i *instance) GetMapping() driver.Mapping      { return i.mapping }
@@ -108,7 +130,7 @@ func (i *instance) Close() error {
 	i.cancel(errClosed)
 	i.workers.Wait()
 	<-i.done
-	i.mapping.Userfaultfd.Close()
+	i.closeResources()
 	return nil
 }
 
@@ -121,6 +143,9 @@ func (i *instance) Boot(_ context.Context, bootID ids.BootID) error {
 	defer i.mutex.Unlock()
 	if err := i.checkStateLocked("boot", i.state == stateNew); err != nil {
 		return err
+	}
+	if i.unsentSocket != nil {
+		return i.connectGuestLocked(payload)
 	}
 	i.state = stateRunning
 	i.sender.sendStart(protocol.KindBoot, payload)
@@ -198,6 +223,9 @@ func (i *instance) Resume(_ context.Context, deviceState []byte) error {
 	isNoOperation := i.state == stateRunning && len(deviceState) == 0
 	if err := i.checkStateLocked("resume", i.state == stateNew || i.state == statePaused || isNoOperation); err != nil || isNoOperation {
 		return err
+	}
+	if i.unsentSocket != nil {
+		return i.connectGuestLocked(nil)
 	}
 	parsed, err := i.parseDeviceState(deviceState)
 	switch {

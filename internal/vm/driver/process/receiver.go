@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guest/protocol"
@@ -17,8 +18,8 @@ func (i *instance) runReceiver() {
 		count, err := i.socket.Read(decoder.GetBuffer())
 		if err != nil {
 			if i.ctx.Err() == nil {
-				i.child.killProcess()
-				i.cancel(i.child.waitForExit())
+				i.child.SendSignal(syscall.SIGKILL)
+				i.cancel(i.child.WaitForExit(processName))
 			}
 			return
 		}

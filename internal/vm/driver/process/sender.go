@@ -92,6 +92,14 @@ func (s *sender) sendStart(kind protocol.Kind, payload []byte) {
 	s.flushLocked()
 }
 
+// openInput sends the held input to a guest that starts without a frame.
+func (s *sender) openInput() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPaused = false
+	s.submitInputLocked()
+}
+
 // sendPing overtakes held input.
 func (s *sender) sendPing() {
 	s.mutex.Lock()

@@ -11,7 +11,7 @@
 // Options come from API users, so none is a path or becomes part of a QEMU option list.
 //
 // QEMU maps the agent's memfd and by default leaves it out of its migration stream, which is then
-// the device state. It reaches the agent only through socket pairs: QMP, NBD, Ethernet frames and the serial
+// the device state. It reaches the agent only through Unix sockets: QMP, NBD, Ethernet frames and the serial
 // console. The guest is untrusted, and every queue that it can fill is bounded.
 package qemu
 
@@ -182,12 +182,11 @@ func VerifyBinary(binaryPath string) error {
 const (
 	memoryDescriptor = 3 + iota
 	monitorDescriptor
-	diskDescriptor
 	networkDescriptor
 	consoleDescriptor
 )
 
-func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []string {
+func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSocketName string) []string {
 	accelerator := d.Accelerator
 	if accelerator == AcceleratorTCG {
 		accelerator += ",thread=multi,tb-size=128"
@@ -209,7 +208,8 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options) []stri
 		"-device", "pvpanic", "-action", "panic=shutdown,watchdog=none",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d", monitorDescriptor), "-mon", "chardev=monitor,mode=control",
 		"-chardev", fmt.Sprintf("socket,id=console,fd=%d", consoleDescriptor), "-serial", "chardev:console",
-		"-blockdev", fmt.Sprintf("driver=nbd,node-name=disk,discard=unmap,server.type=fd,server.str=%d", diskDescriptor),
+		// Requests wait for the next agent, and are then sent again. The delay exceeds the life of a guest without an agent.
+		"-blockdev", "driver=nbd,node-name=disk,discard=unmap,reconnect-delay=86400,server.type=unix,server.abstract=on,server.path=" + diskSocketName,
 		// A request that fails with ENOSPC becomes part of the device state and is issued again.
 		// The geometry is given because QEMU would otherwise read the disk, which a migration
 		// target cannot do yet.
@@ -240,13 +240,19 @@ func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.In
 	}
 	var started *instance
 	if err == nil {
-		started, err = startInstance(ctx, config, parsed.isStreamed, exec.Command(d.BinaryPath, d.buildArguments(config, parsed)...))
+		started, err = startInstance(ctx, config, parsed.isStreamed, func(diskSocketName string) *exec.Cmd {
+			return exec.Command(d.BinaryPath, d.buildArguments(config, parsed, diskSocketName)...)
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start guest %s: %w", config.Name, err)
 	}
-	if parsed.isStreamed {
-		return streamInstance{started}, nil
+	return started.selectInterfaces(), nil
+}
+
+func (i *instance) selectInterfaces() driver.Instance {
+	if i.isStreamed {
+		return streamInstance{i}
 	}
-	return started, nil
+	return i
 }

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/child"
 	"evac/internal/vm/driver/nbd"
 )
 
@@ -23,17 +25,20 @@ const exitTimeout = time.Second
 
 var errClosed = errors.New("guest instance was closed")
 
-// instance implements driver.Instance, driver.Console, driver.HealthChecker and driver.PowerButton.
+// instance implements driver.Instance, driver.Adoptable, driver.Console, driver.HealthChecker and driver.PowerButton.
 type instance struct {
 	*console
 	config     driver.Config
 	isStreamed bool
 	mapping    driver.Mapping
-	process    *process
-	monitor    *monitor
-	disk       *nbd.Server
-	link       *link
-	throttle   *throttle
+	process    *child.Process
+	// diskListener accepts QEMU's NBD connections, and linkRemote is its end of the link.
+	diskListener *net.UnixListener
+	linkRemote   *os.File
+	monitor      *monitor
+	disk         *nbd.Server
+	link         *link
+	throttle     *throttle
 	// incoming is the migration stream of a target.
 	incoming *net.UnixConn
 
@@ -52,69 +57,104 @@ type instance struct {
 	loadedFrames [][]byte
 }
 
-func startInstance(ctx context.Context, config driver.Config, isStreamed bool, qemu *exec.Cmd) (*instance, error) {
-	i := &instance{config: config, isStreamed: isStreamed, disk: nbd.NewServer(config.Disk, config.DiskBytes), done: make(chan struct{}), turn: make(chan struct{}, 1)}
-	diskConnection, err := i.launchProcess(qemu)
-	if err != nil {
+func newInstance(config driver.Config, isStreamed bool) *instance {
+	return &instance{
+		config: config, isStreamed: isStreamed, disk: nbd.NewServer(config.Disk, config.DiskBytes), done: make(chan struct{}), turn: make(chan struct{}, 1),
+		// Emulated guests are tracked like those under KVM, so that both run the same code.
+		mapping: driver.Mapping{HasSecondaryMMU: true},
+	}
+}
+
+// startInstance passes buildCommand the name of the NBD socket in the abstract namespace.
+func startInstance(ctx context.Context, config driver.Config, isStreamed bool, buildCommand func(diskSocketName string) *exec.Cmd) (*instance, error) {
+	i := newInstance(config, isStreamed)
+	if err := i.launchProcess(buildCommand); err != nil {
 		i.closeResources()
 		return nil, err
 	}
-	// Emulated guests are tracked like those under KVM, so that both run the same code.
-	i.mapping = driver.Mapping{PID: qemu.Process.Pid, Userfaultfd: i.process.userfaultfd, HasSecondaryMMU: true}
-	i.throttle = &throttle{process: i.process, started: make(chan struct{}, 1)}
-	i.ctx, i.cancel = context.WithCancelCause(context.Background())
-	i.workers.Go(func() { i.failInstance(i.monitor.readMessages()) })
-	i.workers.Go(func() {
-		i.failInstance(errors.Join(errors.New("the NBD connection has ended"), i.disk.ServeConnection(i.ctx, diskConnection)))
-	})
-	i.workers.Go(func() { i.failInstance(i.link.readFrames()) })
-	i.workers.Go(func() { i.failInstance(i.link.writeBacklog(i.ctx)) })
-	i.workers.Go(func() { i.throttle.runCycles(i.ctx) })
-	i.workers.Go(i.recordOutput)
-	go func() {
-		<-i.ctx.Done()
-		i.process.sendSignal(syscall.SIGKILL)
-		i.closeResources()
-		<-i.process.exited
-		close(i.done)
-	}()
+	i.startWorkers()
+	i.connectDevices()
 	if err := i.configureMachine(ctx); err != nil {
 		return nil, errors.Join(i.failOperation(ctx, err), i.Close())
 	}
 	return i, nil
 }
 
-// launchProcess returns the agent's end of the NBD connection.
-func (i *instance) launchProcess(qemu *exec.Cmd) (diskConnection *net.UnixConn, err error) {
-	connections := map[int]*net.UnixConn{}
-	var linkRemote *os.File
+func (i *instance) startWorkers() {
+	i.mapping.PID = i.process.PID
+	i.throttle = &throttle{process: i.process, started: make(chan struct{}, 1)}
+	i.ctx, i.cancel = context.WithCancelCause(context.Background())
+	i.workers.Go(func() { i.failInstance(i.monitor.readMessages()) })
+	i.workers.Go(func() { i.failInstance(i.link.writeBacklog(i.ctx)) })
+	i.workers.Go(func() { i.throttle.runCycles(i.ctx) })
+	i.workers.Go(i.recordOutput)
+	go func() {
+		<-i.ctx.Done()
+		i.process.SendSignal(syscall.SIGKILL)
+		i.closeResources()
+		<-i.process.Exited
+		close(i.done)
+	}()
+}
+
+// connectDevices starts to serve the guest's disk requests and output.
+func (i *instance) connectDevices() {
+	i.workers.Go(func() { i.failInstance(i.serveDisk()) })
+	i.workers.Go(func() { i.failInstance(i.link.readFrames()) })
+}
+
+// serveDisk serves QEMU's connections in turn. Any local process can connect to the listener.
+func (i *instance) serveDisk() error {
+	for {
+		connection, err := i.diskListener.AcceptUnix()
+		if err != nil {
+			return fmt.Errorf("accept an NBD connection: %w", err)
+		}
+		if peer, err := driver.GetPeerCredentials(connection); err == nil && int(peer.Pid) == i.process.PID {
+			_ = i.disk.ServeConnection(i.ctx, connection) // QEMU connects again and repeats its requests.
+		}
+		connection.Close()
+	}
+}
+
+func (i *instance) launchProcess(buildCommand func(diskSocketName string) *exec.Cmd) (err error) {
+	diskSocketName := "evac-nbd-" + rand.Text()
+	if i.diskListener, err = net.ListenUnix("unix", &net.UnixAddr{Name: "@" + diskSocketName}); err != nil {
+		return err
+	}
+	i.resources = append(i.resources, i.diskListener)
+	qemu, connections := buildCommand(diskSocketName), map[int]*net.UnixConn{}
 	qemu.ExtraFiles = []*os.File{i.config.Memory}
 	for descriptor := monitorDescriptor; descriptor <= consoleDescriptor; descriptor++ {
 		socketType := unix.SOCK_STREAM
 		if descriptor == networkDescriptor {
 			socketType = unix.SOCK_DGRAM
 		}
-		connection, remote, err := createSocketPair(socketType)
+		connection, remote, err := driver.CreateSocketPair(socketType, 0)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if descriptor == networkDescriptor {
-			linkRemote = remote
+			i.linkRemote, i.resources = remote, append(i.resources, remote)
+			driver.SetSendBuffer(int(remote.Fd()), outputBufferBytes)
 		} else {
 			defer remote.Close()
 		}
 		connections[descriptor], qemu.ExtraFiles, i.resources = connection, append(qemu.ExtraFiles, remote), append(i.resources, connection)
 	}
-	i.resources = append(i.resources, linkRemote)
+	if err = i.openDevices(connections); err == nil {
+		i.process, i.mapping.Userfaultfd, err = startProcess(qemu)
+	}
+	return err
+}
+
+// openDevices takes the agent's ends of the sockets, by the descriptor numbers of QEMU's ends.
+func (i *instance) openDevices(connections map[int]*net.UnixConn) (err error) {
 	i.monitor = newMonitor(connections[monitorDescriptor])
-	if i.link, err = newLink(i.config, connections[networkDescriptor], linkRemote); err != nil {
-		return nil, err
+	if i.link, err = newLink(i.config, connections[networkDescriptor], i.linkRemote); err == nil {
+		i.console, err = newConsole(connections[consoleDescriptor])
 	}
-	if i.console, err = newConsole(connections[consoleDescriptor]); err != nil {
-		return nil, err
-	}
-	i.process, err = startProcess(qemu)
-	return connections[diskDescriptor], err
+	return err
 }
 
 func (i *instance) closeResources() {
@@ -134,7 +174,7 @@ func (i *instance) configureMachine(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if i.mapping.Address, err = i.process.findMapping(i.config.Memory, i.config.MemoryBytes); err != nil {
+	if i.mapping.Address, err = findMapping(i.process.PID, i.config.Memory, i.config.MemoryBytes); err != nil {
 		return err
 	}
 	// Dirty tracking starts after this call and would miss an earlier write. The migration engine, however,
@@ -161,8 +201,8 @@ func (i *instance) failOperation(ctx context.Context, err error) error {
 // failInstance ends the instance. If QEMU is exiting, its own report is the better cause.
 func (i *instance) failInstance(cause error) {
 	select {
-	case <-i.process.exited:
-		cause = i.process.waitForExit()
+	case <-i.process.Exited:
+		cause = i.process.WaitForExit(processName)
 		<-i.monitor.closed // Its last events have been read then.
 	case <-time.After(exitTimeout):
 	case <-i.ctx.Done():
@@ -205,6 +245,7 @@ func (i *instance) Close() error {
 		i.incoming.Close()
 	}
 	i.mapping.Userfaultfd.Close()
+	i.process.Close()
 	return nil
 }
 

@@ -25,6 +25,8 @@ const (
 	stateRunning runState = "running"
 	statePaused  runState = "paused"
 	stateLoaded  runState = "loaded"
+	// stateAdopted hides whether the machine runs.
+	stateAdopted runState = "adopted"
 )
 
 // deviceState is encoded with package wire.
@@ -70,11 +72,29 @@ func (i *instance) Boot(ctx context.Context, _ ids.BootID) error {
 	if err := i.acquireTurn(ctx); err != nil {
 		return i.wrapError("boot", err)
 	}
+	if i.state == stateAdopted {
+		i.continueInBackground(i.recoverMachine)
+		return nil
+	}
 	defer i.releaseTurn()
 	if i.state != stateNew || i.config.IsMigrationTarget {
 		return i.wrapError("boot", errors.New("it has already run or is a migration target"))
 	}
 	return i.wrapError("boot", i.continueMachine(ctx, nil))
+}
+
+// continueInBackground calls prepare and continues the machine. It then releases the caller's turn.
+func (i *instance) continueInBackground(prepare func() error) {
+	i.workers.Go(func() {
+		defer i.releaseTurn()
+		err := prepare()
+		if err == nil {
+			err = i.continueMachine(i.ctx, i.loadedFrames)
+		}
+		if i.loadedFrames = nil; err != nil {
+			i.failInstance(err)
+		}
+	})
 }
 
 func (i *instance) continueMachine(ctx context.Context, frames [][]byte) error {
@@ -95,7 +115,7 @@ func (i *instance) Pause(ctx context.Context) ([]byte, error) {
 	}
 	defer i.releaseTurn()
 	switch i.state {
-	case stateNew, stateLoaded:
+	case stateNew, stateLoaded, stateAdopted:
 		return nil, i.wrapError("pause", errors.New("it has not started"))
 	case stateRunning:
 		state, err := i.saveState(ctx)
@@ -188,14 +208,11 @@ func (i *instance) Resume(ctx context.Context, encoded []byte) error {
 	if err := i.acquireTurn(ctx); err != nil {
 		return i.wrapError("resume", err)
 	}
-	if i.state == stateLoaded && bytes.Equal(encoded, i.pausedState) {
-		i.workers.Go(func() {
-			defer i.releaseTurn()
-			if err := i.continueMachine(i.ctx, i.loadedFrames); err != nil {
-				i.failInstance(err)
-			}
-			i.loadedFrames = nil
-		})
+	if i.state == stateAdopted {
+		i.continueInBackground(i.recoverMachine)
+		return nil
+	} else if i.state == stateLoaded && bytes.Equal(encoded, i.pausedState) {
+		i.continueInBackground(func() error { return nil })
 		return nil
 	}
 	defer i.releaseTurn()

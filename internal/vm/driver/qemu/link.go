@@ -75,7 +75,6 @@ func newLink(config driver.Config, connection *net.UnixConn, remote *os.File) (*
 	if err := connection.SetWriteBuffer(inputBufferBytes); err != nil {
 		return nil, err
 	}
-	driver.SetSendBuffer(int(remote.Fd()), outputBufferBytes)
 	remoteSocket, err := remote.SyscallConn()
 	return &link{
 		router: newRouter(config.Name, config.Address), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"evac/internal/vm/driver"
 )
 
 const maxMessageBytes = 1 << 20
@@ -25,6 +27,7 @@ type arguments map[string]any
 type command struct {
 	Name      string    `json:"execute"`
 	Arguments arguments `json:"arguments,omitempty"`
+	ID        string    `json:"id,omitempty"`
 	file      *os.File
 	// result, if set, receives the decoded return value.
 	result any
@@ -33,6 +36,7 @@ type command struct {
 type message struct {
 	Return json.RawMessage
 	Error  *struct{ Desc string }
+	ID     string
 	Event  string
 	Data   json.RawMessage
 }
@@ -54,6 +58,9 @@ type monitor struct {
 	// watchdogExpiryCount counts the expiries after which no reload has been observed.
 	watchdogExpiryCount atomic.Int64
 
+	// firstReplyID is set while the output that was meant for an earlier agent is skipped. It belongs to readMessages.
+	firstReplyID string
+
 	mu      sync.Mutex
 	pending []chan message
 	state   machineState
@@ -72,10 +79,16 @@ func (m *monitor) readMessages() error {
 	lines.Buffer(nil, maxMessageBytes)
 	for lines.Scan() {
 		var received message
-		if err := json.Unmarshal(lines.Bytes(), &received); err != nil {
+		switch err := json.Unmarshal(lines.Bytes(), &received); {
+		case m.firstReplyID != "" && received.Event == "":
+			if received.ID == m.firstReplyID {
+				m.firstReplyID = ""
+			}
+		case err != nil:
 			return fmt.Errorf("decode QMP message: %w", err)
+		default:
+			m.dispatchMessage(received)
 		}
-		m.dispatchMessage(received)
 	}
 	return errors.Join(errMonitorClosed, lines.Err())
 }
@@ -187,7 +200,7 @@ func (m *monitor) waitForRunStateChange(ctx context.Context, current string) (st
 // openStream executes the commands in setup and then name, which is migrate or migrate-incoming,
 // and returns the agent's end of the migration stream.
 func (m *monitor) openStream(ctx context.Context, name string, setup ...command) (*net.UnixConn, error) {
-	stream, remote, err := createSocketPair(unix.SOCK_STREAM)
+	stream, remote, err := driver.CreateSocketPair(unix.SOCK_STREAM, 0)
 	if err != nil {
 		return nil, err
 	}

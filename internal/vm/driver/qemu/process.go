@@ -1,71 +1,31 @@
 package qemu
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"evac/internal/vm/driver"
+	"evac/internal/vm/driver/child"
 )
 
-const maxStderrBytes = 1024
+const processName = "QEMU"
 
-// process is a running QEMU.
-type process struct {
-	command *exec.Cmd
-	// userfaultfd belongs to the address space of QEMU.
-	userfaultfd *os.File
-	stderr      suffixWriter
-	exited      chan struct{}
-}
-
-// startProcess starts command from a thread that lives until the process has exited. The kernel
-// sends Pdeathsig when the parent thread ends, and accepts ptrace requests only from it.
-func startProcess(command *exec.Cmd) (*process, error) {
-	p := &process{command: command, exited: make(chan struct{})}
-	command.Env, command.Stderr, command.WaitDelay = []string{}, &p.stderr, time.Second
-	// In its own process group, QEMU does not get the terminal's SIGINT, on which the agent drains.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Ptrace: true, Setpgid: true}
-	started := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		defer close(p.exited)
-		err := command.Start()
-		if err != nil {
-			started <- err
-			return
-		}
-		_ = driver.LowerPriority(command.Process.Pid) // The guest also works at the agent's priority.
-		if p.userfaultfd, err = createUserfaultfd(command.Process.Pid); err != nil {
-			p.sendSignal(syscall.SIGKILL)
-		}
-		started <- err
-		_ = command.Wait() // waitForExit reports ProcessState.
-	}()
-	return p, <-started
-}
-
-func (p *process) sendSignal(signal syscall.Signal) {
-	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
-}
-
-// waitForExit returns the exit status and the end of the standard error output.
-func (p *process) waitForExit() error {
-	<-p.exited
-	if output := bytes.TrimSpace(p.stderr.data); len(output) > 0 {
-		return fmt.Errorf("QEMU ended with %s: %q", p.command.ProcessState, output)
-	}
-	return fmt.Errorf("QEMU ended with %s", p.command.ProcessState)
+// startProcess returns QEMU with a userfaultfd that belongs to its address space.
+func startProcess(command *exec.Cmd) (process *child.Process, userfaultfd *os.File, err error) {
+	command.Env = []string{}
+	// In its own session, QEMU gets neither the terminal's SIGINT, on which the agent drains, nor the SIGHUP that the
+	// kernel sends to a stopped process group when its parent in the same session ends.
+	command.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Setsid: true}
+	process, err = child.Start(command, func(pid int) (err error) {
+		userfaultfd, err = createUserfaultfd(pid)
+		return err
+	})
+	return process, userfaultfd, err
 }
 
 // createUserfaultfd makes a tracee that has just executed its program create a userfaultfd, takes
@@ -112,12 +72,12 @@ func waitForTrap(pid int) error {
 }
 
 // findMapping returns the address at which the process has mapped all of file.
-func (p *process) findMapping(file *os.File, sizeBytes int64) (uintptr, error) {
+func findMapping(pid int, file *os.File, sizeBytes int64) (uintptr, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return 0, os.NewSyscallError("fstat", err)
 	}
-	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.command.Process.Pid))
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 	if err != nil {
 		return 0, err
 	}
@@ -130,28 +90,4 @@ func (p *process) findMapping(file *os.File, sizeBytes int64) (uintptr, error) {
 		}
 	}
 	return 0, fmt.Errorf("QEMU has no shared mapping of the %d bytes of guest memory", sizeBytes)
-}
-
-// suffixWriter keeps the last maxStderrBytes bytes.
-type suffixWriter struct{ data []byte }
-
-func (w *suffixWriter) Write(data []byte) (int, error) {
-	w.data = append(w.data, data...)
-	w.data = w.data[max(0, len(w.data)-maxStderrBytes):]
-	return len(data), nil
-}
-
-// createSocketPair returns the agent's end and QEMU's end.
-func createSocketPair(socketType int) (*net.UnixConn, *os.File, error) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, socketType|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	local, remote := os.NewFile(uintptr(descriptors[0]), "agent"), os.NewFile(uintptr(descriptors[1]), "qemu")
-	defer local.Close()
-	connection, err := net.FileConn(local)
-	if err != nil {
-		return nil, nil, errors.Join(err, remote.Close())
-	}
-	return connection.(*net.UnixConn), remote, nil
 }

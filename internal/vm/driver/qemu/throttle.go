@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/vm/driver/child"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // throttle stops and continues the whole QEMU process. QEMU's own throttle is available only to
 // a migration that it runs itself.
 type throttle struct {
-	process *process
+	process *child.Process
 	started chan struct{}
 
 	mu       sync.Mutex
@@ -34,7 +35,7 @@ func (t *throttle) setFraction(fraction float64) {
 		workqueue.Notify(t.started)
 	} else if t.fraction > 0 {
 		t.fraction = 0
-		t.process.sendSignal(syscall.SIGCONT)
+		t.process.SendSignal(syscall.SIGCONT)
 	}
 }
 
@@ -43,7 +44,7 @@ func (t *throttle) stopProcess() float64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.fraction > 0 {
-		t.process.sendSignal(syscall.SIGSTOP)
+		t.process.SendSignal(syscall.SIGSTOP)
 	}
 	return t.fraction
 }
@@ -60,7 +61,7 @@ func (t *throttle) runCycles(ctx context.Context) {
 		}
 		runTime := max(minRunTime, time.Duration(float64(throttlePeriod)*(1-fraction)))
 		_ = workqueue.Sleep(ctx, time.Duration(float64(runTime)*fraction/(1-fraction)))
-		t.process.sendSignal(syscall.SIGCONT)
+		t.process.SendSignal(syscall.SIGCONT)
 		_ = workqueue.Sleep(ctx, runTime)
 	}
 }

@@ -9,6 +9,10 @@
 // every packet that precedes KindPause, and the driver has received every packet that precedes
 // KindPaused. From KindPause until KindResume, and before KindBoot, the driver sends no packets
 // and no disk results.
+//
+// When the stream ends, the guest waits on descriptor 5, a SOCK_SEQPACKET socket, for one KindBoot frame with a new
+// stream attached. The payload is empty unless the guest is to boot if it has not started. It then runs, and issues
+// its incomplete disk requests again.
 package protocol
 
 import (
@@ -21,8 +25,9 @@ const Version = 2
 
 // Descriptors that the guest inherits.
 const (
-	SocketDescriptor = 3
-	MemoryDescriptor = 4
+	SocketDescriptor   = 3
+	MemoryDescriptor   = 4
+	AdoptionDescriptor = 5
 )
 
 // Limits of the guest's memory and devices. BlockSize and MTU equal those of package driver,
