@@ -70,6 +70,8 @@ type NodeConfig struct {
 	Drivers      map[string]driver.Driver
 	NewRegion    func(name string, sizeBytes int64) (*memory.Region, error)
 	StartNetwork func(*multiraft.Node) (Network, error)
+	// Keeper is nil if guests end with the agent.
+	Keeper supervisor.Keeper
 	// OnGuestMemory is supervisor.Config.OnGuestMemory, for drivers whose guests map no file.
 	OnGuestMemory func(*memory.Region)
 	// Announce, unless it is nil, makes the host known to others. It is the last step of the start that can fail.
@@ -145,16 +147,18 @@ func StartNode(config NodeConfig) (*Node, error) {
 	}
 	// Heartbeats from a start that fails, repeated every second, would prevent the failover of its VMs.
 	node.Liveness.Start()
+	node.Supervisor.AdoptOrphans()
 	return node, nil
 }
 
-// Close stops the node as a crash would: its guests are killed and nothing is handed over.
+// Close stops the node as a power loss would: its guests are killed and nothing is handed over.
 func (n *Node) Close() error { return n.cleanup.run() }
 
 func (n *Node) startComponents(config NodeConfig) (err error) {
 	t, logger, settings := config.Transport, config.Logger, config.Authority.GetSettings()
 	member, _ := config.Members.GetMember(t.GetHost())
-	local := vmrecord.Owner{Host: member.ID, Incarnation: ids.New[ids.Incarnation](), Name: member.Name}
+	incarnation := ids.New[ids.Incarnation]()
+	local := supervisor.SelectOwner(config.Keeper, vmrecord.Owner{Host: member.ID, Incarnation: incarnation, Name: member.Name})
 
 	versions := clusterversion.Follower{Tracker: t.GetVersions(), Members: config.Members, FS: config.FS, DataDirectory: config.DataDirectory, Logger: logger}
 	if err := versions.RestoreVersion(); err != nil {
@@ -163,7 +167,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.VersionRefusal = make(chan error, 1)
 	n.cleanup.pushCloser(startTask(context.Background(), func(ctx context.Context) { n.VersionRefusal <- versions.FollowVersion(ctx) }))
 
-	monitor := liveness.NewStopped(t, local.Incarnation)
+	monitor := liveness.NewStopped(t, incarnation)
 	n.Liveness = monitor
 	n.cleanup.pushCloser(monitor.Close)
 	quorumcheck.Serve(t, monitor)
@@ -240,7 +244,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Migrations: migration.NewEngine(migration.Config{Transport: t, Logger: logger, Options: config.MigrationOptions}),
 		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
-		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart,
+		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart, Keeper: config.Keeper,
 	})
 	catalogClient.ServeInventory(func() (records []vmrecord.Record) {
 		for _, instance := range n.Supervisor.ListInstances() {

@@ -35,6 +35,7 @@ import (
 	"evac/internal/vm/driver"
 	"evac/internal/vm/driver/process"
 	"evac/internal/vm/driver/qemu"
+	"evac/internal/vm/keeper"
 )
 
 // APIPortOffset is the distance of the API's port from the node's port.
@@ -62,6 +63,8 @@ type Config struct {
 	StandbyOptions   standby.Options
 	EnableFailpoints bool
 	MigrationOptions migration.Options
+	// KeeperArguments are keeper.Config.Arguments. If they are nil, guests end with this process.
+	KeeperArguments []string
 	// AllowOvercommit accepts capacities in Member that exceed those of the machine.
 	AllowOvercommit bool
 	// Notices is nil unless the agent polls a cloud for revocation notices.
@@ -176,6 +179,11 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	if config.EnableFailpoints {
 		nodeConfig.Failpoints = &failpoint.Set{}
+	}
+	if config.KeeperArguments != nil {
+		guests := supervisor.OpenKeeper(keeper.Config{Name: member.ID.String(), Arguments: config.KeeperArguments, Logger: logger})
+		cleanup.pushCloser(guests.Close)
+		nodeConfig.Keeper, nodeConfig.NewRegion = guests, guests.NewRegion
 	}
 	node, err := StartNode(nodeConfig)
 	if err != nil {

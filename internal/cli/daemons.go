@@ -230,6 +230,7 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 		return fmt.Errorf("find evac-guest, or name it with --guest-path: %w", err)
 	}
 	config.DataDirectory, config.Seeds, config.TokenFile = node.dataDirectory, node.seeds, node.tokenFile
+	config.KeeperArguments = []string{os.Args[0], keeperCommandName}
 	config.Member.Release = getVersion().Version
 	config.Member.Name, config.Member.Address, config.Member.OnDemand = node.name, node.address, lifecycle == "on-demand"
 	return nil

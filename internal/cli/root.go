@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newHostCommand(), newEventsCommand(), newDashboardCommand(), newClusterCommand(), newRecoverAllCommand(), newCatalogCommand())
 	addGroup("Run on a node:", newDoctorCommand(), newInitCommand(), newAgentCommand(), newGatewayCommand(), newTokenCommand(), newCredentialsCommand())
 	addGroup("Try and test:", drillcmd.NewCommands()...)
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newKeeperCommand(), newVersionCommand())
 	return root
 }
 

@@ -84,11 +84,12 @@ type backend interface {
 
 // Region is the memory of one guest. Its methods are safe for concurrent use.
 type Region struct {
-	backend   backend
-	file      *os.File
-	pageCount uint32
-	closed    chan struct{}
-	released  chan struct{}
+	backend     backend
+	file        *os.File
+	pageCount   uint32
+	closed      chan struct{}
+	released    chan struct{}
+	releaseHook func()
 	// workers counts background goroutines. Add is called under mu while isClosed is false.
 	workers sync.WaitGroup
 
@@ -177,7 +178,7 @@ func (r *Region) Close() error {
 	if !wasClosed {
 		close(r.closed)
 		r.workers.Wait()
-		r.backend.close(func() { close(r.released) })
+		r.backend.close(r.finishRelease)
 	}
 	return nil
 }

@@ -61,6 +61,7 @@ func (r *Region) Detach() (*Region, error) {
 	}
 	detached := newRegion(backend, r.GetSize())
 	detached.released, r.released = r.released, detached.released
+	detached.releaseHook, r.releaseHook = r.releaseHook, nil
 	r.mu.Lock()
 	detached.populated.AddAll(r.populated)
 	r.mu.Unlock()

@@ -77,6 +77,18 @@ func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, e
 	if err := enableFeatures(mapping.Userfaultfd); err != nil {
 		return nil, err
 	}
+	g, err := openGuestFiles(mapping, sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.enableTracking(); err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func openGuestFiles(mapping driver.Mapping, sizeBytes int64) (*guestMapping, error) {
 	userfaultfd, err := duplicateNonblocking(mapping.Userfaultfd)
 	if err != nil {
 		return nil, fmt.Errorf("duplicate userfaultfd: %w", err)
@@ -85,12 +97,7 @@ func openGuestMapping(mapping driver.Mapping, sizeBytes int64) (*guestMapping, e
 	if err != nil {
 		return nil, errors.Join(err, userfaultfd.Close())
 	}
-	g := &guestMapping{userfaultfd, pagemap, addressRange{uint64(mapping.Address), uint64(sizeBytes)}, mapping.HasSecondaryMMU}
-	if err := g.enableTracking(); err != nil {
-		g.close()
-		return nil, err
-	}
-	return g, nil
+	return &guestMapping{userfaultfd, pagemap, addressRange{uint64(mapping.Address), uint64(sizeBytes)}, mapping.HasSecondaryMMU}, nil
 }
 
 func (g *guestMapping) enableTracking() error {

@@ -49,6 +49,7 @@ func (o *outgoingMigration) servePages(*lifecycle.Event) error {
 		switch {
 		case err == nil, record.Epoch >= o.targetKey.Epoch && record.Booted && record.BootID == o.bootID && record.PageSource != o.Local:
 			return nil
+		case o.retryRejectedSender(err):
 		case ctx.Err() != nil || !timedOut:
 			return fmt.Errorf("post-copy: %w", err)
 		}
@@ -76,7 +77,7 @@ func (o *outgoingMigration) waitUntilVMLost() error {
 
 func (s *Supervisor) handleProbeSource(_ context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {
 	for _, listed := range s.listInstances() {
-		if listed.key.VM == key.VM && listed.isSendingTo(key.Epoch) {
+		if listed.key.VM == key.VM && listed.mayServePages(key.Epoch) {
 			return struct{}{}, nil
 		}
 	}

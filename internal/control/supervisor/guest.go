@@ -46,12 +46,9 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		i.OnGuestMemory(i.region)
 	}
 	i.port = i.OpenPort(i.key.VM, record.Address, i.key.Epoch)
-	guest, err := guestDriver.Start(ctx, driver.Config{
-		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch,
-		Memory: i.region.GetFile(), MemoryBytes: record.Spec.MemoryBytes,
-		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
-		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
-	})
+	config := i.buildDriverConfig(record)
+	config.Memory = i.region.GetFile()
+	guest, err := guestDriver.Start(ctx, config)
 	if i.OnGuestStart != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		i.OnGuestStart(record.Spec.Driver, i.key.VM, err)
 	}
@@ -59,15 +56,33 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		return err
 	}
 	i.guest = guest
-	mapping := guest.GetMapping()
 	// See attachStreamedMemory for the exception.
 	if !i.isStreamed() || i.incoming == nil {
-		if err := i.region.Attach(mapping); err != nil {
+		if err := i.region.Attach(guest.GetMapping()); err != nil {
 			return err
 		}
 	}
+	if err := i.keepGuest(); err != nil {
+		return fmt.Errorf("pass the guest to the keeper: %w", err)
+	}
+	i.superviseGuest()
+	return nil
+}
+
+// buildDriverConfig omits the memory.
+func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
+	return driver.Config{
+		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
+		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
+		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
+	}
+}
+
+// superviseGuest starts the checks that end the instance.
+func (i *instance) superviseGuest() {
+	guest := i.guest
 	i.mu.Lock()
-	i.pid = mapping.PID
+	i.pid = guest.GetMapping().PID
 	i.powerButton, _ = guest.(driver.PowerButton)
 	i.mu.Unlock()
 	i.watchSignal(guest.Done(), i.handleGuestExit)
@@ -76,7 +91,6 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		i.watchers.Go(func() { i.superviseProcess(checker) })
 	}
 	i.watchers.Go(i.superviseProbe)
-	return nil
 }
 
 func (i *instance) handleGuestExit() {

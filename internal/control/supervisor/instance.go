@@ -55,6 +55,11 @@ type instance struct {
 	port        Port
 	disk        *lazyDisk
 	guest       driver.Instance
+	// kept is nil without a Keeper. unshareMissingSet is set by shareMissingSet.
+	kept              KeptGuest
+	unshareMissingSet func()
+	// adoption is zero unless an earlier agent has started the guest.
+	adoption adoption
 
 	mu     sync.Mutex
 	state  lifecycle.State
@@ -92,15 +97,30 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 	return i
 }
 
-func (i *instance) run(releaseMemory func()) {
+// startGuest ends the instance if it fails.
+func (i *instance) startGuest() {
+	var err error
+	cause := vmrecord.CauseStartFailure
+	if i.adoption.orphan != nil {
+		cause, err = vmrecord.CauseAgentRestart, i.adoptGuest()
+	}
 	i.watchers.Go(i.superviseShutdown)
-	if i.incoming != nil {
+	switch {
+	case i.adoption.orphan != nil:
+	case i.incoming != nil:
 		i.dispatchEvent(lifecycle.Event{Kind: lifecycle.ArrivalRequested})
-	} else if err := i.bootGuest(); errors.Is(err, vmrecord.ErrConflict) {
+	default:
+		err = i.bootGuest()
+	}
+	if _, isReason := errors.AsType[*stopReason](err); isReason || errors.Is(err, vmrecord.ErrConflict) || errors.Is(err, lifecycle.ErrNotOwner) {
 		i.stop(err)
 	} else if err != nil {
-		i.stop(&stopReason{cause: vmrecord.CauseStartFailure, message: err.Error()})
+		i.stop(&stopReason{cause: cause, message: err.Error()})
 	}
+}
+
+func (i *instance) run(releaseMemory func()) {
+	i.startGuest()
 	<-i.ctx.Done()
 	cause := context.Cause(i.ctx)
 	i.logger.Info("instance ending", "reason", cause)
@@ -120,6 +140,7 @@ func (i *instance) run(releaseMemory func()) {
 	}
 	var freeing sync.WaitGroup
 	freeing.Go(func() {
+		i.discardKeptGuest()
 		if i.guestMemory != nil {
 			i.guestMemory.Release()
 		}
@@ -159,8 +180,10 @@ func (i *instance) updateRecord(record vmrecord.Record) {
 		i.record = record
 	}
 	i.confirmTime = time.Now()
+	isAdopting := i.adoption.isPending
 	i.mu.Unlock()
 	switch {
+	case isAdopting: // A later epoch may still need this guest's pages.
 	case record.Epoch > i.key.Epoch, record.Epoch == i.key.Epoch && record.Owner != i.Local:
 		i.markSuperseded()
 	case record.Epoch < i.key.Epoch:

@@ -105,6 +105,7 @@ func (o *outgoingMigration) holdAt(ctx context.Context, name failpoint.Name) {
 
 func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	ctx, target := o.handoffCtx, o.request.Target
+	o.storeOutgoingEpoch(o.targetKey.Epoch)
 	record, err := o.proposeUntilDecided(ctx, o.key.VM, vmrecord.BeginMigration(o.key.Epoch, o.targetKey.Epoch, target))
 	if err != nil {
 		return fmt.Errorf("begin the migration: %w", err)

@@ -1,7 +1,7 @@
 // Package supervisor runs the guests of one host and hands them over to other hosts.
 //
 // An instance is one guest process under one epoch. It gets to run in exactly one of two ways:
-// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. Package lifecycle decides
+// by a committed vmrecord.Boot, or by a committed vmrecord.CommitMigration. It can outlive the agent; see adoption.go. Package lifecycle decides
 // each step of a migration, and effects.go executes it. Safety rests on that package's rules, and on these:
 //   - Release is proposed only after the guest process has ended.
 //   - An instance stays registered until its guest has ended, so an owner without a registered
@@ -72,7 +72,9 @@ type Config struct {
 	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
 	// TakeoverDelay is how long route leases can outlast a commit in the address group.
 	TakeoverDelay time.Duration
-	Failpoints    *failpoint.Set
+	// Keeper is nil if guests end with the agent. Local must be the result of SelectOwner.
+	Keeper     Keeper
+	Failpoints *failpoint.Set
 	// OnChange is called when an instance appears, becomes movable, gets another spec or ends. It must not block.
 	OnChange func()
 	// OnGuestMemory, unless it is nil, receives the region of each driver.Driver.Start before that call.
@@ -91,6 +93,8 @@ type Supervisor struct {
 	cancel  context.CancelCauseFunc
 	group   sync.WaitGroup
 	streams *streammigration.Engine
+	// started is closed by AdoptOrphans.
+	started chan struct{}
 
 	// mu guards instances, and is held from the admission of an instance to its registration. A
 	// host whose ledger is closed and that has no instances therefore stays empty.
@@ -104,6 +108,9 @@ var errShutdown = errors.New("the agent is shutting down")
 func Start(config Config) *Supervisor {
 	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	if s.started = make(chan struct{}); s.Keeper != nil {
+		s.registerOrphans()
+	}
 	syncMethod.Handle(s.Transport, s.handleSync)
 	prepareMethod.Handle(s.Transport, s.handlePrepare)
 	awaitCommitMethod.Handle(s.Transport, s.handleAwaitCommit)
@@ -116,7 +123,7 @@ func Start(config Config) *Supervisor {
 	return s
 }
 
-// Close kills every guest without releasing its epoch, as a crash would.
+// Close kills every guest without releasing its epoch, as a power loss would.
 func (s *Supervisor) Close() {
 	s.mu.Lock()
 	s.cancel(errShutdown)

@@ -65,7 +65,9 @@ func (i *instance) prepareArrival(*lifecycle.Event) error {
 
 func (i *instance) receiveHandoff(result *lifecycle.Event) (err error) {
 	i.incoming.handoff, err = i.incoming.receiver.WaitUntilResumable(i.incoming.ctx)
-	result.IsPostcopy = i.incoming.handoff.Postcopy
+	if result.IsPostcopy = i.incoming.handoff.Postcopy; result.IsPostcopy {
+		i.shareMissingSet()
+	}
 	return err
 }
 
@@ -168,7 +170,7 @@ func (i *instance) isSourceFailed(ctx context.Context, source ids.HostID) bool {
 	if !i.Liveness.GetStatus(source).Failed {
 		return false
 	}
-	if i.getState().Guest == lifecycle.GuestStarting {
+	if i.getState().Guest == lifecycle.GuestStarting && i.adoption.orphan == nil {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)

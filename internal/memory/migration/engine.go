@@ -32,7 +32,7 @@
 //   - After the handoff, the target installs only frames that were read after the pause, and
 //     only into missing pages.
 //   - A Sender and a Receiver bind to each other by random identifiers on first contact, so
-//     neither continues with a replacement that lacks the other's state.
+//     neither continues with a replacement that lacks the other's state. resume.go has the exception.
 //
 // The package does not decide ownership: the caller commits or aborts the migration.
 package migration

@@ -69,6 +69,8 @@ type hello struct {
 	Generation  uint64 `cbor:"5,keyasint"`
 	StreamIndex uint8  `cbor:"6,keyasint"`
 	PageCount   uint32 `cbor:"7,keyasint"`
+	// IsResumed is set by a sender that replaces another after the commit.
+	IsResumed bool `cbor:"20,keyasint,omitempty"`
 }
 
 type welcome struct {

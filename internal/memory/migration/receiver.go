@@ -63,6 +63,18 @@ type Receiver struct {
 // replaces a Receiver with the same key. The region must stay open until Close.
 func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 	runtimetune.DeferCollection()
+	r := e.createReceiver(key, region)
+	stored, err := region.AdoptStoredPages()
+	if err != nil {
+		stored = memory.NewBitmap(region.GetPageCount())
+		r.cancel(err)
+	}
+	r.arrived, r.untrusted = stored, stored.Clone()
+	e.addReceiver(r)
+	return r
+}
+
+func (e *Engine) createReceiver(key Key, region *memory.Region) *Receiver {
 	r := &Receiver{
 		engine:    e,
 		key:       key,
@@ -77,20 +89,17 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 	r.delegatedPages, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.required, r.missing = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	stored, err := region.AdoptStoredPages()
-	if err != nil {
-		stored = memory.NewBitmap(region.GetPageCount())
-		r.cancel(err)
-	}
-	r.arrived, r.untrusted = stored, stored.Clone()
+	return r
+}
+
+func (e *Engine) addReceiver(r *Receiver) {
 	e.mu.Lock()
-	replaced := e.receivers[key]
-	e.receivers[key] = r
+	replaced := e.receivers[r.key]
+	e.receivers[r.key] = r
 	e.mu.Unlock()
 	if replaced != nil {
 		replaced.cancel(ErrClosed)
 	}
-	return r
 }
 
 // WaitUntilPrecopyEnding returns when the source expects to pause the guest soon.

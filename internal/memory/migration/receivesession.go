@@ -80,7 +80,7 @@ func (e *Engine) acceptHello(request hello) (*Receiver, *receiveSession, welcome
 	case receiver != nil:
 		session, reply := receiver.joinSession(request)
 		return receiver, session, reply
-	case outcome.isComplete && outcome.senderID == request.SenderID:
+	case outcome.isComplete && (outcome.senderID == request.SenderID || request.IsResumed):
 		return nil, nil, welcome{IsComplete: true}
 	case wasClosed || request.ReceiverID != 0:
 		return nil, nil, createRejection("receiver for VM %s at epoch %d no longer exists", request.Key.VM, request.Key.Epoch)
@@ -100,6 +100,8 @@ func (r *Receiver) joinSession(request hello) (*receiveSession, welcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case !r.rebindLocked(request):
+		return nil, createRejection("receiver has no handoff, which a resumed sender needs")
 	case r.session != nil && r.senderID != request.SenderID:
 		return nil, createRejection("receiver is bound to sender %x, not %x", r.senderID, request.SenderID)
 	case request.ReceiverID != 0 && request.ReceiverID != r.id:

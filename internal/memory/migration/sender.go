@@ -72,6 +72,8 @@ type Sender struct {
 	tracker *memory.Tracker
 	logger  *slog.Logger
 	id      uint64
+	// isResumed is set by ResumeSender.
+	isResumed bool
 	// ctx ends with errComplete, ErrClosed or a permanent error.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -123,6 +125,12 @@ type pendingHandoff struct {
 // an incoming migration, that must have become resumable; missing pages are waited for.
 func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
 	runtimetune.DeferCollection()
+	s := e.createSender(key, target, region, options)
+	go s.runSessions()
+	return s
+}
+
+func (e *Engine) createSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
 	if options.Throttle == nil {
 		options.Strategy = StrategyPostcopy
 	}
@@ -160,7 +168,6 @@ func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, op
 		s.pages.reclaimWord, s.pages.delegatedCount = s.pages.delegated.GetWordCount()-1, s.pages.delegated.GetCount()
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	go s.runSessions()
 	return s
 }
 

@@ -223,7 +223,7 @@ func (s *Sender) openFlow(ctx context.Context, flow *sendFlow, generation uint64
 	stopClose := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	defer stopClose()
 	s.mu.Lock()
-	request := hello{protocolVersion, s.key, s.id, s.receiverID, generation, uint8(index), s.region.GetPageCount()}
+	request := hello{protocolVersion, s.key, s.id, s.receiverID, generation, uint8(index), s.region.GetPageCount(), s.isResumed}
 	s.mu.Unlock()
 	start := time.Now()
 	if err := writeMessage(stream, messageHello, wire.Encode(request)); err != nil {

@@ -33,7 +33,7 @@ const (
 	IntentDeleted
 )
 
-// Owner is one agent process. Guests do not outlive it.
+// Owner is one agent process, with its successors that adopt its guests.
 type Owner struct {
 	Host        ids.HostID      `cbor:"1,keyasint,omitempty" v1:"Host"`
 	Incarnation ids.Incarnation `cbor:"2,keyasint,omitempty" v1:"Incarnation"`
