@@ -174,6 +174,8 @@ func (r *runner) applyStep(ctx context.Context, s *step, nodes []*node) {
 	case scenario.ActionSetLoad:
 		r.progress.printLine("changing the load of %d VMs of group %s", len(s.VMs), s.VMGroup)
 		err = r.changeLoads(ctx, s.VMs)
+	case scenario.ActionKillAgent, scenario.ActionRestartAgent:
+		err = r.killAgents(ctx, s, nodes)
 	case scenario.ActionCrashLoop:
 		err = r.startCrashLoop(ctx, s, nodes)
 	default:

@@ -44,6 +44,7 @@ func (h *Host) BlockOutput() {
 // cluster has converged. The faults that justify a restart call it. They follow the ID of a stopped host to
 // one that runs on its former directory.
 func (h *Host) AllowRestarts() {
+	h.cluster.oracle.recordOrphanFault(h, false)
 	if p := h.cluster.findProcess(h.GetID()); p != nil {
 		h.cluster.oracle.recordFault(p)
 	}

@@ -86,6 +86,9 @@ type guest struct {
 	lastDiskTime time.Time
 	// writeCount numbers the guest's disk writes.
 	writeCount uint64
+	// deviceState is that of the latest Pause or Load, from which an adopted guest continues.
+	deviceState []byte
+	isAdopted   bool
 }
 
 func (g *guest) isRunningLocked() bool { return g.boot != nil && g.boot.running == g }
@@ -94,7 +97,10 @@ func (g *guest) reportViolation(format string, arguments ...any) {
 	g.oracle.cluster.reportViolation("VM %s, epoch %d on %s: %s", g.vm.name, g.config.Epoch, g.process.host.Name, fmt.Sprintf(format, arguments...))
 }
 
-func (g *guest) Boot(_ context.Context, bootID ids.BootID) error {
+func (g *guest) Boot(ctx context.Context, bootID ids.BootID) error {
+	if g.isAdopted && g.deviceState != nil {
+		return g.Resume(ctx, nil)
+	}
 	g.process.recordStep("Instance.Boot")
 	g.oracle.mu.Lock()
 	defer g.oracle.mu.Unlock()
@@ -149,16 +155,24 @@ func (g *guest) Pause(ctx context.Context) ([]byte, error) {
 	if !g.isRunningLocked() {
 		return nil, errGuestEnded
 	}
-	g.boot.running = nil
-	g.boot.pauseCount++
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(g.boot.id)), g.boot.pauseCount), nil
+	g.pauseLocked()
+	return g.deviceState, nil
 }
 
-func (g *guest) Load(context.Context, []byte) error {
+func (g *guest) pauseLocked() {
+	g.boot.running = nil
+	g.boot.pauseCount++
+	g.deviceState = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(g.boot.id)), g.boot.pauseCount)
+}
+
+func (g *guest) Load(_ context.Context, deviceState []byte) error {
 	g.process.recordStep("Instance.Load")
+	g.oracle.mu.Lock()
+	defer g.oracle.mu.Unlock()
 	if g.ctx.Err() != nil {
 		return errGuestEnded
 	}
+	g.deviceState = deviceState
 	return nil
 }
 
@@ -171,6 +185,9 @@ func (g *guest) Resume(_ context.Context, deviceState []byte) error {
 	}
 	if deviceState == nil && g.isRunningLocked() {
 		return nil
+	}
+	if g.isAdopted && g.boot == nil {
+		deviceState = g.deviceState
 	}
 	var boot *bootModel
 	if len(deviceState) == 16 {

@@ -49,6 +49,8 @@ type Host struct {
 	// mu serializes starts and crashes, neither of which waits for the clock.
 	mu sync.Mutex
 	id ids.HostID
+	// orphans are the guests that wait for an agent. The oracle's mutex guards it.
+	orphans []*keptGuest
 }
 
 // process is one start of a host's agent.
@@ -68,6 +70,8 @@ type process struct {
 	// newRegions passes a region to the Driver.Start that follows OnGuestMemory. Its capacity of one
 	// keeps concurrent starts from exchanging their regions.
 	newRegions chan *memory.Region
+	// keptGuests is guarded by the oracle's mutex.
+	keptGuests []*keptGuest
 
 	mu sync.Mutex
 	// regions holds the size of each region by its Released channel.
@@ -126,6 +130,7 @@ func (h *Host) SetFailpoint(name failpoint.Name, rule *failpoint.Rule) {
 
 // Start starts the host on its data directory, unless it is running.
 func (h *Host) Start() {
+	h.waitForKilledAgent()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.startLocked()
@@ -169,14 +174,20 @@ func (h *Host) replaceFiles(data *vfs.MemFS, recordFault func(*Host)) {
 func (h *Host) EraseData() { h.replaceFiles(vfs.NewCrashableMem(), h.cluster.oracle.recordErasure) }
 
 func (h *Host) crashLocked() {
-	p, c := h.process.Swap(nil), h.cluster
-	if p == nil {
-		return
+	c := h.cluster
+	c.oracle.recordOrphanFault(h, true)
+	if p := h.process.Swap(nil); p != nil {
+		c.Logf("crash %s", h.Name)
+		h.stopProcessLocked(p, 50*int(c.options.Seed%3), c.oracle.recordCrash)
 	}
-	c.Logf("crash %s", h.Name)
+}
+
+// stopProcessLocked keeps keptPercent of the unsynced data.
+func (h *Host) stopProcessLocked(p *process, keptPercent int, recordEnd func(*process)) {
+	c := h.cluster
 	c.network.Crash(p.id)
-	c.oracle.recordCrash(p)
-	h.files.Store(h.files.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * int(c.options.Seed%3), RNG: c.NewRandom(uint64(time.Now().UnixNano()))}))
+	recordEnd(p)
+	h.files.Store(h.files.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: c.NewRandom(uint64(time.Now().UnixNano()))}))
 	startCount := c.oracle.getStartCount(p.id)
 	c.tasks.Go(func() {
 		if c.sleepUnlessClosed(gossipTimeout) && c.oracle.getStartCount(p.id) == startCount {
@@ -237,7 +248,7 @@ func (h *Host) startProcessLocked() error {
 	config := agent.NodeConfig{
 		FS: errorfs.Wrap(h.files.Load(), errorfs.InjectorFunc(p.observeFileOperation)), DataDirectory: dataDirectory,
 		Authority: c.network.GetAuthority(), Transport: peers, Members: gossipDirectory{directory, p},
-		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion,
+		Drivers: map[string]driver.Driver{driverName: guestDriver{p}}, NewRegion: p.createRegion, Keeper: newGuestKeeper(p),
 		OnGuestMemory:   func(region *memory.Region) { p.newRegions <- region },
 		StartNetwork:    func(groups *multiraft.Node) (agent.Network, error) { return p.startEndpoint(peers, groups), nil },
 		ReserveFraction: placement.DefaultReserveFraction, ExpectedNotice: member.ExpectedNotice, JournalSegmentBytes: journalSegmentBytes,

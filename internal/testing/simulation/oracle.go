@@ -149,6 +149,9 @@ func (o *oracle) recordCrash(p *process) {
 		g.vm.mayRestart = true
 		g.terminateLocked()
 	}
+	for _, kept := range p.keptGuests {
+		kept.guest.vm.mayRestart = true
+	}
 }
 
 func (o *oracle) recordConvergence(records []vmrecord.Record) {

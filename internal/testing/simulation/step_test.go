@@ -35,6 +35,7 @@ type stepFault struct {
 var stepFaults = []stepFault{
 	{"crash", (*Host).Crash, outageDuration},
 	{"reboot", (*Host).Crash, 100 * time.Millisecond},
+	{"agent-restart", (*Host).KillAgent, agentRestartDelay},
 	{"erase", (*Host).EraseData, time.Second},
 	{"freeze", (*Host).Isolate, outageDuration},
 	{"short-freeze", (*Host).IsolateBriefly, 2 * time.Second},

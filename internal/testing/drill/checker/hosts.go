@@ -36,7 +36,10 @@ type outage struct {
 	vm string
 }
 
-func (o *outage) affectsVM(vm *vmHistory) bool { return o.vm == "" || o.vm == vm.name }
+// affectsVM is false for the restart of an agent, which every guest and connection must survive.
+func (o *outage) affectsVM(vm *vmHistory) bool {
+	return o.action != history.ActionRestartAgent && (o.vm == "" || o.vm == vm.name)
+}
 
 // revocation is the notice of one host.
 type revocation struct {

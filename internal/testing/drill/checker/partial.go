@@ -21,7 +21,9 @@ var partialFaultRules = map[string]struct {
 	history.ActionBreakDriver:      {[]string{"driver_unusable"}, true},
 	history.ActionCrashLoop:        {[]string{"agent_restarting"}, false},
 	// The event that ends the guest's boot names this one.
-	history.ActionFreezeGuest: {},
+	history.ActionFreezeGuest:  {},
+	history.ActionKillAgent:    {},
+	history.ActionRestartAgent: {},
 }
 
 // partialFault is a fault of partialFaultRules on one host.

@@ -99,6 +99,8 @@ const (
 	ActionBreakDriver      = "break_driver"
 	ActionCrashLoop        = "crash_loop"
 	ActionFreezeGuest      = "freeze_guest"
+	ActionKillAgent        = "kill_agent"
+	ActionRestartAgent     = "restart_agent"
 	// ActionRepair ends one of these partial faults. Its Detail is that fault's action.
 	ActionRepair = "repair"
 )

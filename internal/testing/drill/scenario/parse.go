@@ -220,7 +220,9 @@ func (p *parser) parseEvent(item yamlfile.Value) Event {
 	case ActionCutPair:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "peers": func(v yamlfile.Value) { event.Peers = p.parseSelector(v) }}
 		requiredKeys = append(requiredKeys, "peers")
-	case ActionPause, ActionCutGateways, ActionFillDisk, ActionBreakDriver, ActionFreezeGuest:
+	case ActionRestartAgent:
+		event.For, fields = AgentRestartDelay, yamlfile.Setters{"hosts": setHosts}
+	case ActionPause, ActionKillAgent, ActionCutGateways, ActionFillDisk, ActionBreakDriver, ActionFreezeGuest:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor}
 	case ActionPartition:
 		fields = yamlfile.Setters{"hosts": setHosts, "for": setFor, "one_way": func(v yamlfile.Value) { event.OneWay = p.ParseBoolean(v) }}

@@ -101,10 +101,16 @@ const (
 	ActionBreakDriver      Action = "break_driver"
 	ActionCrashLoop        Action = "crash_loop"
 	ActionFreezeGuest      Action = "freeze_guest"
+	ActionKillAgent        Action = "kill_agent"
+	ActionRestartAgent     Action = "restart_agent"
 )
+
+// AgentRestartDelay is the length of ActionRestartAgent.
+const AgentRestartDelay = time.Second
 
 var partialFaultActions = []Action{
 	ActionCutGateways, ActionDropLargePackets, ActionCutPair, ActionFillDisk, ActionBreakDriver, ActionCrashLoop, ActionFreezeGuest,
+	ActionKillAgent, ActionRestartAgent,
 }
 
 // Role selects hosts by what they do when the event is applied.

@@ -258,7 +258,9 @@ func (l *Local) startNode(node *localNode, command []string) (*processTree, erro
 func (l *Local) watchExit(node *localNode, tree *processTree) {
 	<-tree.exited
 	node.lifecycleMu.Lock()
-	isUnexpected := node.tree == tree
+	l.mu.Lock()
+	isUnexpected := node.tree == tree && !tree.isRootKilled
+	l.mu.Unlock()
 	var err error
 	if isUnexpected {
 		err = errors.Join(describeExit(node.Node, tree), l.crashLockedNodes([]*localNode{node}))

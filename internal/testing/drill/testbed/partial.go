@@ -11,7 +11,7 @@ import (
 	"evac/internal/testing/drill/scenario"
 )
 
-// PartialFault is a fault that leaves the agent running.
+// PartialFault is a fault that leaves the node connected.
 type PartialFault struct {
 	Action scenario.Action
 	// Peers are the other ends of scenario.ActionCutPair.
@@ -50,6 +50,8 @@ func (l *Local) InjectFault(names []string, fault PartialFault) (func() error, e
 func (l *Local) injectNodeFault(node *localNode, fault PartialFault) (func() error, error) {
 	filter := packetFilter{addresses: listAddresses([]*localNode{node})}
 	switch fault.Action {
+	case scenario.ActionKillAgent, scenario.ActionRestartAgent:
+		return l.killAgent(node)
 	case scenario.ActionFillDisk:
 		return l.fillVolume(node)
 	case scenario.ActionBreakDriver:

@@ -56,6 +56,11 @@ func listProcesses() (map[int]processStatus, error) {
 // processTree is a node's main process with its descendants.
 type processTree struct {
 	rootPID int
+	command []string
+	// sessionIDs has rootPID, and the IDs of the earlier main processes whose descendants may remain.
+	sessionIDs []int
+	// isRootKilled is set if the end of the main process is no crash of the node.
+	isRootKilled bool
 	// exited is closed when the main process has ended, after exitErr is set.
 	exited  chan struct{}
 	exitErr error
@@ -78,7 +83,7 @@ func startProcessTree(nodeNamespace *namespace, command []string, logPath string
 	if err := nodeNamespace.runInside(process.Start); err != nil {
 		return nil, err
 	}
-	tree := &processTree{rootPID: process.Process.Pid, exited: make(chan struct{})}
+	tree := &processTree{rootPID: process.Process.Pid, command: command, sessionIDs: []int{process.Process.Pid}, exited: make(chan struct{})}
 	go func() {
 		if tree.exitErr = process.Wait(); tree.exitErr == nil {
 			tree.exitErr = fmt.Errorf("%s", process.ProcessState)
@@ -88,13 +93,13 @@ func startProcessTree(nodeNamespace *namespace, command []string, logPath string
 	return tree, nil
 }
 
-// listMembers returns the processes that are in the tree's session or descend from one that is.
+// listMembers returns the processes that are in the tree's sessions or descend from one that is.
 func (t *processTree) listMembers(processes map[int]processStatus) []processStatus {
 	var members []processStatus
 	for _, process := range processes {
 		// The depth limit ends a cycle that PID reuse during the listing could produce.
 		for ancestor, depth := process, 0; ancestor.pid != 0 && depth < 64; ancestor, depth = processes[ancestor.parentPID], depth+1 {
-			if ancestor.sessionID == t.rootPID {
+			if slices.Contains(t.sessionIDs, ancestor.sessionID) {
 				members = append(members, process)
 				break
 			}

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"evac/internal/base/failpoint"
+)
+
+const agentRestartDelay = time.Second
+
+func restartAgents(outage time.Duration, hosts ...*Host) {
+	for _, host := range hosts {
+		host.KillAgent()
+	}
+	time.Sleep(outage)
+	var starts sync.WaitGroup
+	for _, host := range hosts {
+		starts.Go(host.Start)
+	}
+	starts.Wait()
+}
+
+// planAgentKills permits restarts only after a long outage.
+func (e *episode) planAgentKills() {
+	hosts, outage := e.ListHosts(), e.drawDuration(agentRestartDelay)
+	if e.drawOneIn(2) {
+		hosts = []*Host{e.drawHost(), e.drawHost()}
+	}
+	isLong := e.drawOneIn(3)
+	if isLong {
+		outage = e.drawOutage()
+	}
+	e.addAction(func() {
+		for _, host := range hosts {
+			if isLong {
+				host.AllowRestarts()
+			}
+		}
+		restartAgents(outage, hosts...)
+	})
+	e.planMigration()
+}
+
+func TestPostcopySurvivesRepeatedRestartsOfAllAgents(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 3)
+		setWorkload(c, subjectVM, HotWorkload)
+		source := getVMHosts(c, subjectVM).owner
+		target := getAPIHost(c, source)
+		source.SetFailpoint(failpoint.Postcopy, &failpoint.Rule{MaxHold: time.Minute})
+		c.tasks.Go(func() { _ = target.MigrateVM(subjectVM, target) }) // The call loses its agent.
+		c.WaitUntil(time.Minute, func() error {
+			if hosts := c.ListGuestHosts(subjectVM); len(hosts) != 1 || hosts[0] != target {
+				return errors.New("the guest does not run on the target")
+			}
+			return nil
+		})
+		// The later kills interrupt the adoption at different steps.
+		for _, uptime := range []time.Duration{0, 300 * time.Millisecond, 1500 * time.Millisecond} {
+			restartAgents(agentRestartDelay/2, c.ListHosts()...)
+			time.Sleep(uptime)
+		}
+		c.SetWorkload(subjectVM, IdleWorkload)
+		restoreCluster(c)
+		requireBootCount(c, subjectVM, 1)
+		if owner := getVMHosts(c, subjectVM).owner; owner != target {
+			t.Fatalf("%s owns the VM, expected %s", owner.Name, target.Name)
+		}
+	})
+}
+
+func TestOrphanOfAbsentAgentIsFencedAndFreed(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		owner := getVMHosts(c, subjectVM).owner
+		owner.AllowRestarts()
+		owner.KillAgent()
+		waitUntilBootCount(c, subjectVM, 2, outageDuration)
+		owner.Start()
+		restoreCluster(c)
+		requireBootCount(c, subjectVM, 2)
+	})
+}

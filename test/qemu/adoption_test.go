@@ -1,0 +1,114 @@
+//go:build cluster
+
+package qemu
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
+	"evac/test/sandboxtest"
+)
+
+var allHosts = []string{"a-1", "b-1", "c-1", apiHost}
+
+// killAgents returns a function that starts them again.
+func (f *fixture) killAgents(hosts ...string) (restart func() error) {
+	restart, err := f.testbed.InjectFault(hosts, testbed.PartialFault{Action: scenario.ActionKillAgent})
+	requireNoError(f.t, err)
+	return restart
+}
+
+func (f *fixture) restartAgents(hosts ...string) {
+	restart := f.killAgents(hosts...)
+	time.Sleep(scenario.AgentRestartDelay / 2)
+	requireNoError(f.t, restart())
+}
+
+// requireSameBoot returns the VM when it runs and no migration is in progress.
+func (f *fixture) requireSameBoot(g *redisGuest) *evacv1.VM {
+	f.t.Helper()
+	g.requireProgress()
+	waitUntil(f.t, "one host has a guest", func() error {
+		guestCount := 0
+		for _, name := range allHosts {
+			response, err := f.cluster.GetClient(name).GetHost(f.t.Context(), &evacv1.GetHostRequest{})
+			if err != nil {
+				return err
+			}
+			guestCount += len(response.GetDetail().GetInstances()) + len(response.GetHost().GetMigrations())
+		}
+		return expect(guestCount == 1, "there are %d guests and migrations", guestCount)
+	})
+	vm := f.waitForVM(g.vm.Spec.Name, "runs", isRunning)
+	if vm.BootId != g.vm.BootId {
+		f.t.Fatalf("VM is %v, expected boot %s", vm, g.vm.BootId)
+	}
+	g.dirtier.requireReply("ok", "verify")
+	return vm
+}
+
+// startHeldMigration returns the target of a migration from source that the failpoint holds.
+func (f *fixture) startHeldMigration(vm, source, failpoint string) string {
+	target := map[string]string{"a-1": "b-1", "b-1": "c-1", "c-1": "a-1"}[source]
+	_, err := f.cluster.GetClient(source).SetFailpoint(f.t.Context(), &evacv1.SetFailpointRequest{Name: failpoint, Armed: true, MaxHold: durationpb.New(2 * time.Second)})
+	requireNoError(f.t, err)
+	migrate := f.newCommand("vm", "migrate", vm, "--to", target)
+	requireNoError(f.t, migrate.Start())
+	go func() { _ = migrate.Wait() }() // The command may lose its agent.
+	waitUntil(f.t, "the migration is held", func() error {
+		migrations := f.getHost(source).GetHost().GetMigrations()
+		return expect(len(migrations) == 1 && migrations[0].Held, "the migrations are %v", migrations)
+	})
+	return target
+}
+
+// The guest writes faster than the link carries, so each migration that commits is a post-copy.
+func TestGuestOutlivesItsAgentsInEachPhase(t *testing.T) {
+	t.Parallel()
+	for _, victims := range []string{"source", "target", "all"} {
+		t.Run(victims, func(t *testing.T) {
+			sandboxtest.RunTest(t, func() {
+				f := startFixture(t, gigabit/2, false)
+				g := f.startRedisGuests(1, workload{filled: 64, workingSet: 64, perSecond: 200})[0]
+				source := sourceHost
+				for _, phase := range []string{"precopy", "cutover", "postcopy"} {
+					target := f.startHeldMigration(g.vm.Spec.Name, source, phase)
+					f.restartAgents(map[string][]string{"source": {source}, "target": {target}, "all": allHosts}[victims]...)
+					if source = f.requireSameBoot(g).Host; phase == "postcopy" && source != target {
+						t.Fatalf("the VM is on %s after a committed post-copy to %s", source, target)
+					}
+				}
+				// The memory of a former post-copy target still faults, and its next migration needs dirty tracking.
+				f.restartAgents(allHosts...)
+				f.requireSameBoot(g)
+				f.runEvac(0, "vm", "migrate", g.vm.Spec.Name)
+				f.requireSameBoot(g)
+				g.requireAcknowledgedKeys()
+			})
+		})
+	}
+}
+
+func TestOrphanEndsAfterItsFailover(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		f := startFixture(t, gigabit, false)
+		g := f.startRedisGuests(1, workload{filled: 1})[0]
+		pid := int(f.getHost(sourceHost).GetDetail().GetInstances()[0].Pid)
+		restart := f.killAgents(sourceHost)
+		f.waitUntilRestarted(g.vm)
+		requireNoError(t, syscall.Kill(pid, 0))
+		requireNoError(t, restart())
+		waitUntil(t, "the orphan has ended", func() error { return expect(syscall.Kill(pid, 0) != nil, "process %d exists", pid) })
+		g.requireAcknowledgedKeys()
+		if log := f.runEvac(0, "events", "--vm", g.vm.Spec.Name); strings.Count(log, "restarted") != 1 {
+			t.Fatalf("the events are\n%s\nexpected one restart", log)
+		}
+	})
+}
