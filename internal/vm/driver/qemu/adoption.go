@@ -40,7 +40,7 @@ func (i *instance) GetHandle() ([]byte, map[string]syscall.Conn) {
 	state := handleState{Version: handleVersion, PID: i.mapping.PID, MemoryAddress: uint64(i.mapping.Address), IsStreamed: i.isStreamed}
 	return wire.Encode(state), i.process.AddFiles(map[string]syscall.Conn{
 		diskListenerName: i.diskListener, linkRemoteName: i.linkRemote, userfaultfdName: i.mapping.Userfaultfd,
-		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.connection, socketNames[consoleDescriptor]: i.console.connection,
+		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.connection, socketNames[consoleDescriptor]: i.connection,
 	})
 }
 
