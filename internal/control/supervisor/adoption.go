@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -20,7 +20,13 @@ import (
 // may fail because that has committed, and the resulting record decides; see classifyOrphan. Until then the guest can
 // neither send nor access its disk.
 
-const descriptionVersion = 1
+const (
+	descriptionVersion = 1
+	// After maxAdoptionCount agents in a row have each ended within stableAdoptionTime of connecting a guest, or before
+	// that, its VM restarts elsewhere. Their heartbeats would otherwise prevent the failover for good.
+	maxAdoptionCount   = 5
+	stableAdoptionTime = 5 * time.Second
+)
 
 // guestDescription is stored with the Keeper before a guest first runs, encoded with package wire.
 type guestDescription struct {
@@ -37,6 +43,8 @@ type guestDescription struct {
 const (
 	// wordOutgoingEpoch is the epoch of the guest's latest outgoing migration. It is stored before that begins.
 	wordOutgoingEpoch = iota
+	// wordAdoptionCount counts the agents that have begun an adoption since the last stable one.
+	wordAdoptionCount
 	// The missing set starts at wordMissingSet. It is stored before the commit of a post-copy.
 	wordMissingSet
 )
@@ -45,6 +53,9 @@ func decodeDescription(orphan Orphan) (guestDescription, error) {
 	description, err := wire.Decode[guestDescription](orphan.GetDescription())
 	if err == nil && description.Version != descriptionVersion {
 		err = fmt.Errorf("the guest's description has version %d, expected %d", description.Version, descriptionVersion)
+	}
+	if count := orphan.GetWords()[wordAdoptionCount]; err == nil && count >= maxAdoptionCount {
+		err = fmt.Errorf("VM %s: %d agents in a row have ended while they adopted it", description.Record.Spec.Name, count)
 	}
 	return description, err
 }
@@ -79,7 +90,7 @@ func (i *instance) keepGuest() (err error) {
 
 func (i *instance) storeOutgoingEpoch(epoch ids.Epoch) {
 	if i.kept != nil {
-		atomic.StoreUint64(&i.kept.GetWords()[wordOutgoingEpoch], uint64(epoch))
+		i.kept.GetWords()[wordOutgoingEpoch] = uint64(epoch)
 	}
 }
 
@@ -181,6 +192,8 @@ func classifyOrphan(record vmrecord.Record, local vmrecord.Owner, epoch, outgoin
 // adoptGuest is the counterpart of bootGuest.
 func (i *instance) adoptGuest() error {
 	i.kept = i.adoption.orphan
+	adoptionCount := &i.kept.GetWords()[wordAdoptionCount]
+	*adoptionCount++
 	if err := i.openOrphan(); err != nil {
 		return err
 	}
@@ -203,10 +216,16 @@ func (i *instance) adoptGuest() error {
 	} else {
 		err = i.continueGuest(record, role)
 	}
-	if err == nil {
-		i.logger.Info("guest adopted", "page_source", record.PageSource.Name)
+	if err != nil {
+		return err
 	}
-	return err
+	i.logger.Info("guest adopted", "page_source", record.PageSource.Name)
+	i.watchers.Go(func() {
+		if workqueue.Sleep(i.ctx, stableAdoptionTime) == nil {
+			*adoptionCount = 0
+		}
+	})
+	return nil
 }
 
 func (i *instance) openOrphan() error {

@@ -84,3 +84,19 @@ func TestOrphanOfAbsentAgentIsFencedAndFreed(t *testing.T) {
 		requireBootCount(c, subjectVM, 2)
 	})
 }
+
+func TestAgentThatKeepsCrashingLosesItsGuests(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		owner := getVMHosts(c, subjectVM).owner
+		for index := range 10 {
+			if index == 5 {
+				requireBootCount(c, subjectVM, 1)
+				c.AllowRestart(subjectVM)
+			}
+			restartAgents(agentRestartDelay/2, owner)
+			time.Sleep(time.Second)
+		}
+		requireBootCount(c, subjectVM, 2)
+	})
+}
