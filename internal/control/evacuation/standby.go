@@ -14,16 +14,29 @@ import (
 	"evac/internal/memory/standby"
 )
 
-// reserveOnHolders asks the standby holders of each VM that has no reservation, best first. A holder that is
-// the target has the pages without any link. Each is asked in the order of waiting, so that the VMs for which
-// it has no room, and whose pages must cross a link, are the smallest.
+// reserveOnHolders asks the standby holders of each VM that has no reservation. A holder that is the target has the
+// pages without any link. The survivors of a wave lack room for some VMs, so those that lose little in another zone go last.
 func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record) {
-	holders := map[ids.VMID][standby.MaxHolderCount]ids.HostID{}
+	first, last := holderPreferences{}, holderPreferences{}
 	for _, record := range waiting {
-		if status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch}); err == nil && hasSubstantialCopy(status) {
-			holders[record.ID] = status.Standby.Targets
+		switch status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch}); {
+		case err != nil || !hasSubstantialCopy(status):
+		case status.Standby.HasRemoteFallback:
+			last[record.ID] = status.Standby.Targets
+		default:
+			first[record.ID] = status.Standby.Targets
 		}
 	}
+	r.reserveByPreference(ctx, waiting, first)
+	r.reserveByPreference(ctx, waiting, last)
+}
+
+// holderPreferences holds the standby.Status.Targets of some VMs.
+type holderPreferences map[ids.VMID][standby.MaxHolderCount]ids.HostID
+
+// reserveByPreference asks each holder in the order of waiting, so that the VMs for which it has no room, and whose
+// pages must cross a link, are the smallest.
+func (r *reservations) reserveByPreference(ctx context.Context, waiting []vmrecord.Record, holders holderPreferences) {
 	for rank := range standby.MaxHolderCount {
 		recordsByHolder := map[ids.HostID][]vmrecord.Record{}
 		for _, record := range waiting {
@@ -55,5 +68,6 @@ func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) 
 	if member, _ := members.GetMember(host); member.LastResort && slices.ContainsFunc(members.ListMembers(), placement.IsPreferred) {
 		return false
 	}
-	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, true), host)
+	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.
+	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(host) > 1), host)
 }

@@ -10,8 +10,10 @@ import (
 // journal/deadline-refresh.md has the reasons for these values.
 const (
 	// The refresh rate rises from zero to maxRefreshFraction of the link while the host's projection rises from
-	// onsetFraction to targetFraction of its expected notice.
-	onsetFraction      = 0.3
+	// onsetFraction to saturationFraction of its expected notice. That is below targetFraction, because a wave
+	// displaces guests to worse replicas than the projection assumes.
+	onsetFraction      = 0.2
+	saturationFraction = 0.45
 	targetFraction     = 0.5
 	maxRefreshFraction = 0.14
 	// overloadFraction is the part of the notice at which a projection counts as a refresh load of 1.
@@ -107,7 +109,7 @@ func (d *deadlineModel) computeRefreshRate() float64 {
 	if !d.dependsOnCopies() {
 		return 0
 	}
-	urgency := (d.computeNoticeFraction(d.projectedBytes) - onsetFraction) / (targetFraction - onsetFraction)
+	urgency := (d.computeNoticeFraction(d.projectedBytes) - onsetFraction) / (saturationFraction - onsetFraction)
 	return min(max(urgency, 0), 1) * maxRefreshFraction * d.linkRate
 }
 

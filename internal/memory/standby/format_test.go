@@ -75,7 +75,7 @@ func TestBudgetGoesToLowestScores(t *testing.T) {
 		demands := make([]*refreshDemand, rapid.IntRange(1, 4).Draw(t, "copies"))
 		var demandBytes, grantedBytes float64
 		for index := range demands {
-			demands[index] = &refreshDemand{wireBytesPerPage: rapid.Float64Range(100, 4400).Draw(t, "wire bytes")}
+			demands[index] = &refreshDemand{wireBytesPerPage: rapid.Float64Range(100, 4400).Draw(t, "wire bytes"), wholeBytesPerPage: 4400}
 			for score, count := range rapid.MapOf(rapid.IntRange(0, maxColdScore), rapid.IntRange(0, 1000)).Draw(t, "counts") {
 				demands[index].pageCounts[score] = count
 				demandBytes += float64(count) * demands[index].wireBytesPerPage
@@ -93,7 +93,7 @@ func TestBudgetGoesToLowestScores(t *testing.T) {
 				t.Fatalf("grant %+v omits pages with scores up to %d, which another grant includes", demand.grant, maxScore)
 			}
 		}
-		if lowerBytes > sweepIntervalCount*budgetBytes {
+		if lowerBytes*computePatchRatio(demands) > sweepIntervalCount*budgetBytes+1 {
 			t.Fatalf("score %d is granted although lower ones have %g bytes for a budget of %g", maxScore, lowerBytes, budgetBytes)
 		}
 		if math.Abs(grantedBytes-min(budgetBytes, demandBytes)) > 1 || math.Abs(grantedBytes-reportedBytes) > 1 {

@@ -12,8 +12,9 @@ import (
 const (
 	// maintenanceInterval is the period of the refresh budget and of the holder's expiry.
 	maintenanceInterval = 5 * time.Second
-	// sweepIntervalCount is the number of intervals whose budgets the pages eligible for refresh must fill. With
-	// fewer, a sweep would take few pages from each block, and the holder would rewrite its files more often.
+	// sweepIntervalCount is the number of intervals whose budgets the pages eligible for refresh must fill if they
+	// are sent whole. With fewer, a sweep would take few pages from each block, and the holder would rewrite its
+	// files more often.
 	sweepIntervalCount = 60
 	// coldBudgetFraction bounds what cold replicas, which hold no deadline, take from the others.
 	coldBudgetFraction = 0.05
@@ -55,11 +56,23 @@ type guestDemand struct {
 	isDecayed bool
 }
 
+// computePatchRatio returns what a refresh of all stale pages costs, relative to one without patches.
+func computePatchRatio(demands []*refreshDemand) float64 {
+	patchedBytes, wholeBytes := 1.0, 1.0
+	for _, demand := range demands {
+		pageCount := demand.countPages(math.MaxUint8)
+		patchedBytes, wholeBytes = patchedBytes+pageCount*demand.wireBytesPerPage, wholeBytes+pageCount*demand.wholeBytesPerPage
+	}
+	return min(patchedBytes/wholeBytes, 1)
+}
+
 // divideBudget grants up to budgetBytes to the pages with the lowest scores in all of demands, whose bytes stay
 // current longest, and returns what it has granted. Each replica gets the same fraction of its eligible bytes.
 func divideBudget(demands []*refreshDemand, budgetBytes float64) (grantedBytes float64) {
 	var eligibleBytes float64
-	for score := 0; score <= math.MaxUint8 && eligibleBytes < budgetBytes*sweepIntervalCount; score++ {
+	// The smaller the patches, the more writes a refreshed page outlasts, so the sweep may take more of them.
+	sweepBytes := budgetBytes * sweepIntervalCount / computePatchRatio(demands)
+	for score := 0; score <= math.MaxUint8 && eligibleBytes < sweepBytes; score++ {
 		for _, demand := range demands {
 			if demandBytes := float64(demand.pageCounts[score]) * demand.wireBytesPerPage; demandBytes > 0 {
 				demand.grant.maxScore = uint8(score)
@@ -81,7 +94,6 @@ func divideBudget(demands []*refreshDemand, budgetBytes float64) (grantedBytes f
 func grantRefresh(guests []guestDemand, model *deadlineModel, fixedBudget float64) {
 	var soleRemote, inZone, cold []*refreshDemand
 	var probeBytes, remoteProbeBytes float64
-	patchedBytes, wholeBytes := 1.0, 1.0
 	for _, guest := range guests {
 		hasZoneReplica := slices.ContainsFunc(guest.replicas, func(d *refreshDemand) bool { return d.replica.isInZone && d.replica.hasBeenFilled() })
 		for _, demand := range guest.replicas {
@@ -92,16 +104,13 @@ func grantRefresh(guests []guestDemand, model *deadlineModel, fixedBudget float6
 				inZone = append(inZone, demand)
 			case hasZoneReplica:
 				cold, remoteProbeBytes = append(cold, demand), remoteProbeBytes+demandProbeBytes
-				continue
 			default:
 				soleRemote, remoteProbeBytes = append(soleRemote, demand), remoteProbeBytes+demandProbeBytes
 			}
-			pageCount := demand.countPages(math.MaxUint8)
-			patchedBytes, wholeBytes = patchedBytes+pageCount*demand.wireBytesPerPage, wholeBytes+pageCount*demand.wholeBytesPerPage
 		}
 	}
 	// The fixed budget counts a patch as a whole page, because it takes as much processor and disk time.
-	rate := max(model.computeRefreshRate(), fixedBudget*model.linkRate*patchedBytes/wholeBytes)
+	rate := max(model.computeRefreshRate(), fixedBudget*model.linkRate*computePatchRatio(slices.Concat(soleRemote, inZone)))
 	budgetBytes := rate*maintenanceInterval.Seconds() - probeBytes
 	crossZoneBytes := model.crossZoneRate*maintenanceInterval.Seconds() - remoteProbeBytes
 	remoteBytes := divideBudget(soleRemote, min(budgetBytes, crossZoneBytes))

@@ -40,6 +40,8 @@ type Status struct {
 	RefreshLoad float64
 	// IsHolderIneligible is set if the holder could not be the target at the last renewal.
 	IsHolderIneligible bool
+	// HasRemoteFallback is set if a target in another zone is nearly as good as Holder, which is in this one.
+	HasRemoteFallback bool
 	// IsResident is set if the holder had the copy in memory at the last renewal. As the target it then
 	// adopts the copy, and LoadBytesPerSecond is the rate of the verification.
 	IsResident bool
@@ -85,6 +87,9 @@ func (c *Copy) GetStatus() (status Status) {
 		for index, r := range targets[:min(len(targets), MaxHolderCount)] {
 			status.Targets[index] = r.location.Holder
 		}
+		status.HasRemoteFallback = chosen.isInZone && slices.ContainsFunc(c.selectSimilar(ranked, chosen, secondaryPenalty), func(r *replica) bool {
+			return !r.isInZone && !r.getStatus().IsHolderIneligible
+		})
 	}
 	status.RefreshLoad, status.IsFilling = c.refreshLoad, time.Now().Before(c.firstFillDeadline)
 	return status
