@@ -260,6 +260,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
 		IsRebalancingPaused: provisioner.IsRebalancingPaused, WakeSignal: instancesChanged, Logger: logger,
 	})
+	evacuator.StartZoneRepair(provisioner.Catalog)
 	// The evacuator waits for its migrations, which a parked one ends only with its instance.
 	n.cleanup.pushCloser(evacuator.Close)
 	n.cleanup.pushCloser(n.Supervisor.Close)

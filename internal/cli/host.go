@@ -172,6 +172,7 @@ VM would be restarted, would fit on no other host, or has no complete disk copy 
 			printRow(table, "VMs short of capacity:", formatCountedNames(plan.VmsWithoutCapacity))
 			printRow(table, "Memory missing:", units.FormatBytes(plan.MissingMemoryBytes))
 			printRow(table, "Disks at risk:", formatCountedNames(plan.DisksAtRisk))
+			printRow(table, "Groups losing a majority:", formatCountedNames(plan.GroupsLosingMajority))
 		})
 		if err == nil && len(vmsAtRisk)+len(plan.VmsWithoutCapacity)+len(plan.DisksAtRisk) > 0 {
 			return newExitError(exitAtRisk, "a notice of %v would put VMs at risk; add hosts outside the selection, or drain some of it first", notice)

@@ -1,22 +1,30 @@
 package cli
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 )
 
-// addProbeFlags returns a function that applies the given flags to the probe of a spec.
-func addProbeFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
+// addFailureFlags returns a function that applies the given flags to the probe and the failover timeout of a spec.
+func addFailureFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
 	var given vmrecord.Probe
 	flags := command.Flags()
 	flags.Uint32Var(&given.Port, "probe-port", 0, "restart the guest if this TCP `port` accepts no connection; 0 for no probe")
 	flags.StringVar(&given.HTTPPath, "probe-http-path", "", "also restart it unless a GET of this `path` has a status from 200 to 399")
 	addDurationFlag(command, &given.FailureTimeout, "probe-failure-timeout", vmrecord.DefaultProbeFailureTimeout, "how long the probe may fail")
 	addDurationFlag(command, &given.StartTimeout, "probe-start-timeout", vmrecord.DefaultProbeStartTimeout, "how long the probe may fail before it has passed once")
+	var failoverTimeout time.Duration
+	addDurationFlag(command, &failoverTimeout, "failover-timeout", liveness.FailureTimeout, "how long the VM's host may be silent before the VM restarts elsewhere")
 	return func(spec *evacv1.VMSpec) {
+		if flags.Changed("failover-timeout") {
+			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(failoverTimeout)
+		}
 		probe := apiserver.ParseProbe(spec.Probe)
 		if given.Port != 0 {
 			probe.Port = given.Port

@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/units"
 	"evac/internal/base/workqueue"
 	"evac/internal/cli/diskimage"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 )
 
@@ -42,21 +43,21 @@ func addPlacementFlags(command *cobra.Command, spec *evacv1.VMSpec) {
 	flags := command.Flags()
 	flags.Int32Var(&spec.Priority, "priority", 0, "higher priorities are saved first when not every VM can be")
 	flags.StringToStringVarP(&spec.Labels, "label", "l", nil, "label as `key=value`; repeatable")
-	flags.StringVar(&spec.AntiAffinityGroup, "anti-affinity", "", "VMs of one `group` are kept on different hosts")
+	flags.StringVar(&spec.AntiAffinityGroup, "anti-affinity", "", "VMs of one `group` are kept on different hosts, and spread over zones")
 }
 
 func newVMCreateCommand() *cobra.Command {
 	spec := &evacv1.VMSpec{MemoryBytes: 64 << 20, DiskBytes: 1 << 30}
 	request := &evacv1.CreateVMRequest{Spec: spec}
 	var source diskimage.Source
-	var applyProbeFlags func(*evacv1.VMSpec)
+	var applyFailureFlags func(*evacv1.VMSpec)
 	command := newClientCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing,\nbut redoes an import of --image that did not complete. evac vm disk import lists the image formats.",
 		Example: "  evac vm create lobby-1 --memory 4GiB --disk 100GiB --label app=lobby --anti-affinity lobby\n  evac vm create db-1 --driver qemu --memory 1GiB --disk 8GiB --image debian.raw",
 	}, func(ctx context.Context, s *session, arguments []string) (err error) {
 		spec.Name = arguments[0]
-		applyProbeFlags(spec)
+		applyFailureFlags(spec)
 		var response *evacv1.CreateVMResponse
 		if source.Path == "" {
 			response, err = s.CreateVM(ctx, request)
@@ -91,7 +92,7 @@ func newVMCreateCommand() *cobra.Command {
 	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
 	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
-	applyProbeFlags = addProbeFlags(command)
+	applyFailureFlags = addFailureFlags(command)
 	return command
 }
 
@@ -171,6 +172,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Anti-affinity:", vm.Spec.AntiAffinityGroup)
 	printRow(table, "Driver:", strings.TrimSpace(vm.Spec.Driver+" "+formatPairs(vm.Spec.DriverOptions)))
 	printRow(table, "Probe:", apiserver.ParseProbe(vm.Spec.Probe).String())
+	printRow(table, "Failover timeout:", vmrecord.Spec{FailoverTimeout: vm.Spec.FailoverTimeout.AsDuration()}.GetFailoverTimeout())
 	printRow(table, "Created:", vm.CreateTime.AsTime().Format(time.RFC3339))
 	printRow(table, "Epoch:", vm.Epoch)
 	printRow(table, "Boot ID:", vm.BootId)
@@ -198,14 +200,14 @@ func newVMUpdateCommand() *cobra.Command {
 	changes := &evacv1.VMSpec{}
 	var removedLabels []string
 	command := &cobra.Command{
-		Use: "update NAME", Short: "Change the labels, priority, anti-affinity group or probe of a VM",
+		Use: "update NAME", Short: "Change the labels, priority, anti-affinity group, probe or failover timeout of a VM",
 		Long: "Change the settings that the flags name. The VM keeps running. If its host then has two VMs of one\nanti-affinity group, one of them is moved.",
 	}
 	flags := command.Flags()
 	addPlacementFlags(command, changes)
-	applyProbeFlags := addProbeFlags(command)
+	applyFailureFlags := addFailureFlags(command)
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout")
+	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {
 			if flags.Changed("priority") {
@@ -214,7 +216,7 @@ func newVMUpdateCommand() *cobra.Command {
 			if flags.Changed("anti-affinity") {
 				spec.AntiAffinityGroup = changes.AntiAffinityGroup
 			}
-			applyProbeFlags(spec)
+			applyFailureFlags(spec)
 			if spec.Labels == nil {
 				spec.Labels = map[string]string{}
 			}

@@ -290,14 +290,16 @@ type VMSpec struct {
 	// When not every VM of a host can be saved, higher priorities are saved first.
 	Priority int32             `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	Labels   map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// VMs with the same non-empty value are kept on different hosts.
+	// VMs with the same non-empty value are kept on different hosts, and spread over zones.
 	AntiAffinityGroup string `protobuf:"bytes,6,opt,name=anti_affinity_group,json=antiAffinityGroup,proto3" json:"anti_affinity_group,omitempty"`
 	// "process" or "qemu". Empty selects "process".
 	Driver        string            `protobuf:"bytes,7,opt,name=driver,proto3" json:"driver,omitempty"`
 	DriverOptions map[string]string `protobuf:"bytes,8,rep,name=driver_options,json=driverOptions,proto3" json:"driver_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Probe         *Probe            `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long the VM's host may be silent before the VM restarts elsewhere: 4 s to 24 h. Zero selects 4 s.
+	FailoverTimeout *durationpb.Duration `protobuf:"bytes,260,opt,name=failover_timeout,json=failoverTimeout,proto3" json:"failover_timeout,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VMSpec) Reset() {
@@ -389,6 +391,13 @@ func (x *VMSpec) GetDriverOptions() map[string]string {
 func (x *VMSpec) GetProbe() *Probe {
 	if x != nil {
 		return x.Probe
+	}
+	return nil
+}
+
+func (x *VMSpec) GetFailoverTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.FailoverTimeout
 	}
 	return nil
 }
@@ -3885,8 +3894,10 @@ type PlanEvacuationResponse struct {
 	// The memory of the VMs that would fit on no remaining host.
 	MissingMemoryBytes int64    `protobuf:"varint,3,opt,name=missing_memory_bytes,json=missingMemoryBytes,proto3" json:"missing_memory_bytes,omitempty"`
 	VmsWithoutCapacity []string `protobuf:"bytes,4,rep,name=vms_without_capacity,json=vmsWithoutCapacity,proto3" json:"vms_without_capacity,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The anti-affinity groups that have at least half of their running VMs on the selected hosts.
+	GroupsLosingMajority []string `protobuf:"bytes,260,rep,name=groups_losing_majority,json=groupsLosingMajority,proto3" json:"groups_losing_majority,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlanEvacuationResponse) Reset() {
@@ -3943,6 +3954,13 @@ func (x *PlanEvacuationResponse) GetMissingMemoryBytes() int64 {
 func (x *PlanEvacuationResponse) GetVmsWithoutCapacity() []string {
 	if x != nil {
 		return x.VmsWithoutCapacity
+	}
+	return nil
+}
+
+func (x *PlanEvacuationResponse) GetGroupsLosingMajority() []string {
+	if x != nil {
+		return x.GroupsLosingMajority
 	}
 	return nil
 }
@@ -5090,7 +5108,7 @@ var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe5\x03\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x04\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -5101,7 +5119,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x13anti_affinity_group\x18\x06 \x01(\tR\x11antiAffinityGroup\x12\x16\n" +
 	"\x06driver\x18\a \x01(\tR\x06driver\x12I\n" +
 	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x12$\n" +
-	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x1a9\n" +
+	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x12E\n" +
+	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
@@ -5376,12 +5395,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x15PlanEvacuationRequest\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x14\n" +
 	"\x05zones\x18\x02 \x03(\tR\x05zones\x121\n" +
-	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\"\xc9\x01\n" +
+	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\"\x80\x02\n" +
 	"\x16PlanEvacuationResponse\x12'\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x11.evac.v1.HostPlanR\x05hosts\x12\"\n" +
 	"\rdisks_at_risk\x18\x02 \x03(\tR\vdisksAtRisk\x120\n" +
 	"\x14missing_memory_bytes\x18\x03 \x01(\x03R\x12missingMemoryBytes\x120\n" +
-	"\x14vms_without_capacity\x18\x04 \x03(\tR\x12vmsWithoutCapacity\"\x88\x02\n" +
+	"\x14vms_without_capacity\x18\x04 \x03(\tR\x12vmsWithoutCapacity\x125\n" +
+	"\x16groups_losing_majority\x18\x84\x02 \x03(\tR\x14groupsLosingMajority\"\x88\x02\n" +
 	"\bHostPlan\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x19\n" +
 	"\bvm_count\x18\x02 \x01(\x05R\avmCount\x12%\n" +
@@ -5655,122 +5675,123 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	72, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
 	73, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	79, // 3: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	79, // 4: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	4,  // 5: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
-	0,  // 6: evac.v1.VM.state:type_name -> evac.v1.VMState
-	7,  // 7: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	8,  // 8: evac.v1.VM.groups:type_name -> evac.v1.Group
-	80, // 9: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
-	1,  // 10: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	2,  // 11: evac.v1.Host.state:type_name -> evac.v1.HostState
-	79, // 12: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	79, // 13: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	79, // 14: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	11, // 15: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	80, // 16: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	9,  // 17: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	3,  // 18: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	13, // 19: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	79, // 20: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	80, // 21: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	4,  // 22: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 23: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 24: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	74, // 25: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,  // 26: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,  // 27: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,  // 28: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 29: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,  // 30: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 31: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 32: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	79, // 33: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,  // 34: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 35: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	79, // 36: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	79, // 37: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10, // 38: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10, // 39: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12, // 40: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	79, // 41: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10, // 42: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10, // 43: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10, // 44: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	79, // 45: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	57, // 46: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	79, // 47: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	79, // 48: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	58, // 49: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	59, // 50: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	58, // 51: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	75, // 52: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	76, // 53: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	77, // 54: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	67, // 55: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	66, // 56: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	78, // 57: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,  // 58: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	80, // 59: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14, // 60: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	79, // 61: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	15, // 62: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	17, // 63: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	19, // 64: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	21, // 65: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	23, // 66: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	25, // 67: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	27, // 68: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	29, // 69: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	31, // 70: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	33, // 71: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	35, // 72: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	37, // 73: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	39, // 74: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	41, // 75: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	43, // 76: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	45, // 77: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	47, // 78: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	49, // 79: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	51, // 80: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	53, // 81: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	55, // 82: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	64, // 83: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	60, // 84: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	62, // 85: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	68, // 86: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	70, // 87: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	16, // 88: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	18, // 89: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	20, // 90: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	22, // 91: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	24, // 92: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	26, // 93: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	28, // 94: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	30, // 95: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	32, // 96: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	34, // 97: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	36, // 98: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	38, // 99: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	40, // 100: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	42, // 101: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	44, // 102: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	46, // 103: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	48, // 104: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	50, // 105: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	52, // 106: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	54, // 107: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	56, // 108: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	65, // 109: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	61, // 110: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	63, // 111: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	69, // 112: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	71, // 113: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	88, // [88:114] is the sub-list for method output_type
-	62, // [62:88] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	79, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	79, // 4: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	79, // 5: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	4,  // 6: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	0,  // 7: evac.v1.VM.state:type_name -> evac.v1.VMState
+	7,  // 8: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	8,  // 9: evac.v1.VM.groups:type_name -> evac.v1.Group
+	80, // 10: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	1,  // 11: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
+	2,  // 12: evac.v1.Host.state:type_name -> evac.v1.HostState
+	79, // 13: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	79, // 14: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	79, // 15: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	11, // 16: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	80, // 17: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	9,  // 18: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	3,  // 19: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	13, // 20: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	79, // 21: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	80, // 22: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	4,  // 23: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 24: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 25: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	74, // 26: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,  // 27: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,  // 28: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,  // 29: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 30: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,  // 31: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,  // 32: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 33: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	79, // 34: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,  // 35: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,  // 36: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	79, // 37: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	79, // 38: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10, // 39: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10, // 40: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12, // 41: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	79, // 42: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10, // 43: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10, // 44: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10, // 45: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	79, // 46: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	57, // 47: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	79, // 48: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	79, // 49: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	58, // 50: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	59, // 51: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	58, // 52: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	75, // 53: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	76, // 54: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	77, // 55: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	67, // 56: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	66, // 57: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	78, // 58: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,  // 59: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	80, // 60: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14, // 61: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	79, // 62: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	15, // 63: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	17, // 64: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	19, // 65: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	21, // 66: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	23, // 67: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	25, // 68: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	27, // 69: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	29, // 70: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	31, // 71: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	33, // 72: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	35, // 73: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	37, // 74: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	39, // 75: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	41, // 76: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	43, // 77: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	45, // 78: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	47, // 79: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	49, // 80: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	51, // 81: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	53, // 82: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	55, // 83: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	64, // 84: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	60, // 85: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	62, // 86: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	68, // 87: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	70, // 88: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	16, // 89: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	18, // 90: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	20, // 91: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	22, // 92: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	24, // 93: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	26, // 94: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	28, // 95: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	30, // 96: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	32, // 97: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	34, // 98: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	36, // 99: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	38, // 100: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	40, // 101: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	42, // 102: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	44, // 103: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	46, // 104: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	48, // 105: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	50, // 106: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	52, // 107: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	54, // 108: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	56, // 109: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	65, // 110: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	61, // 111: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	63, // 112: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	69, // 113: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	71, // 114: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	89, // [89:115] is the sub-list for method output_type
+	63, // [63:89] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

@@ -94,10 +94,12 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	// An update must repeat the options as the cluster has them.
 	desired.Spec = &evacv1.VMSpec{
 		Name: old.Name, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Driver: old.Driver, DriverOptions: old.DriverOptions,
-		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Probe: spec.Probe,
+		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Probe: spec.Probe, FailoverTimeout: spec.FailoverTimeout,
 	}
 	oldProbe, probe := apiserver.ParseProbe(old.Probe), apiserver.ParseProbe(spec.Probe)
 	found.compareField("probe", oldProbe == probe, oldProbe, probe)
+	oldTimeout, timeout := old.FailoverTimeout.AsDuration(), spec.FailoverTimeout.AsDuration()
+	found.compareField("failover_timeout", oldTimeout == timeout, oldTimeout, timeout)
 	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)

@@ -65,11 +65,15 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		"driver":              func(v yamlfile.Value) { spec.Driver = parser.ParseText(v) },
 		"options":             func(v yamlfile.Value) { spec.DriverOptions, optionsLine = parsePairs(parser, v), v.Node.Line },
 		"probe":               func(v yamlfile.Value) { spec.Probe = parseProbe(parser, v) },
+		"failover_timeout": func(v yamlfile.Value) {
+			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(parser.ParseDuration(v))
+		},
 		"state": func(v yamlfile.Value) {
 			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
 	}, "name", "memory", "disk")
 	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
+	record.FailoverTimeout = spec.FailoverTimeout.AsDuration()
 	if err := record.Validate(); err != nil {
 		parser.RecordError(item.Node.Line, "%v", err)
 	} else if spec.Driver == defaultDriver {

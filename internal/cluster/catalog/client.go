@@ -69,7 +69,11 @@ func (c *Client) GetEntry(ctx context.Context, name string) (Entry, error) {
 
 // ListShardEntries returns the active entries of one shard.
 func (c *Client) ListShardEntries(ctx context.Context, shard Shard) ([]Entry, error) {
-	encodedEntries, err := runQuery[[][]byte](ctx, c, shard, query{ListEntries: true})
+	return c.queryEntries(ctx, shard, query{ListEntries: true})
+}
+
+func (c *Client) queryEntries(ctx context.Context, shard Shard, request query) ([]Entry, error) {
+	encodedEntries, err := runQuery[[][]byte](ctx, c, shard, request)
 	if err != nil {
 		return nil, fmt.Errorf("catalog shard %d: %w", shard, err)
 	}

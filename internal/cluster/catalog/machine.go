@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -80,6 +81,8 @@ type query struct {
 
 	// Shard is the shard that is asked.
 	Shard Shard `cbor:"8,keyasint,omitempty"`
+	// Containing limits ListEntries to those whose encoding has this text, which saves decoding the others.
+	Containing string `cbor:"260,keyasint,omitempty"`
 }
 
 // Machine is the state machine of every shard.
@@ -161,7 +164,9 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	case request.ListEntries:
 		var entries [][]byte
 		state.Scan(entryPrefix, func(_ string, value []byte) bool {
-			entries = append(entries, value)
+			if bytes.Contains(value, []byte(request.Containing)) {
+				entries = append(entries, value)
+			}
 			return true
 		})
 		result = entries

@@ -24,6 +24,8 @@ var viewMethod = transport.Method[ViewRequest, ShardView]{Name: "catalog.view", 
 type ViewRequest struct {
 	Shard       Shard `cbor:"1,keyasint,omitempty"`
 	WithEntries bool  `cbor:"2,keyasint,omitempty"`
+	// IsOnlyGrouped leaves out the entries without an anti-affinity group.
+	IsOnlyGrouped bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ShardView is the possibly outdated state of one voter of a shard.
@@ -41,7 +43,9 @@ func (c *Client) ServeViews() {
 			view = ShardView{Voters: info.Voters, Hosts: shardState{State: state}.listHosts(time.Now())}
 			if request.WithEntries {
 				view.Entries, err = decodeValues[Entry](state, entryPrefix)
-				view.Entries = slices.DeleteFunc(view.Entries, func(entry Entry) bool { return entry.State != EntryActive })
+				view.Entries = slices.DeleteFunc(view.Entries, func(entry Entry) bool {
+					return entry.State != EntryActive || request.IsOnlyGrouped && entry.Record.Spec.AntiAffinityGroup == ""
+				})
 			}
 		})
 		if !slices.Contains(view.Voters, c.Transport.GetHost()) {

@@ -46,6 +46,11 @@ type Demand struct {
 	// Driver starts the guest. AvoidedHost names a host whose failure has just ended it. Only the searching host uses them.
 	Driver      string `cbor:"-"`
 	AvoidedHost string `cbor:"-"`
+	// Zones are preferred, or required with NeedsZones. Without them, a VM of an anti-affinity group prefers
+	// the zone of the host named LastHost. Only the searching host uses them.
+	Zones      []string `cbor:"-"`
+	NeedsZones bool     `cbor:"-"`
+	LastHost   string   `cbor:"-"`
 }
 
 type reservation struct {

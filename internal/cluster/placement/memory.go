@@ -39,6 +39,8 @@ const (
 	concedeAvoidedHost
 	// concedeBusyLink uses a host whose downlink an urgent disk copy takes.
 	concedeBusyLink
+	// concedeZone uses a zone that leaves the anti-affinity group uneven.
+	concedeZone
 	concedeColocation
 	// concedeLinkDeadline uses a host whose downlink stays busy beyond Demand.LinkDeadline.
 	concedeLinkDeadline
@@ -53,7 +55,7 @@ const (
 // makes a concession only after every host has been asked. Only a displaced VM may share a host with
 // its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeAvoidedHost | concedeDegradedHost | concedeFailedHost
+	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeAvoidedHost | concedeDegradedHost | concedeFailedHost | concedeZone
 	if demand.Displaced {
 		allowed |= concedeColocation | concedePreemption
 	} else if err := p.waitForEvacuees(ctx); err != nil {
@@ -73,10 +75,10 @@ func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current 
 }
 
 func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concessions, excluded []ids.HostID) (vmrecord.Owner, error) {
-	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones()}
+	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones(), zones: p.ListPreferredZones(demand)}
 	for pass := 1; pass <= maxReservationPasses; pass++ {
 		search.asked, search.contended = nil, false
-		hosts := p.listShuffledHosts(demand.VM, excluded)
+		hosts := search.orderByZone(p.listShuffledHosts(demand.VM, excluded))
 		var unavoidable concessions
 		if !slices.ContainsFunc(hosts, IsPreferred) {
 			unavoidable = allowed & concedeLastResort
@@ -176,6 +178,8 @@ type memorySearch struct {
 	demand      Demand
 	startTime   time.Time
 	noticeZones map[string]bool
+	// zones holds the preferred zones, or nil.
+	zones []string
 	// asked holds the hosts that answered in this pass.
 	asked []Candidate
 	// contended is true if a host that had shown room in this pass did not grant it.
@@ -193,6 +197,9 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 		if deadline := s.demand.LinkDeadline; !deadline.IsZero() && s.startTime.Add(copyTime).After(deadline) {
 			needed |= concedeLinkDeadline
 		}
+	}
+	if s.isOtherZone(candidate.Member) {
+		needed |= concedeZone
 	}
 	if load.hasGroupConflict(s.demand) {
 		needed |= concedeColocation

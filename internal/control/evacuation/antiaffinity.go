@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 )
 
@@ -44,14 +45,18 @@ func listColocated(instances []supervisor.InstanceStatus) []supervisor.InstanceS
 	return colocated
 }
 
-// moveColocated reports whether instance has left. The move is no emergency, so it neither uses an
-// evacuation reserve nor prefers post-copy, and does not return to a target that has failed.
 func (e *Evacuator) moveColocated(instance supervisor.InstanceStatus) bool {
+	return e.moveForGroup(instance, supervisor.GetDemand(instance.Record, false))
+}
+
+// moveForGroup reports whether instance has left. The move is no emergency, so it neither uses an
+// evacuation reserve nor prefers post-copy, and does not return to a target that has failed.
+func (e *Evacuator) moveForGroup(instance supervisor.InstanceStatus, demand placement.Demand) bool {
 	if !instance.Movable || instance.Incoming != nil {
 		return false
 	}
 	record := instance.Record
-	target, err := e.Placer.ReserveMemory(e.ctx, supervisor.GetDemand(record, false), e.reservations.listExcluded(record, true)...)
+	target, err := e.Placer.ReserveMemory(e.ctx, demand, e.reservations.listExcluded(record, true)...)
 	if err != nil {
 		return false
 	}

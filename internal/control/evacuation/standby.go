@@ -65,7 +65,8 @@ func (r *reservations) reserveOnHolder(ctx context.Context, holder ids.HostID, r
 func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) bool {
 	// If every host is a last resort, the holder is no worse than the others.
 	members := r.evacuator.Placer.Members
-	if member, _ := members.GetMember(host); member.LastResort && slices.ContainsFunc(members.ListMembers(), placement.IsPreferred) {
+	member, _ := members.GetMember(host)
+	if member.LastResort && slices.ContainsFunc(members.ListMembers(), placement.IsPreferred) || !r.evacuator.mayLeaveZone(record, member.Zone) {
 		return false
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.

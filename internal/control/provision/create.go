@@ -41,6 +41,8 @@ type creation struct {
 	entryName string
 	// replaced is the VM that is deleted before this one starts, or zero.
 	replaced vmrecord.Record
+	// zones is set by chooseZones.
+	zones []string
 
 	// allocateResources sets entry and owner. owner is zero unless memory is reserved on it.
 	entry catalog.Entry
@@ -50,7 +52,7 @@ type creation struct {
 func (c *creation) getDemand() placement.Demand {
 	return placement.Demand{
 		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
-		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver,
+		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones,
 	}
 }
 
@@ -92,6 +94,7 @@ func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry cata
 }
 
 func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
+	defer p.chooseZones(ctx, c)()
 	if err := p.allocateResources(ctx, c); err != nil {
 		return catalog.Entry{}, err
 	}

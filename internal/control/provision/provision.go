@@ -40,7 +40,7 @@ const (
 	deletionPollInterval = 20 * time.Millisecond
 )
 
-// Provisioner has no state of its own.
+// Provisioner has no durable state of its own.
 type Provisioner struct {
 	Groups  *multiraft.Node
 	Catalog *catalog.Client
@@ -50,6 +50,8 @@ type Provisioner struct {
 	InitialGroupSize int
 	// InitiallyAcceptsDiskRisk is the value that the cluster was created with. See ReadDiskRiskAcceptance.
 	InitiallyAcceptsDiskRisk bool
+
+	creatingGroups groupLocks
 }
 
 var errActivated = errors.New("the creation has succeeded")

@@ -22,6 +22,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	c := &creation{Request: request, vm: vm, entryName: catalog.GetStagingName(name, vm), replaced: replaced}
 	allocationCtx, cancel := context.WithTimeout(ctx, CreateTimeout)
 	defer cancel()
+	p.chooseZones(allocationCtx, c)() // The deletion may take too long for other creations to wait.
 	if err := p.allocateResources(allocationCtx, c); err != nil {
 		return catalog.Entry{}, fmt.Errorf("VM %s is unchanged, because its replacement could not be allocated beside it: %w", name, err)
 	}

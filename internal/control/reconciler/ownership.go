@@ -78,15 +78,18 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 	if status.Failed {
 		// Voters that were cut off themselves have lost a healthy owner too, and give it the whole
 		// timeout once they are connected again. After a crash that time has passed already.
-		if remaining := liveness.FailureTimeout - r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters); remaining > 0 {
-			r.scheduleStep(r.ownershipQueue, record.ID, remaining)
+		cause, timeout := vmrecord.CauseHostFailure, record.Spec.GetFailoverTimeout()
+		// Only a booted guest on a host that may return is worth a longer wait.
+		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
+			cause, timeout = vmrecord.CauseMissedDeadline, liveness.FailureTimeout
+		} else if !record.Booted || record.Intent != vmrecord.IntentRunning {
+			timeout = liveness.FailureTimeout
+		}
+		if remaining := timeout - r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters); remaining > 0 {
+			r.scheduleStep(r.ownershipQueue, record.ID, min(remaining, liveness.FailureTimeout))
 			return nil
 		}
-		cause := vmrecord.CauseHostFailure
-		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
-			cause = vmrecord.CauseMissedDeadline
-		}
-		return r.evictFailedOwner(ctx, record, info, cause)
+		return r.evictFailedOwner(ctx, record, info, cause, timeout)
 	}
 	isSynced := false
 	r.withState(record.ID, func(state *vmState) {
@@ -108,8 +111,8 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 	return err
 }
 
-func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause) error {
-	if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, liveness.FailureTimeout) {
+func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause, timeout time.Duration) error {
+	if !quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, timeout) {
 		return fmt.Errorf("a majority of the voters of VM %s has not lost host %s", record.Spec.Name, record.Owner.Name)
 	}
 	r.Logger.Warn("evicting VM", "vm", record.Spec.Name, "owner", record.Owner.Name, "epoch", record.Epoch, "cause", cause)

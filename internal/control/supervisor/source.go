@@ -146,9 +146,9 @@ func (o *outgoingMigration) awaitCommit() {
 func (o *outgoingMigration) runPrecopy(*lifecycle.Event) error {
 	o.holdAt(o.handoffCtx, failpoint.Precopy)
 	if o.Failpoints != nil {
-		return o.runPrecopyUntilFailpoint()
+		return o.precopyUntilTurn(o.runPrecopyUntilFailpoint)
 	}
-	return o.sender.Precopy(o.handoffCtx)
+	return o.precopyUntilTurn(func() error { return o.sender.Precopy(o.handoffCtx) })
 }
 
 func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {

@@ -12,6 +12,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,6 +120,7 @@ func Start(config Config) *Supervisor {
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
 	ConsoleMethod.Handle(s.Transport, s.handleConsole)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)
+	serveTurns(s.Transport)
 	s.group.Go(s.auditOwnership)
 	return s
 }
@@ -159,6 +161,7 @@ func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
 	return placement.Demand{
 		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
 		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced, Driver: record.Spec.Driver,
+		LastHost: cmp.Or(record.Owner.Name, record.PreviousHost),
 	}
 }
 

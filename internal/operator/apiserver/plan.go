@@ -45,6 +45,7 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		})
 	}
 	addRisks(response, selected, fleet, entries)
+	response.GroupsLosingMajority = listGroupsLosingMajority(selected, entries)
 	return response, nil
 }
 
@@ -66,6 +67,26 @@ func (s *Server) selectAgents(names, zones []string) ([]membership.Member, error
 		}
 	}
 	return selected, nil
+}
+
+// listGroupsLosingMajority returns the anti-affinity groups of several running VMs that have at least half of them on selected.
+func listGroupsLosingMajority(selected []membership.Member, entries []catalog.Entry) (groups []string) {
+	memberCounts, selectedCounts := map[string]int{}, map[string]int{}
+	for _, entry := range entries {
+		if group, host := entry.Record.Spec.AntiAffinityGroup, entry.Record.Owner.Host; group != "" && host != 0 {
+			memberCounts[group]++
+			if slices.ContainsFunc(selected, func(member membership.Member) bool { return member.ID == host }) {
+				selectedCounts[group]++
+			}
+		}
+	}
+	for group, count := range selectedCounts {
+		if memberCounts[group] > 1 && 2*count >= memberCounts[group] {
+			groups = append(groups, group)
+		}
+	}
+	slices.Sort(groups)
+	return groups
 }
 
 // addRisks places the selected hosts' VMs as an evacuation would: by priority, largest first, each

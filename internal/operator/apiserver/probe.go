@@ -1,6 +1,8 @@
 package apiserver
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
@@ -24,4 +26,12 @@ func ConvertProbe(probe vmrecord.Probe) *evacv1.Probe {
 		Port: probe.Port, HttpPath: probe.HTTPPath,
 		FailureTimeout: durationpb.New(probe.FailureTimeout), StartTimeout: durationpb.New(probe.StartTimeout),
 	}
+}
+
+// ConvertOptionalDuration returns nil for zero.
+func ConvertOptionalDuration(duration time.Duration) *durationpb.Duration {
+	if duration == 0 {
+		return nil
+	}
+	return durationpb.New(duration)
 }

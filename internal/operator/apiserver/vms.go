@@ -39,6 +39,7 @@ func (s *Server) parseSpec(message *evacv1.VMSpec) (vmrecord.Spec, error) {
 		Name: message.GetName(), MemoryBytes: message.GetMemoryBytes(), DiskBytes: message.GetDiskBytes(),
 		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
 		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
+		FailoverTimeout: message.GetFailoverTimeout().AsDuration(),
 	}
 	if err := spec.Validate(); err != nil {
 		return spec, err

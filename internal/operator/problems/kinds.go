@@ -37,6 +37,7 @@ const (
 	KindDiskInOneZone        Kind = "disk_in_one_zone"
 	KindGroupShortOfVoters   Kind = "group_short_of_voters"
 	KindAntiAffinityViolated Kind = "anti_affinity_violated"
+	KindZonesUneven          Kind = "anti_affinity_zones_uneven"
 )
 
 // Severity is the same for all problems of one kind.
@@ -118,4 +119,5 @@ var Definitions = []Definition{
 	{KindDiskInOneZone, SeverityWarning, "add or uncordon hosts in another zone"},
 	{KindGroupShortOfVoters, SeverityWarning, "the group is repaired while it has a majority"},
 	{KindAntiAffinityViolated, SeverityWarning, "the VMs are separated as soon as another host has room"},
+	{KindZonesUneven, SeverityWarning, "a VM is moved as soon as the emptier zone has room, unless rebalancing is paused"},
 }

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/operator/clusterstate"
 )
 
@@ -39,6 +41,7 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 	for group, host := range f.ListColocatedGroups() {
 		f.addProblem(KindAntiAffinityViolated, SubjectAntiAffinityGroup, group, "two of its VMs run on %s", host)
 	}
+	f.checkZoneSpread()
 	for _, definition := range Definitions {
 		found := f.found[definition.Kind]
 		slices.SortFunc(found, func(a, b Problem) int { return cmp.Compare(a.Subject, b.Subject) })
@@ -48,6 +51,22 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 		}
 	}
 	return problems
+}
+
+func (f *finder) checkZoneSpread() {
+	var records []vmrecord.Record
+	for vm := range f.ListVMs() {
+		if vm.Record.Spec.AntiAffinityGroup != "" {
+			records = append(records, vm.Record)
+		}
+	}
+	zones := placement.ListUsableZones(f.Members)
+	for group, spread := range placement.ComputeSpreads(records, f.Members) {
+		if fullest, targets := spread.FindImbalance(zones); len(targets) > 0 {
+			f.addProblem(KindZonesUneven, SubjectAntiAffinityGroup, group, "%d of its VMs run in zone %s, and %d in zone %s",
+				len(spread[fullest]), fullest, len(spread[targets[0]]), targets[0])
+		}
+	}
 }
 
 func (f *finder) addProblem(kind Kind, subjectType SubjectType, subject, causeFormat string, arguments ...any) {

@@ -111,7 +111,7 @@ type EvacServiceClient interface {
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
-	// Replaces the labels, priority, anti-affinity group and probe.
+	// Replaces the labels, priority, anti-affinity group, probe and failover timeout.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.
@@ -598,7 +598,7 @@ type EvacServiceHandler interface {
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
-	// Replaces the labels, priority, anti-affinity group and probe.
+	// Replaces the labels, priority, anti-affinity group, probe and failover timeout.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.

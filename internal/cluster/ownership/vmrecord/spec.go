@@ -4,18 +4,21 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"time"
 
+	"evac/internal/cluster/liveness"
 	"evac/internal/format/wire"
 )
 
 // Limits of a Spec. The maximum sizes are those of a memory.Region and of a disk replica.
 const (
-	MinMemoryBytes = 1 << 20
-	MaxMemoryBytes = 1 << 40
-	MaxDiskBytes   = 8 << 40
-	maxMapEntries  = 64
-	maxKeyLength   = 128
-	maxValueLength = 1024
+	MinMemoryBytes     = 1 << 20
+	MaxMemoryBytes     = 1 << 40
+	MaxDiskBytes       = 8 << 40
+	maxMapEntries      = 64
+	maxKeyLength       = 128
+	maxValueLength     = 1024
+	maxFailoverTimeout = 24 * time.Hour
 )
 
 // ErrInvalidSpec is the class of the errors of Spec.Validate.
@@ -34,6 +37,13 @@ type Spec struct {
 	Driver            string            `cbor:"7,keyasint" v1:"Driver"`
 	DriverOptions     map[string]string `cbor:"8,keyasint,omitempty" v1:"DriverOptions"`
 	Probe             Probe             `cbor:"9,keyasint,omitzero"`
+	// FailoverTimeout is zero for the default. See GetFailoverTimeout.
+	FailoverTimeout time.Duration `cbor:"260,keyasint,omitempty"`
+}
+
+// GetFailoverTimeout returns the silence of its owner after which the VM is evicted.
+func (s Spec) GetFailoverTimeout() time.Duration {
+	return max(s.FailoverTimeout, liveness.FailureTimeout)
 }
 
 // ValidateName checks the name of a VM, host, zone or anti-affinity group.
@@ -67,6 +77,9 @@ func (s Spec) findViolation() error {
 			return err
 		}
 	}
+	if s.FailoverTimeout != 0 && (s.FailoverTimeout < liveness.FailureTimeout || s.FailoverTimeout > maxFailoverTimeout) {
+		return fmt.Errorf("failover timeout %v is not between %v and 24h", s.FailoverTimeout, liveness.FailureTimeout)
+	}
 	if err := s.Probe.Validate(); err != nil {
 		return err
 	}
@@ -96,6 +109,6 @@ func (s Spec) HasEqualResources(other Spec) bool {
 
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
-	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe &&
+	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.FailoverTimeout == other.FailoverTimeout &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }
