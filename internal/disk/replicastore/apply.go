@@ -4,6 +4,11 @@ import "iter"
 
 // applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
 func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
+	if c.State.Base != r.state.Base && !c.State.Base.IsZero() {
+		r.tail = tailMeter{} // The batches in the gap were not counted.
+	} else if c.State.Progress != r.state.Progress {
+		r.tail.countBatch(r.state.Progress, c)
+	}
 	r.state, r.recordNumber = c.State, c.Number
 	r.needsSalvage.Store(c.State.NeedsSalvage())
 	for _, change := range c.Ranges {

@@ -21,6 +21,10 @@ type Inventory struct {
 	Limit  diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 	// Blocks have no data, and omit the intact ones that were never written.
 	Blocks []Block `cbor:"-"`
+	// Checkpoint, unless zero, is the argument of AcknowledgeCheckpoint, and makes the copy a tail copy: a block in
+	// the gap that was last written up to that batch becomes absent. The source does not mention it, unless the
+	// target has listed it.
+	Checkpoint diskrecord.Stamp `cbor:"3,keyasint,omitzero"`
 
 	generation uint64
 	// digest and stamps are the conditions under which the copy replaces the extent or a block.
@@ -28,6 +32,8 @@ type Inventory struct {
 	stamps map[int64]diskrecord.Stamp
 	// hasGap reports that intact blocks up to Limit may be outdated or from a discarded batch.
 	hasGap bool
+	// hasDamage reports that an unavailable block may be unreadable instead of absent.
+	hasDamage bool
 	// response is set by ReserveResponse.
 	response *slotBuffer
 }
@@ -75,7 +81,7 @@ func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventor
 	status := view.status
 	inventory := &Inventory{
 		Extent: extent, Limit: limit, Blocks: blocks, generation: status.Generation, digest: view.row.Digest,
-		stamps: make(map[int64]diskrecord.Stamp, len(blocks)), hasGap: !status.First.IsZero(),
+		stamps: make(map[int64]diskrecord.Stamp, len(blocks)), hasGap: !status.First.IsZero(), hasDamage: hasDamage,
 	}
 	if inventory.hasGap {
 		inventory.Limit = status.Base
@@ -103,10 +109,12 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 	buffer, targetBlocks := acquireSlotBuffer(), indexBlocks(inventory.Blocks)
 	defer buffer.releaseBuffer()
 	blocks, view, _, err := r.readExtent(inventory.Extent, buffer, func(block Block) blockSelection {
-		switch target, _ := targetBlocks.getBlock(block.Index); {
+		switch target, isListed := targetBlocks.getBlock(block.Index); {
 		case target.IsIntact() && (inventory.Limit.IsBefore(target.Stamp) || block.IsIntact() && block.Stamp == target.Stamp):
 			return selectNothing
-		case GetLaterStamp(inventory.Limit, target.Stamp).IsBefore(block.Stamp):
+		case inventory.isCovered(block.Stamp) && !isListed:
+			return selectNothing
+		case inventory.isCovered(block.Stamp) && !inventory.Limit.IsBefore(target.Stamp), GetLaterStamp(inventory.Limit, target.Stamp).IsBefore(block.Stamp):
 			return selectStamp
 		}
 		return selectValue

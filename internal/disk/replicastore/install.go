@@ -63,11 +63,18 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		if isCurrent && isWithinBound && block.Corrupt {
 			lost.Stamp = block.Stamp
 		}
+		// Of the blocks that the source does not mention, only one that the target has listed as intact is equal.
+		isUnsupplied := isOffered && !block.IsIntact() || !isOffered && (inventory.isAbsent(local) || local.IsIntact() && local.Stamp.IsZero())
 		switch {
+		case isInGap && isUnsupplied && inventory.isCovered(block.Stamp):
+			if absentBound := getAbsentBound(inventory.Checkpoint, inventory.Limit); !inventory.isAbsent(local) || local.Stamp.IsBefore(absentBound) {
+				accepted = append(accepted, Block{Index: index, Stamp: absentBound, Unavailable: true})
+			}
+		case !isInGap && inventory.isAbsent(local) && !inventory.Checkpoint.IsBefore(local.Stamp):
 		case local.IsIntact() && (!isOffered || !isInGap && (!block.IsIntact() || !isWithinBound || !local.Stamp.IsBefore(block.Stamp))):
 		case isCurrent && isWithinBound && block.IsIntact():
 			accepted, dataBlockCount = append(accepted, block), dataBlockCount+len(block.Data)/BlockSize
-			if !isInGap {
+			if !isInGap && !inventory.isAbsent(local) {
 				staged.RepairedCount++
 			}
 		case isCurrent && (isInGap || local.Corrupt) && (block.Corrupt && policy >= AcceptCorruptBlocks || policy >= AcceptUnreadableBlocks):
@@ -83,6 +90,12 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 				Index: index, Stamp: bound, Corrupt: isCurrent && block.Corrupt, Unavailable: isCurrent && block.Unavailable,
 			})
 		}
+	}
+	if len(accepted) == ExtentBlockCount && !slices.ContainsFunc(accepted, func(block Block) bool {
+		return len(block.Data) > 0 || block.Corrupt || newEntry(block) != newEntry(accepted[0])
+	}) {
+		staged.row = &rowChange{Extent: staged.Extent, Row: newUniformRow(newEntry(accepted[0])), ExpectedDigest: inventory.digest}
+		return staged, nil
 	}
 	if dataBlockCount >= minDirectBlockCount || int64(len(accepted)) == end-first {
 		if err := r.stageSlot(&staged, inventory, accepted); err != nil || staged.row != nil {

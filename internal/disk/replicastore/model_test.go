@@ -419,7 +419,7 @@ func TestPinKeepsChangedBlocksWhileWritesContinue(t *testing.T) {
 		}
 		writeRandomBatches(12)
 		after, pinned := makeStamp(random.Uint64N(12)), disk
-		pin, err := replica.PinChanges(after)
+		pin, err := replica.PinChanges(func(int64) diskrecord.Stamp { return after })
 		requireNoError(t, err)
 		writeRandomBatches(40)
 		var actual, expected []Block
@@ -433,12 +433,23 @@ func TestPinKeepsChangedBlocksWhileWritesContinue(t *testing.T) {
 				expected = append(expected, pinned.getBlock(index))
 			}
 		}
-		if pin.GetStatus().Progress != makeStamp(12) || !slices.EqualFunc(actual, expected, isSameBlock) {
+		if pin.GetStatus().Progress != makeStamp(12) || !pin.IsExact() || !slices.EqualFunc(actual, expected, isSameBlock) {
 			t.Fatalf("the %d pinned blocks differ from the %d that changed from %s to %s", len(actual), len(expected), after, pin.GetStatus().Progress)
 		}
 		pin.Release()
-		_, err = pin.ReadExtent(pin.ListExtents()[0])
-		requireError(t, err, ErrPinEnded)
+		for _, extent := range pin.ListExtents() {
+			blocks, err := pin.ReadExtent(extent)
+			requireNoError(t, err)
+			remaining := slices.DeleteFunc(slices.Clone(expected), func(block Block) bool {
+				return block.Index/ExtentBlockCount != extent || disk[block.Index].stamp != block.Stamp
+			})
+			if !slices.EqualFunc(blocks, remaining, isSameBlock) {
+				t.Fatalf("an ended pin has %d blocks of extent %d, expected the %d that were not overwritten", len(blocks), extent, len(remaining))
+			}
+		}
+		if pin.IsExact() && len(expected) > 0 {
+			t.Fatal("an ended pin is exact although its blocks were overwritten")
+		}
 		if !slices.EqualFunc(readAllBlocks(t, replica), listIndexes(0, testBlockCount), func(block Block, index int64) bool {
 			return bytes.Equal(block.Data, disk.getBlock(index).Data)
 		}) {

@@ -1,90 +1,122 @@
 package replicastore
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
 // maxSavedBlockCount bounds the overwritten blocks and entry pages that a pin keeps in memory.
-const maxSavedBlockCount = (256 << 20) / BlockSize
+const maxSavedBlockCount = (64 << 20) / BlockSize
 
-// ErrPinEnded reports that a pin was released, replaced, or could not keep an overwritten block.
-var ErrPinEnded = errors.New("pin has ended")
-
-// Pin keeps the blocks that changed between two batches readable while writes continue, for the
-// upload of a checkpoint. It does not outlast a replay. The replica's mu guards its fields.
+// Pin keeps the blocks that changed between two batches readable while writes continue, for the upload of a
+// checkpoint. If it cannot keep an overwritten block, it ends, and from then on omits such blocks. They belong to the
+// next pin, so a series of pins whose last one is exact yields the disk as of that one. A pin does not outlast a
+// replay. One goroutine calls its exported methods, and the replica's mu guards the fields that change.
 type Pin struct {
 	replica *Replica
-	after   diskrecord.Stamp
 	status  Status
-	extents map[int64]*pinnedExtent
-	// savedBlocks has the content of the pinned blocks that were overwritten in place.
-	savedBlocks   map[int64][]byte
+	stamp   diskrecord.Stamp
+	// listed has the keys that extents had at first.
+	listed   []int64
+	getAfter func(extent int64) diskrecord.Stamp
+	isExact  bool
+
+	// extents has those that have not been read.
+	extents       map[int64]*pinnedExtent
 	savedCount    int
 	retainedSlots []retiredSlot
 }
 
 type pinnedExtent struct {
 	row row
-	// page is nil while the stored page is unchanged.
+	// page is immutable, and nil while the stored page is unchanged.
 	page *page
+	// savedBlocks has the content of the pinned blocks that were overwritten in place.
+	savedBlocks map[int64][]byte
+	savedCount  int
 }
 
-// PinChanges pins the blocks of a complete replica whose stamps are greater than after. It ends an earlier pin.
-func (r *Replica) PinChanges(after diskrecord.Stamp) (*Pin, error) {
+// PinChanges pins the blocks of a complete replica whose stamps are greater than the result of getAfter for
+// their extent. It ends an earlier pin.
+func (r *Replica) PinChanges(getAfter func(extent int64) diskrecord.Stamp) (*Pin, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state.Rebuilding {
 		return nil, fmt.Errorf("disk %s is rebuilding: %w", r.GetDisk(), ErrIncomplete)
 	}
 	r.pin.endPin()
-	r.pin = &Pin{replica: r, after: after, status: r.getStatusLocked(), extents: map[int64]*pinnedExtent{}, savedBlocks: map[int64][]byte{}}
+	p := &Pin{replica: r, getAfter: getAfter, status: r.getStatusLocked(), isExact: true, extents: map[int64]*pinnedExtent{}}
 	for extent, value := range r.table.iterateRows(0, r.GetExtentCount()) {
-		if after.IsBefore(value.Stamp) {
-			r.pin.extents[extent] = &pinnedExtent{row: value, page: r.getViewLocked(extent).page}
+		if p.stamp = GetLaterStamp(p.stamp, value.Stamp); !getAfter(extent).IsBefore(value.Stamp) {
+			continue
+		}
+		p.listed, p.extents[extent] = append(p.listed, extent), &pinnedExtent{row: value}
+		if cached := r.pages[extent]; cached != nil {
+			p.extents[extent].page, cached.isFrozen = cached.content, true
 		}
 	}
-	return r.pin, r.getError()
+	r.pin = p
+	return p, r.getError()
 }
 
 // GetStatus returns the status of the replica when it was pinned. Its progress may not be acknowledged.
 func (p *Pin) GetStatus() Status { return p.status }
 
-// ListExtents returns the extents that have a pinned block, in ascending order.
-func (p *Pin) ListExtents() []int64 { return slices.Sorted(maps.Keys(p.extents)) }
+// GetStamp returns the highest stamp of any block at that time. The later batches have written nothing.
+func (p *Pin) GetStamp() diskrecord.Stamp { return p.stamp }
 
-// ReadExtent returns the pinned blocks of extent. A discarded block has no data.
+// ListExtents returns the extents that have a pinned block, in ascending order.
+func (p *Pin) ListExtents() []int64 { return p.listed }
+
+// IsExact reports that ReadExtent has omitted no block.
+func (p *Pin) IsExact() bool { return p.isExact }
+
+// ReadExtent returns the pinned blocks of extent, once. A discarded block has no data.
 func (p *Pin) ReadExtent(extent int64) ([]Block, error) {
-	r, pinned := p.replica, p.extents[extent]
-	if pinned == nil {
-		return nil, nil
+	r, after, buffer := p.replica, p.getAfter(extent), acquireSlotBuffer()
+	defer buffer.releaseBuffer()
+	blocks, isPinned, err := p.readPinnedExtent(extent, buffer, func(block Block) blockSelection { return selectValueIf(after.IsBefore(block.Stamp)) })
+	if err != nil || isPinned && !slices.ContainsFunc(blocks, func(block Block) bool { return !block.IsIntact() }) {
+		return appendBlockCopies(nil, blocks), err
 	}
+	// This read also reports damage, and finds a repair since the pin.
+	blocks, view, _, err := r.readExtent(extent, buffer, func(block Block) blockSelection {
+		return selectValueIf(after.IsBefore(block.Stamp) && (!p.stamp.IsBefore(block.Stamp) || block.Corrupt))
+	})
+	p.isExact = p.isExact && !p.stamp.IsBefore(view.row.Stamp)
+	return appendBlockCopies(nil, blocks), cmp.Or(err, view.status.ValidateGeneration(p.status.Generation))
+}
+
+// readPinnedExtent does not delay writes while it reads. What they overwrite meanwhile fails its checksum, and is saved.
+func (p *Pin) readPinnedExtent(extent int64, buffer *slotBuffer, selector blockSelector) (blocks []Block, isPinned bool, err error) {
+	r := p.replica
 	if err := r.acquireFiles(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer r.users.Done()
 	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if r.pin != p {
-		return nil, fmt.Errorf("disk %s at %s: %w", r.GetDisk(), p.status.Progress, ErrPinEnded)
+	pinned, view := p.extents[extent], extentView{extent: extent}
+	if pinned != nil {
+		view.row, view.page = pinned.row, pinned.page
 	}
-	buffer := acquireSlotBuffer()
-	defer buffer.releaseBuffer()
-	blocks, _ := r.readView(extentView{extent: extent, row: pinned.row, page: pinned.page}, buffer, func(block Block) blockSelection {
-		return selectValueIf(p.after.IsBefore(block.Stamp))
-	})
+	r.mu.RUnlock()
+	if pinned == nil {
+		return nil, false, nil
+	}
+	blocks, _ = r.readView(view, buffer, selector)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(p.extents, extent)
+	p.savedCount -= pinned.savedCount
 	for position, block := range blocks {
-		if saved := p.savedBlocks[block.Index]; saved != nil && computeChecksum(block.Index, block.Stamp, saved) == pinned.page.getEntry(block.Index).Checksum {
+		if saved := pinned.savedBlocks[block.Index]; saved != nil && computeChecksum(block.Index, block.Stamp, saved) == pinned.page.getEntry(block.Index).Checksum {
 			blocks[position] = Block{Index: block.Index, Stamp: block.Stamp, Data: saved}
 		}
 	}
-	return appendBlockCopies(nil, blocks), nil
+	return blocks, true, r.getError()
 }
 
 // Release ends the pin.
@@ -101,7 +133,7 @@ func (p *Pin) Release() {
 func (p *Pin) endPin() {
 	if p != nil {
 		p.replica.pin, p.replica.retiredSlots = nil, append(p.replica.retiredSlots, p.retainedSlots...)
-		clear(p.savedBlocks)
+		clear(p.extents)
 	}
 }
 
@@ -126,45 +158,35 @@ func (p *Pin) retainSlot(extent int64, replaced retiredSlot) bool {
 func (p *Pin) savePage(extent int64, slot slotID, content *page) {
 	if pinned := p.findExtent(extent, slot); pinned != nil && pinned.page == nil {
 		pinned.page = content.clonePage()
-		p.countSavedBlock()
+		p.countSavedBlock(pinned)
 	}
 }
 
 // saveBlock follows savePage, and precedes each write in place.
 func (p *Pin) saveBlock(index int64, slot slotID) {
 	pinned := p.findExtent(index/ExtentBlockCount, slot)
-	if pinned == nil || p.savedBlocks[index] != nil {
+	if pinned == nil || pinned.savedBlocks[index] != nil {
 		return
 	}
-	if stored := pinned.page.getEntry(index); !stored.hasData() || !p.after.IsBefore(stored.Stamp) {
+	if stored := pinned.page.getEntry(index); !stored.hasData() || !p.getAfter(index/ExtentBlockCount).IsBefore(stored.Stamp) {
 		return
 	}
 	file, offset := p.replica.files.locateSlot(slot)
-	p.savedBlocks[index] = make([]byte, BlockSize)
-	if file.readRange(p.savedBlocks[index], offset+getOffsetInSlot(index)) != nil {
+	saved := make([]byte, BlockSize)
+	if file.readRange(saved, offset+getOffsetInSlot(index)) != nil {
 		p.endPin()
 		return
 	}
-	p.countSavedBlock()
+	if pinned.savedBlocks == nil {
+		pinned.savedBlocks = map[int64][]byte{}
+	}
+	pinned.savedBlocks[index] = saved
+	p.countSavedBlock(pinned)
 }
 
-func (p *Pin) countSavedBlock() {
+func (p *Pin) countSavedBlock(pinned *pinnedExtent) {
+	pinned.savedCount++
 	if p.savedCount++; p.savedCount > maxSavedBlockCount {
 		p.endPin()
 	}
-}
-
-// ResetToCheckpoint makes every block of a rebuilding replica absent, and its progress that of the
-// checkpoint. version is as for BeginRebuild. Writes then replace absent blocks, and a copy whose
-// limit is the checkpoint fills those that are still absent.
-func (r *Replica) ResetToCheckpoint(ctx context.Context, version diskrecord.Version, checkpoint diskrecord.Stamp) error {
-	reset := newChange(record{Ranges: []rangeChange{{Count: r.getBlockCount(), Entry: entry{State: stateAbsent}}}})
-	return r.commitChange(ctx, reset, func(status *Status) (bool, error) {
-		if !status.Rebuilding {
-			return false, fmt.Errorf("disk %s: replica is not rebuilding: %w", r.GetDisk(), ErrInvalidArgument)
-		}
-		err := r.ValidateFence(status.Fence, version)
-		status.State, status.Generation = State{Fence: version, Progress: checkpoint, Acknowledged: checkpoint, Rebuilding: true}, ids.New[uint64]()
-		return true, err
-	})
 }

@@ -34,6 +34,10 @@ type Summary struct {
 	Status  Status          `cbor:"4,keyasint"`
 	// StoredBytes is that of the whole replica.
 	StoredBytes int64 `cbor:"5,keyasint,omitempty"`
+	// Checkpoint, unless zero, makes PlanRebuild plan a tail copy, and TailBytes is the source's estimate of that
+	// tail. SummarizeExtents sets neither.
+	Checkpoint diskrecord.Stamp `cbor:"6,keyasint,omitzero"`
+	TailBytes  int64            `cbor:"7,keyasint,omitempty"`
 }
 
 // SummarizeExtents describes the extents from first on, and lists at most maxCount. It reads no file.
@@ -157,7 +161,7 @@ func (r *Replica) ReadChanges(after diskrecord.Stamp) (Batch, Status, error) {
 		if !isChanged(value.Stamp) {
 			continue
 		}
-		if value.Slot == noSlot {
+		if value.Slot == noSlot && value.State != stateAbsent {
 			first, end := r.getExtentBounds(extent)
 			batch.addRange(BlockRange{First: first, Count: end - first, Stamp: value.Stamp, Corrupt: value.State != statePresent})
 			continue

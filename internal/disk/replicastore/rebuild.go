@@ -27,19 +27,21 @@ func (r *Replica) BeginRebuild(ctx context.Context, version diskrecord.Version) 
 // PendingExtent is an extent that a rebuild has yet to copy or verify.
 type PendingExtent struct {
 	Extent int64
-	// ByteCount is the size of the source's data.
+	// ByteCount is the size of the source's data, or an estimate of its part in the tail.
 	ByteCount int64
 	// IsEqual reports that the digests match, so that VerifyExtent may spare the copy.
 	IsEqual bool
 }
 
 // PlanRebuild compares a source's summary with the replica of the given generation. It completes the
-// extents that have no data on either side, and returns the others that are not rebuilt yet.
+// extents that have no data on either side or only what source.Checkpoint has, and returns the others that are not rebuilt yet.
 func (r *Replica) PlanRebuild(ctx context.Context, generation uint64, source Summary) (pending []PendingExtent, err error) {
 	if err := source.ValidateRange(max(source.First, 0), r.GetExtentCount()); err != nil {
 		return nil, err
 	}
-	var discarded []StagedExtent
+	var completed []StagedExtent
+	// The extents of the tail become absent too, so that their copy changes only the blocks that it supplies.
+	tailRows, tailExtentCount := record{IsConditional: true}, int64(0)
 	// The lock is released between chunks, because a summary can span terabytes.
 	planChunk := func(first int64) error {
 		r.mu.RLock()
@@ -48,16 +50,29 @@ func (r *Replica) PlanRebuild(ctx context.Context, generation uint64, source Sum
 		if err := cmp.Or(status.ValidateGeneration(generation), r.validateSourceProgress(source.Status.Progress, status.Base)); err != nil {
 			return err
 		}
+		absentRow := newUniformRow(entry{Stamp: getAbsentBound(source.Checkpoint, status.Base), State: stateAbsent})
 		for remote := range source.iterateExtents(first, first+chunkRowCount) {
-			switch extent, local := remote.Extent, r.table.getRow(remote.Extent); {
+			extent, local, isCovered := remote.Extent, r.table.getRow(remote.Extent), !source.Checkpoint.IsBefore(remote.Stamp)
+			mayBeAbsent := !absentRow.Stamp.IsZero() && (extent+1)*ExtentBlockCount <= r.getBlockCount()
+			switch {
 			case r.health.isRebuilt(generation, extent):
 			case local.Slot == noSlot && local.State == statePresent && (!local.Stamp.IsBefore(status.First) ||
 				local.Digest == remote.Digest && !status.Base.IsBefore(local.Stamp)):
 				r.health.markRebuilt(generation, extent)
 			case local.Digest == 0 && remote.IsZero() && !status.Base.IsBefore(remote.Stamp) && newUniformRow(entry{Stamp: remote.Stamp}).Digest == remote.Digest:
 				change := &rowChange{Extent: extent, Row: row{Stamp: remote.Stamp, Digest: remote.Digest}}
-				discarded = append(discarded, StagedExtent{Extent: extent, generation: generation, row: change})
+				completed = append(completed, StagedExtent{Extent: extent, generation: generation, row: change})
+			case mayBeAbsent && isCovered && local == absentRow:
+				r.health.markRebuilt(generation, extent)
+			case mayBeAbsent && isCovered && local.Digest == 0:
+				completed = append(completed, StagedExtent{Extent: extent, generation: generation, row: &rowChange{Extent: extent, Row: absentRow}})
 			default:
+				if !isCovered {
+					tailExtentCount++
+				}
+				if mayBeAbsent && local.Digest == 0 {
+					tailRows.Rows = append(tailRows.Rows, rowChange{Extent: extent, Row: absentRow})
+				}
 				pending = append(pending, PendingExtent{Extent: extent, ByteCount: int64(remote.DataBlockCount) * BlockSize, IsEqual: local.Digest == remote.Digest})
 			}
 		}
@@ -68,7 +83,15 @@ func (r *Replica) PlanRebuild(ctx context.Context, generation uint64, source Sum
 			return nil, err
 		}
 	}
-	return pending, r.CommitExtents(ctx, discarded)
+	for index := 0; index < len(pending) && !source.Checkpoint.IsZero(); index++ {
+		pending[index].ByteCount = max(min(pending[index].ByteCount, source.TailBytes/max(tailExtentCount, 1)), BlockSize)
+	}
+	if len(tailRows.Rows) > 0 {
+		if _, err := r.commitCopy(ctx, generation, tailRows); err != nil {
+			return nil, err
+		}
+	}
+	return pending, r.CommitExtents(ctx, completed)
 }
 
 func (r *Replica) validateSourceProgress(sourceProgress, required diskrecord.Stamp) error {

@@ -119,7 +119,6 @@ func TestFetchFillsOnlyAbsentBlocks(t *testing.T) {
 		checkpoint, target := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
 		writeBatches(t, checkpoint, makeBatch(1, 0, 1, 2, 260))
 		writeBatches(t, target, makeBatch(1, 7)) // It belongs to another chain.
-		requireNoError(t, target.ResetToCheckpoint(t.Context(), testVersion, makeStamp(1)))
 		writeBatches(t, target, makeBatch(2, 1), makeDiscard(3, 2, 1))
 		target = reopenReplica(t, target)
 		for _, block := range readAllBlocks(t, target) {

@@ -62,13 +62,14 @@ type Replica struct {
 	pages        map[int64]*cachedPage
 	retiredSlots []retiredSlot
 	pin          *Pin
+	tail         tailMeter
 }
 
 // cachedPage is an entry page in memory.
 type cachedPage struct {
 	content *page
 	isDirty bool
-	// isFrozen makes content immutable, because a table commit writes it.
+	// isFrozen makes content immutable, because a table commit writes it or a pin refers to it.
 	isFrozen bool
 }
 
@@ -115,7 +116,7 @@ func (r *Replica) GetStatus() (Status, error) {
 func (r *Replica) getStatusLocked() Status {
 	return Status{
 		State: r.state, Generation: r.generation, Verified: r.isVerified.Load(),
-		IsReadOnly: r.journal.isReadOnly, DamagedExtentCount: r.GetDamagedExtentCount(),
+		IsReadOnly: r.journal.isReadOnly, DamagedExtentCount: r.GetDamagedExtentCount(), AbsentExtentCount: r.table.absentExtentCount,
 	}
 }
 

@@ -53,6 +53,10 @@ type table struct {
 	chunks         []*chunk
 	extentCount    int64
 	dataBlockCount int64
+	// absentExtentCount omits the extents that are also damaged.
+	absentExtentCount int64
+	// latestStamp is the highest that a row has had.
+	latestStamp diskrecord.Stamp
 }
 
 func newTable(extentCount int64) table {
@@ -73,6 +77,13 @@ func (t *table) setRow(extent int64, value row) {
 	}
 	c := t.chunks[index]
 	t.dataBlockCount += int64(value.DataBlockCount) - int64(c.rows[extent%chunkRowCount].DataBlockCount)
+	if c.rows[extent%chunkRowCount].State == stateAbsent {
+		t.absentExtentCount--
+	}
+	if value.State == stateAbsent {
+		t.absentExtentCount++
+	}
+	t.latestStamp = GetLaterStamp(t.latestStamp, value.Stamp)
 	c.rows[extent%chunkRowCount], c.isDirty = value, true
 }
 

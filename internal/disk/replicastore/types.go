@@ -129,8 +129,15 @@ type Status struct {
 	IsReadOnly bool `cbor:"5,keyasint,omitempty"`
 	// DamagedExtentCount counts the extents that are known to have a corrupt or unreadable block.
 	DamagedExtentCount int64 `cbor:"4,keyasint,omitempty"`
-	// Witness is not set by this package.
+	// AbsentExtentCount counts the undamaged extents that have an absent block.
+	AbsentExtentCount int64 `cbor:"6,keyasint,omitempty"`
+
+	// This package does not set the remaining fields.
 	Witness Witness `cbor:"10,keyasint,omitzero"`
+	// IsBackingReadable reports that the host has lately been able to read the checkpoint that has its absent blocks.
+	IsBackingReadable bool `cbor:"11,keyasint,omitempty"`
+	// HasUploadFailed reports that the host's last upload of a checkpoint has failed.
+	HasUploadFailed bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Witness is what a host has recorded, outside the files of a replica, of that replica's State.

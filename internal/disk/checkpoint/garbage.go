@@ -1,0 +1,114 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/objectstore"
+	"evac/internal/network/linksched"
+)
+
+// Collector deletes the objects of one disk that its record has dropped. One goroutine uses it.
+type Collector struct {
+	Disk ids.VMID
+	// listedNames caches the objects of the manifests that the last collection kept.
+	listedNames map[string][]string
+}
+
+// AddManifest spares the next collection the request for a manifest.
+func (c *Collector) AddManifest(name string, manifest Manifest) {
+	if c.listedNames == nil {
+		c.listedNames = map[string][]string{}
+	}
+	c.listedNames[name] = manifest.ListObjectNames()
+}
+
+// CollectGarbage deletes those of candidates that record, which must be committed, proves to be unneeded for
+// good. It deletes nothing unless it can read every manifest that record keeps.
+func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store, record diskrecord.Record, candidates []string) error {
+	checkpoints := record.Checkpoints
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
+		version, isValid := parseVersion(name)
+		mayBeCommitted := version > checkpoints.Latest.Version && !record.Deleted
+		return !isValid || !strings.HasPrefix(name, GetDiskPrefix(c.Disk)) || mayBeCommitted || version < checkpoints.FirstVersion
+	})
+	kept := checkpoints.Pins
+	if !record.Deleted && checkpoints.Latest.Version > 0 {
+		kept = append(slices.Clip(kept), diskrecord.Pin{Checkpoint: checkpoints.Latest})
+	}
+	isKept, listedNames := map[string]bool{}, map[string][]string{}
+	for _, pin := range kept {
+		name := pin.Checkpoint.Manifest
+		if _, isCached := c.listedNames[name]; !isCached {
+			manifest, err := LoadManifest(ctx, store, name, objectstore.FixedPriority(linksched.ClassRepair))
+			if err != nil {
+				return err
+			}
+			c.AddManifest(name, manifest)
+		}
+		isKept[name], listedNames[name] = true, c.listedNames[name]
+		for _, listed := range listedNames[name] {
+			isKept[listed] = true
+		}
+	}
+	c.listedNames = listedNames
+	return DeleteObjects(ctx, store, slices.DeleteFunc(candidates, func(name string) bool { return isKept[name] }))
+}
+
+// ListNames returns the names of the manifests and block objects under prefix, in ascending order of version.
+func ListNames(ctx context.Context, store *objectstore.Store, prefix string) (names []string, err error) {
+	objects, err := store.List(ctx, prefix)
+	for _, object := range objects {
+		if _, isValid := parseVersion(object.Name); isValid {
+			names = append(names, object.Name)
+		}
+	}
+	return names, err
+}
+
+// OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
+// them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
+func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
+	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Backward(names) {
+		if path.Ext(name) != manifestSuffix {
+			continue
+		}
+		if reader, err := Open(ctx, store, name, priority); err == nil && reader.Verify(ctx) == nil {
+			return reader, nil
+		}
+	}
+	return nil, fmt.Errorf("no checkpoint of disk %s is readable: %w", disk, objectstore.ErrUnavailable)
+}
+
+// DeleteObjects takes objects that no committed manifest lists, or ever will.
+func DeleteObjects(ctx context.Context, store *objectstore.Store, names []string) error {
+	deletions, ctx := errgroup.WithContext(ctx)
+	deletions.SetLimit(maxGetCount)
+	for _, name := range names {
+		deletions.Go(func() error { return store.Delete(ctx, name) })
+	}
+	return deletions.Wait()
+}
+
+// DeleteAll deletes the checkpoints under prefix. The caller has committed the removal of their last user.
+func DeleteAll(ctx context.Context, store *objectstore.Store, prefix string) error {
+	if len(prefix) < 2 || !strings.HasSuffix(prefix, "/") {
+		return fmt.Errorf("prefix %q is not the name of a directory", prefix)
+	}
+	names, err := ListNames(ctx, store, prefix)
+	if err != nil {
+		return err
+	}
+	return DeleteObjects(ctx, store, names)
+}

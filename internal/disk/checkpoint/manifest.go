@@ -1,0 +1,201 @@
+package checkpoint
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/wire"
+)
+
+const (
+	formatVersion  = 1
+	manifestSuffix = ".manifest"
+	blocksSuffix   = ".blocks"
+	// maxDecodedBytes bounds a manifest or a frame after its decompression.
+	maxDecodedBytes = 256 << 20
+
+	blockSize   = replicastore.BlockSize
+	extentBytes = replicastore.ExtentBytes
+)
+
+// Manifest describes a disk as of one batch. The zero Objects describe an empty disk.
+type Manifest struct {
+	SizeBytes int64            `cbor:"1,keyasint"`
+	Stamp     diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
+	// Objects is in the order of writing.
+	Objects []Object `cbor:"3,keyasint,omitempty"`
+	// NextZone is where the next compaction begins.
+	NextZone int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Object describes an object with blocks.
+type Object struct {
+	Name        string `cbor:"1,keyasint"`
+	SizeBytes   int64  `cbor:"2,keyasint"`
+	IndexOffset int64  `cbor:"3,keyasint"`
+	// DataBytes is the uncompressed size of its blocks, including those that later objects replace.
+	DataBytes int64 `cbor:"4,keyasint,omitempty"`
+	// Spans are the parts that no later object replaces entirely. They do not overlap.
+	Spans []Span `cbor:"5,keyasint"`
+	// IsInherited reports that the stamps belong to another disk, and stand for diskrecord.OriginStamp.
+	IsInherited bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Span selects the blocks of the extents from First up to End whose stamps are greater than After.
+type Span struct {
+	_          struct{} `cbor:",toarray"`
+	First, End int64
+	After      diskrecord.Stamp
+	// DataBytes is an estimate once a part of the span has been replaced.
+	DataBytes int64
+}
+
+func (s Span) countOverlap(first, end int64) int64 {
+	return max(min(s.End, end)-max(s.First, first), 0)
+}
+
+// clipSpan takes a range that overlaps s.
+func (s Span) clipSpan(first, end int64) Span {
+	share := float64(s.countOverlap(first, end)) / float64(s.End-s.First)
+	return Span{First: max(s.First, first), End: min(s.End, end), After: s.After, DataBytes: int64(share * float64(s.DataBytes))}
+}
+
+func (o Object) overlapsExtents(first, end int64) bool {
+	return slices.ContainsFunc(o.Spans, func(span Span) bool { return span.countOverlap(first, end) > 0 })
+}
+
+// GetDiskPrefix returns the common beginning of the names of the objects that disk owns.
+func GetDiskPrefix(disk ids.VMID) string { return fmt.Sprintf("%016x/", uint64(disk)) }
+
+func generateName(prefix string, version uint64, suffix string) string {
+	return fmt.Sprintf("%s%016x-%s%s", prefix, version, rand.Text()[:16], suffix)
+}
+
+// parseVersion returns false for a name that generateName has not returned.
+func parseVersion(name string) (uint64, bool) {
+	text, _, _ := strings.Cut(path.Base(name), "-")
+	version, err := strconv.ParseUint(text, 16, 64)
+	return version, err == nil && len(text) == 16 && (path.Ext(name) == manifestSuffix || path.Ext(name) == blocksSuffix)
+}
+
+func (m Manifest) getExtentCount() int64 { return (m.SizeBytes + extentBytes - 1) / extentBytes }
+
+// ListObjectNames omits the name of the manifest itself.
+func (m Manifest) ListObjectNames() (names []string) {
+	for _, object := range m.Objects {
+		names = append(names, object.Name)
+	}
+	return names
+}
+
+// Describe returns the record's entry for m, which is stored under name. It has no time.
+func (m Manifest) Describe(name string) diskrecord.Checkpoint {
+	version, _ := parseVersion(name)
+	described := diskrecord.Checkpoint{Version: version, Stamp: m.Stamp, Manifest: name}
+	for _, object := range m.Objects {
+		described.StoredBytes, described.IsCloned = described.StoredBytes+object.SizeBytes, described.IsCloned || object.IsInherited
+	}
+	return described
+}
+
+// Inherit returns the first manifest of a clone of sizeBytes, which shares the objects of m.
+func (m Manifest) Inherit(sizeBytes int64) Manifest {
+	inherited := Manifest{SizeBytes: sizeBytes, Stamp: diskrecord.OriginStamp}
+	for _, object := range m.Objects {
+		object.IsInherited, object.Spans = true, slices.Clone(object.Spans)
+		for index := range object.Spans {
+			object.Spans[index].After = diskrecord.Stamp{}
+		}
+		inherited.Objects = append(inherited.Objects, object)
+	}
+	return inherited
+}
+
+// Extend returns the manifest at stamp, after the blocks that plan selects have been written to objects.
+func (m Manifest) Extend(plan Plan, objects []Object, stamp diskrecord.Stamp) Manifest {
+	extended := Manifest{SizeBytes: m.SizeBytes, Stamp: stamp, NextZone: plan.nextZone}
+	for _, object := range m.Objects {
+		var kept []Span
+		for _, span := range object.Spans {
+			first := span.First
+			for _, planned := range plan.Spans {
+				if planned.countOverlap(first, span.End) > 0 && !span.After.IsBefore(planned.After) {
+					if first < planned.First {
+						kept = append(kept, span.clipSpan(first, planned.First))
+					}
+					first = planned.End
+				}
+			}
+			if first < span.End {
+				kept = append(kept, span.clipSpan(first, span.End))
+			}
+		}
+		if object.Spans = kept; len(kept) > 0 {
+			extended.Objects = append(extended.Objects, object)
+		}
+	}
+	extended.Objects = append(extended.Objects, objects...)
+	return extended
+}
+
+// LoadManifest returns objectstore.ErrDamaged for an object that is no valid manifest.
+func LoadManifest(ctx context.Context, store *objectstore.Store, name string, priority objectstore.Priority) (Manifest, error) {
+	data, err := store.Get(ctx, name, priority)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest, err := decodeManifest(data)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("manifest %s: %w", name, err)
+	}
+	return manifest, nil
+}
+
+func encodeManifest(manifest Manifest) []byte {
+	return append([]byte{formatVersion}, s2.Encode(nil, wire.Encode(manifest))...)
+}
+
+func decodeManifest(data []byte) (manifest Manifest, err error) {
+	if len(data) == 0 || data[0] != formatVersion {
+		return manifest, fmt.Errorf("%w: expected format version %d", wire.ErrUnknownFormat, formatVersion)
+	}
+	if data, err = decompressData(data[1:]); err == nil {
+		manifest, err = wire.Decode[Manifest](data)
+	}
+	if err == nil {
+		err = manifest.validateManifest()
+	}
+	if err != nil {
+		return manifest, fmt.Errorf("%w: %w", objectstore.ErrDamaged, err)
+	}
+	return manifest, nil
+}
+
+func (m Manifest) validateManifest() error {
+	for _, object := range m.Objects {
+		if object.IndexOffset <= 0 || object.IndexOffset >= object.SizeBytes || slices.ContainsFunc(object.Spans, func(span Span) bool {
+			return span.First < 0 || span.First >= span.End || span.End > m.getExtentCount()
+		}) {
+			return fmt.Errorf("object %s has an index outside its %d bytes, or a span outside the disk", object.Name, object.SizeBytes)
+		}
+	}
+	return replicastore.ValidateSize(m.SizeBytes)
+}
+
+func decompressData(compressed []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(compressed); err != nil || length > maxDecodedBytes {
+		return nil, fmt.Errorf("compressed data is invalid or expands to more than %d bytes", maxDecodedBytes)
+	}
+	return s2.Decode(nil, compressed)
+}

@@ -1,0 +1,113 @@
+package checkpoint
+
+import (
+	"maps"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
+
+const (
+	// maxZoneCount bounds the ranges of a disk for which a compaction decides separately.
+	maxZoneCount = 256
+	// A layer is merged with those above it once they have mergeRatio times its size.
+	mergeRatio = 7
+	// Beyond maxLayerCount, the upper half of a zone's layers is merged whatever their sizes.
+	maxLayerCount = 24
+	// Zones are rewritten in turn while the objects hold more than maxSpaceRatio times the live data.
+	maxSpaceRatio = 1.4
+)
+
+// Plan selects the blocks of one upload.
+type Plan struct {
+	// Spans cover the disk in ascending order.
+	Spans    []Span
+	nextZone int64
+}
+
+// GetAfter returns the stamp after which the blocks of extent are uploaded.
+func (p Plan) GetAfter(extent int64) diskrecord.Stamp {
+	index, _ := slices.BinarySearchFunc(p.Spans, extent+1, func(span Span, end int64) int { return int(span.End - end) })
+	return p.Spans[index].After
+}
+
+// Compaction describes what an upload may add to the changed blocks. The zero value adds nothing.
+type Compaction struct {
+	// BudgetBytes is exceeded by at most one zone. It applies to merges and to rewrites separately.
+	BudgetBytes int64
+	// Backing is that of a backed uploader, which has only the later blocks. LiveBytes is the data of a full one.
+	Backing   diskrecord.Stamp
+	LiveBytes int64
+}
+
+// HasExcessGarbage reports whether PlanUpload would rewrite zones to free space.
+func (m Manifest) HasExcessGarbage(liveBytes int64) bool {
+	dataBytes := int64(0)
+	for _, object := range m.Objects {
+		dataBytes += object.DataBytes
+	}
+	return float64(dataBytes) > maxSpaceRatio*float64(liveBytes)
+}
+
+// PlanUpload selects the blocks that changed since m, and older ones where that bounds the layers or the garbage.
+func (m Manifest) PlanUpload(compaction Compaction) Plan {
+	extentCount := m.getExtentCount()
+	zoneExtentCount := (extentCount + maxZoneCount - 1) / maxZoneCount
+	zones := make([]zoneLayers, (extentCount+zoneExtentCount-1)/zoneExtentCount)
+	for _, object := range m.Objects {
+		for _, span := range object.Spans {
+			for zone := span.First / zoneExtentCount; zone*zoneExtentCount < span.End; zone++ {
+				if zones[zone] == nil {
+					zones[zone] = zoneLayers{}
+				}
+				zones[zone][span.After] += 1 + span.clipSpan(zone*zoneExtentCount, (zone+1)*zoneExtentCount).DataBytes
+			}
+		}
+	}
+	plan, afters := Plan{nextZone: m.NextZone}, make([]diskrecord.Stamp, len(zones))
+	mergeBudget, rewriteBudget := compaction.BudgetBytes, int64(0)
+	if compaction.Backing.IsZero() && m.HasExcessGarbage(compaction.LiveBytes) {
+		rewriteBudget = compaction.BudgetBytes
+	}
+	for offset := range int64(len(zones)) {
+		zone := (max(m.NextZone, 0) + offset) % int64(len(zones))
+		if rewriteBudget > 0 {
+			rewriteBudget, plan.nextZone = rewriteBudget-zones[zone].sumBytesFrom(diskrecord.Stamp{}), zone+1
+		} else if after, ok := zones[zone].selectMerge(compaction.Backing); ok && mergeBudget > 0 {
+			afters[zone], mergeBudget = after, mergeBudget-zones[zone].sumBytesFrom(after)
+		} else {
+			afters[zone] = m.Stamp
+		}
+	}
+	for zone, after := range afters {
+		if zone == 0 || after != afters[zone-1] {
+			plan.Spans = append(plan.Spans, Span{First: int64(zone) * zoneExtentCount, After: after})
+		}
+		plan.Spans[len(plan.Spans)-1].End = min(int64(zone+1)*zoneExtentCount, extentCount)
+	}
+	return plan
+}
+
+// zoneLayers has the bytes of a zone's spans by their After.
+type zoneLayers map[diskrecord.Stamp]int64
+
+func (z zoneLayers) sumBytesFrom(first diskrecord.Stamp) (byteCount int64) {
+	for after, layerBytes := range z {
+		if !after.IsBefore(first) {
+			byteCount += layerBytes
+		}
+	}
+	return byteCount
+}
+
+// selectMerge returns the lowest layer, not below floor, that should be merged with those above it.
+func (z zoneLayers) selectMerge(floor diskrecord.Stamp) (diskrecord.Stamp, bool) {
+	afters := slices.DeleteFunc(slices.SortedFunc(maps.Keys(z), diskrecord.Stamp.Compare), func(after diskrecord.Stamp) bool { return after.IsBefore(floor) })
+	upperBytes := z.sumBytesFrom(floor)
+	for index, after := range afters {
+		if upperBytes -= z[after]; upperBytes >= mergeRatio*z[after] || len(afters) > maxLayerCount && index == maxLayerCount/2 {
+			return after, true
+		}
+	}
+	return diskrecord.Stamp{}, false
+}
