@@ -208,7 +208,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
-		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
+		GetObjectStore: n.Objects.GetStore, RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {
 		return err

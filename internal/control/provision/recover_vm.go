@@ -85,6 +85,8 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		var commands [][]byte
 		if group.Kind == ids.KindVM {
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
+		} else if group.Kind == ids.KindDisk {
+			commands = [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
 		}
 		if err := p.Groups.ForceRecover(ctx, group, agents, commands...); !errors.Is(err, multiraft.ErrGroupUnknown) {
 			return err

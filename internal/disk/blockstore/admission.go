@@ -34,6 +34,8 @@ type createRequest struct {
 	SizeBytes int64    `cbor:"2,keyasint,omitempty"`
 	// GroupHosts are the initial members of the disk group.
 	GroupHosts []ids.HostID `cbor:"3,keyasint,omitempty"`
+	// OriginBytes is the part of a clone that its first checkpoint holds.
+	OriginBytes int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // prepareRequest creates or reuses a replica that is about to be added to the record.
@@ -170,7 +172,7 @@ func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placemen
 }
 
 func validateUnused(status replicastore.Status) error {
-	if status.State != (replicastore.State{}) {
+	if status.Fence != (diskrecord.Version{}) || isWritten(status) {
 		return fmt.Errorf("replica has fence %s and progress %s: %w", status.Fence, status.Progress, ErrDiskExists)
 	}
 	return nil
@@ -182,11 +184,17 @@ func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRe
 		return struct{}{}, err
 	}
 	defer release()
-	replica, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{}, request.GroupHosts)
+	replica, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Rebuilding: request.OriginBytes > 0}, request.GroupHosts)
+	if err == nil && request.OriginBytes > 0 {
+		err = replica.StartFromOrigin(ctx, request.OriginBytes)
+	}
 	if err != nil {
 		return struct{}{}, err
 	}
 	status, err := replica.GetStatus()
+	if err == nil && (status.Rebuilding || status.Progress.IsZero() != (request.OriginBytes == 0)) {
+		err = fmt.Errorf("replica at %s was created for another origin: %w", status.Progress, ErrDiskExists)
+	}
 	return struct{}{}, errors.Join(err, validateUnused(status))
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/transport"
 )
@@ -57,11 +58,13 @@ func (s *Store) fetchChanges(ctx context.Context, host ids.HostID, request chang
 
 // fetchSummaries yields consecutive summaries of host's replica that cover the extents from first up
 // to end, or an error as its last element.
-func (s *Store) fetchSummaries(ctx context.Context, host ids.HostID, disk ids.VMID, first, end int64) iter.Seq2[replicastore.Summary, error] {
+func (s *Store) fetchSummaries(ctx context.Context, host ids.HostID, disk ids.VMID, first, end int64, checkpoint diskrecord.Stamp) iter.Seq2[replicastore.Summary, error] {
 	return func(yield func(replicastore.Summary, error) bool) {
 		for first < end {
 			maxCount := computeLinkBytes(s.getLinkRate(), summaryLinkTime, maxSummaryExtentCount*extentSummaryBytes) / extentSummaryBytes
-			summary, err := callHost(ctx, s, summaryMethod, host, summaryRequest{Disk: disk, FirstExtent: first, MaxCount: max(int(maxCount), minSummaryExtentCount)})
+			summary, err := callHost(ctx, s, summaryMethod, host, summaryRequest{
+				Disk: disk, FirstExtent: first, MaxCount: max(int(maxCount), minSummaryExtentCount), Checkpoint: checkpoint,
+			})
 			if err == nil {
 				err = summary.ValidateRange(first, replicastore.MaxSizeBytes/extentBytes)
 			}

@@ -31,6 +31,8 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport/simnet"
@@ -61,6 +63,8 @@ type clusterOptions struct {
 	directory string
 	// hasWitness records the progress beside the groups. Without it, a rollback is that of a whole data directory.
 	hasWitness bool
+	// bucket, if set, receives a checkpoint every second.
+	bucket *objectstoretest.Bucket
 }
 
 type testCluster struct {
@@ -198,6 +202,10 @@ func (c *testCluster) startHost(number hostNumber) {
 	if c.options.directory != "" {
 		config.FS, config.Directory = vfs.Default, filepath.Join(c.options.directory, id.String())
 		config.CapacityBytes, config.JournalSegmentBytes = replicastore.MaxSizeBytes, 0
+	}
+	if c.options.bucket != nil {
+		objects := c.options.bucket.OpenStore(scheduler)
+		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, time.Second
 	}
 	if c.options.hasWitness {
 		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"
@@ -411,7 +419,7 @@ func (c *testCluster) corruptBlock(host hostNumber, index int64) {
 	c.t.Helper()
 	replica, err := c.hosts[host].store.engine.GetReplica(testDisk)
 	requireNoError(c.t, err)
-	pin, err := replica.PinChanges(diskrecord.Stamp{})
+	pin, err := replica.PinChanges(func(int64) diskrecord.Stamp { return diskrecord.Stamp{} })
 	requireNoError(c.t, err)
 	defer pin.Release()
 	path, content := c.readFile(host, "replica-")

@@ -36,7 +36,12 @@ type deleteRequest struct {
 
 // isWholeCopy reports whether a replica holds a written disk as of some batch.
 func isWholeCopy(status replicastore.Status) bool {
-	return !status.Rebuilding && !status.Progress.IsZero()
+	return !status.Rebuilding && isWritten(status)
+}
+
+// isWritten is false for a replica that has nothing but the origin of a clone.
+func isWritten(status replicastore.Status) bool {
+	return diskrecord.OriginStamp.IsBefore(status.Progress)
 }
 
 func newDeletion(disk ids.VMID) removal.Deletion {
@@ -71,7 +76,7 @@ func (s *Store) deleteFiles(ctx context.Context, replica *replicastore.Replica,
 func (s *Store) deleteUnlessPrepared(ctx context.Context, replica *replicastore.Replica, status replicastore.Status, evidence removal.Evidence) error {
 	return s.deleteFiles(ctx, replica, func(current replicastore.Status) (removal.Evidence, error) {
 		// A rebuild appends the last batch of its source before it copies a block.
-		unwritten := removal.NeverWritten{Disk: replica.GetDisk(), HasProgress: !current.Progress.IsZero()}
+		unwritten := removal.NeverWritten{Disk: replica.GetDisk(), HasProgress: isWritten(current)}
 		return cmp.Or[removal.Evidence](evidence, unwritten), current.ValidateGeneration(status.Generation)
 	})
 }
@@ -88,7 +93,7 @@ func (s *Store) handleDelete(ctx context.Context, _ ids.HostID, request deleteRe
 	if err == nil {
 		err = s.deleteFiles(ctx, replica, func(status replicastore.Status) (removal.Evidence, error) {
 			if request.OnlyIfUnused {
-				return removal.NeverWritten{Disk: request.Disk, HasProgress: !status.Progress.IsZero()}, validateUnused(status)
+				return removal.NeverWritten{Disk: request.Disk, HasProgress: isWritten(status)}, validateUnused(status)
 			}
 			return newDeletion(request.Disk), nil
 		})
@@ -147,7 +152,9 @@ func (s *Store) collectOrphan(ctx context.Context, orphan replicastore.Orphan) e
 		s.engine.SetOrphanDiskSize(orphan.Disk, record.SizeBytes)
 		redundancy := removal.Redundancy{Disk: orphan.Disk, SetVersion: record.SetVersion, RecordedHosts: record.ListHosts()}
 		result := s.surveyReplicas(ctx, orphan.Disk, record, diskrecord.Version{})
-		redundancy.VerifiedHosts = filterHosts(result.listWritableHosts(), func(host ids.HostID) bool { return result.statuses[host].DamagedExtentCount == 0 })
+		redundancy.VerifiedHosts = filterHosts(result.listWritableHosts(), func(host ids.HostID) bool {
+			return result.statuses[host].DamagedExtentCount+result.statuses[host].AbsentExtentCount == 0
+		})
 		evidence = redundancy
 	}
 	permit, err := s.config.Removals.Authorize(removal.NewQuarantinedSubject(orphan.Disk, s.host), evidence)
@@ -200,7 +207,7 @@ func (w *replicaWorker) handleReadError(ctx context.Context, replica *replicasto
 	switch {
 	case errors.Is(err, multiraft.ErrGroupNotFound):
 		return w.deleteReplica(ctx, replica, status, newDeletion(w.disk))
-	case isUnused && status.Progress.IsZero() && w.getRemainingTime(creationTimeout) <= 0:
+	case isUnused && !isWritten(status) && w.getRemainingTime(creationTimeout) <= 0:
 		return w.deleteReplica(ctx, replica, status, nil)
 	case isUnknown:
 		w.setQuarantined(isWholeCopy(status))

@@ -108,9 +108,9 @@ func (c *controller) unregister() bool {
 }
 
 // publishRecord sends a changed record to the hosts that it concerns, which need not be members
-// of the group. The message only shortens their delays.
+// of the group. The message only shortens their delays. hasChanged ignores the checkpoints.
 func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
-	if record.SetVersion == c.published.SetVersion {
+	if record.SetVersion == c.published.SetVersion && record.Checkpoints.Revision == c.published.Checkpoints.Revision {
 		return false
 	}
 	hosts := slices.Concat(record.ListHosts(), record.FormerHosts, c.published.ListHosts(), c.published.FormerHosts, []ids.HostID{record.Owner})
@@ -120,8 +120,8 @@ func (c *controller) publishRecord(record diskrecord.Record) (hasChanged bool) {
 			c.store.config.Transport.Send(host, recordMessageName, payload)
 		}
 	}
-	c.published = record
-	return true
+	hasChanged, c.published = record.SetVersion != c.published.SetVersion, record
+	return hasChanged
 }
 
 // getReplacementDelay is zero unless the disk is small, and its only problem is one complete replica
@@ -155,7 +155,7 @@ func (s *Store) isQuickToCopy(disk ids.VMID, holders []ids.HostID) bool {
 
 func (c *controller) isAtFullStrength(record diskrecord.Record) bool {
 	return len(record.Replicas) == diskrecord.TargetReplicaCount && !record.Lost && !c.needsInspection(record) &&
-		len(filterHosts(record.ListCompleteHosts(), c.store.isStable)) == diskrecord.TargetReplicaCount
+		len(filterHosts(record.ListFullHosts(), c.store.isStable)) == diskrecord.TargetReplicaCount
 }
 
 // needsInspection reports whether a host may have restarted since its replica was inspected, or
@@ -242,6 +242,13 @@ func (c *controller) listUnneededHosts(record diskrecord.Record) []ids.HostID {
 		if len(subtractHosts(kept, stableComplete...)) > 0 {
 			// A better placement is still rebuilding.
 			kept = append(kept, s.selectBestHosts(stableComplete, stableComplete)...)
+		}
+		if full := filterHosts(record.ListFullHosts(), s.isStable); len(subtractHosts(kept, full...)) > 0 {
+			// A lasting full replica gives way only to another full one.
+			if len(full) > diskrecord.TargetReplicaCount {
+				full = s.selectBestHosts(full, full)
+			}
+			kept = append(kept, full...)
 		}
 		return subtractHosts(record.ListHosts(), kept...)
 	}

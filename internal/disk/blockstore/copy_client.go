@@ -48,6 +48,8 @@ type extentCopy struct {
 	generation uint64
 	// limit is the argument of InspectExtent.
 	limit diskrecord.Stamp
+	// checkpoint is that of the inventories.
+	checkpoint diskrecord.Stamp
 	// progressLimits is a result of computeProgressLimits for the sources that may be off the local chain.
 	progressLimits map[ids.HostID]diskrecord.Stamp
 	// getLossPolicy applies to the blocks that no source can supply. Nil accepts no loss.

@@ -146,7 +146,8 @@ func (f *copyFlow) requestExtent(claim taskClaim) error {
 		return err
 	}
 	f.inventories, f.requestedBytes = append(f.inventories, inventory), f.requestedBytes+getRequestWeight(claim)
-	return f.frames.writeFrame(inventory, inventory.Blocks)
+	inventory.Checkpoint = f.checkpoint
+	return f.frames.writeFrame(inventory, inventory.ListRequestBlocks())
 }
 
 // getRequestWeight assumes a whole extent if the size of the response is not known.

@@ -128,7 +128,12 @@ func (d *Device) orderReadHosts(record diskrecord.Record) []ids.HostID {
 	}
 	hosts := record.ListCompleteHosts()
 	slices.SortStableFunc(hosts, func(a, b ids.HostID) int { return getCost(a) - getCost(b) })
-	return hosts
+	// A backed replica may have to wait for the object store.
+	full := filterHosts(hosts, func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return !replica.IsBacked()
+	})
+	return append(full, subtractHosts(hosts, full...)...)
 }
 
 // readReplica returns false unless host has a complete replica with every acknowledged batch.

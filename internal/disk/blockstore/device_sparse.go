@@ -36,7 +36,7 @@ func (d *Device) ListAllocatedRanges(ctx context.Context, offset, length int64) 
 // listReplicaRanges returns false unless host has a complete replica with every acknowledged batch.
 func (d *Device) listReplicaRanges(ctx context.Context, host ids.HostID, within Range, acknowledged diskrecord.Stamp) (ranges []Range, ok bool) {
 	limit := within.Offset + within.Length
-	for summary, err := range d.store.fetchSummaries(ctx, host, d.disk, within.Offset/extentBytes, (limit+extentBytes-1)/extentBytes) {
+	for summary, err := range d.store.fetchSummaries(ctx, host, d.disk, within.Offset/extentBytes, (limit+extentBytes-1)/extentBytes, diskrecord.Stamp{}) {
 		if err != nil || !canServeReads(summary.Status, acknowledged) {
 			return nil, false
 		}

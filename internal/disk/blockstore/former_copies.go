@@ -167,6 +167,12 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 	if len(result.trusted) == 0 {
 		return false
 	}
+	// A resync from backed replicas would leave blocks to a checkpoint that may be gone. They fill from host first.
+	if !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return !result.statuses[source].IsBackingUnconfirmed }) {
+		if status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk}); !errors.Is(err, replicastore.ErrNotFound) && status.AbsentExtentCount == 0 {
+			return false
+		}
+	}
 	if len(result.listUndamagedHosts()) == 0 {
 		if isNeeded, err := s.offerRepair(ctx, disk, host, result.trusted...); err != nil || isNeeded && !request.IsUrgent {
 			return false

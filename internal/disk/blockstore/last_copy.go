@@ -28,7 +28,7 @@ type copyLoad struct {
 	// Both are wire bytes per second.
 	IngressRate int64 `cbor:"1,keyasint,omitempty"`
 	EgressRate  int64 `cbor:"2,keyasint,omitempty"`
-	// StoredBytes is the data in the host's replica.
+	// StoredBytes is the data in the host's replica that a rebuild copies.
 	StoredBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
@@ -44,6 +44,9 @@ func (s *Store) handleCopyLoad(_ context.Context, _ ids.HostID, disk ids.VMID) (
 	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / lastCopyCount}
 	if replica, lookupErr := s.engine.GetReplica(disk); lookupErr == nil {
 		load.StoredBytes, err = replica.GetStoredBytes()
+		if worker := s.getWorker(disk); worker != nil {
+			load.StoredBytes = min(load.StoredBytes, replica.EstimateTailBytes(getTailStart(worker.getRecord())))
+		}
 	}
 	return load, err
 }

@@ -19,6 +19,11 @@ import (
 // created; a host that it cannot reach deletes its replica by itself. If the creation of the
 // group failed, the ID cannot be used again.
 func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, hosts []ids.HostID, voters ...ids.HostID) error {
+	return s.createDisk(ctx, disk, diskrecord.NewRecord(sizeBytes, hosts), 0, voters)
+}
+
+func (s *Store) createDisk(ctx context.Context, disk ids.VMID, record diskrecord.Record, originBytes int64, voters []ids.HostID) error {
+	sizeBytes, hosts := record.SizeBytes, record.ListHosts()
 	if err := replicastore.ValidateSize(sizeBytes); err != nil {
 		return err
 	}
@@ -27,12 +32,12 @@ func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, 
 		return fmt.Errorf("hosts %v are not 1 to %d distinct hosts: %w", hosts, diskrecord.TargetReplicaCount, ErrInvalidArgument)
 	}
 	cleanupContext := context.WithoutCancel(ctx)
-	if err := callHosts(ctx, s, createMethod, hosts, createRequest{Disk: disk, SizeBytes: sizeBytes, GroupHosts: hosts}); err != nil {
+	if err := callHosts(ctx, s, createMethod, hosts, createRequest{Disk: disk, SizeBytes: sizeBytes, GroupHosts: hosts, OriginBytes: originBytes}); err != nil {
 		s.deleteReplicas(cleanupContext, hosts, deleteRequest{Disk: disk, OnlyIfUnused: true})
 		return fmt.Errorf("create replicas of disk %s: %w", disk, err)
 	}
 	voters = slices.Concat(hosts, subtractHosts(voters, hosts...))
-	err := diskrecord.Type.Create(ctx, s.config.Groups, disk, voters, diskrecord.NewRecord(sizeBytes, hosts))
+	err := diskrecord.Type.Create(ctx, s.config.Groups, disk, voters, record)
 	if err == nil {
 		return nil
 	}
@@ -43,7 +48,7 @@ func (s *Store) CreateDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, 
 		s.config.Groups.DestroyGroup(cleanupContext, disk.GetGroup(ids.KindDisk)))
 }
 
-// DeleteDisk deletes the replicas and then the group of disk. It is idempotent. A host that it
+// DeleteDisk deletes the replicas, the unpinned objects and then the group of disk. It is idempotent. A host that it
 // cannot reach deletes its replica when it learns that the group is destroyed. If no group can be
 // found, DeleteDisk deletes the local replica.
 func (s *Store) DeleteDisk(ctx context.Context, disk ids.VMID) error {
@@ -55,6 +60,7 @@ func (s *Store) DeleteDisk(ctx context.Context, disk ids.VMID) error {
 	if err != nil {
 		return fmt.Errorf("mark disk %s as deleted: %w", disk, err)
 	}
+	s.deleteObjects(disk, record)
 	s.deleteReplicas(ctx, append(record.ListHosts(), record.FormerHosts...), deleteRequest{Disk: disk})
 	return s.config.Groups.DestroyGroup(ctx, disk.GetGroup(ids.KindDisk))
 }

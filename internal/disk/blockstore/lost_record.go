@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
@@ -60,6 +61,7 @@ func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, a
 	record = diskrecord.NewRecord(sizeBytes, []ids.HostID{bestHost})
 	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
 	record.RemovalVersion = record.SetVersion
+	_ = diskrecord.Apply(&record, diskrecord.SuspendCheckpoints(time.Now())) // It is never rejected.
 	headHost := bestHost
 	for host, status := range statuses {
 		if status.Rebuilding && statuses[headHost].Progress.IsBefore(status.Progress) && hasBatchesAfter(status, statuses[bestHost].Progress) {

@@ -40,7 +40,7 @@ type rebuildAttempt struct {
 	search        copySearch
 }
 
-// run copies from the sources, and promotes the replica if every block is then verified.
+// run copies from the sources, and promotes the replica if every block is then verified or left to the checkpoint.
 func (a *rebuildAttempt) run(ctx context.Context, record diskrecord.Record) (err error) {
 	if a.selectSources(ctx, record); len(a.sources) == 0 {
 		return fmt.Errorf("no trusted replica on hosts %v", record.ListCompleteHosts())
@@ -108,9 +108,14 @@ func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// The record names the sources, so its checkpoint is not before that of any block which they lack.
+	checkpoint := getTailStart(a.record)
+	if err := a.replica.AcknowledgeCheckpoint(ctx, status.Generation, checkpoint); err != nil {
+		return 0, err
+	}
 	var incompleteErr error
 	summarizedBytes := int64(0)
-	for summary, err := range a.worker.store.fetchSummaries(ctx, source.host, a.worker.disk, 0, a.replica.GetExtentCount()) {
+	for summary, err := range a.worker.store.fetchSummaries(ctx, source.host, a.worker.disk, 0, a.replica.GetExtentCount(), checkpoint) {
 		if err == nil {
 			err = summary.Status.ValidateGeneration(source.generation)
 		}
@@ -124,10 +129,15 @@ func (a *rebuildAttempt) runPass(ctx context.Context) (uint64, error) {
 		for _, listed := range summary.Extents {
 			summarizedBytes += int64(listed.DataBlockCount) * blockSize
 		}
-		a.worker.remainingBytes.Store(sumPendingBytes(extents) + max(summary.StoredBytes-summarizedBytes, 0))
+		laterBytes := max(summary.StoredBytes-summarizedBytes, 0)
+		if !checkpoint.IsZero() {
+			laterBytes = min(laterBytes, summary.TailBytes)
+		}
+		a.worker.remainingBytes.Store(sumPendingBytes(extents) + laterBytes)
 		copier := &extentCopy{
 			worker: a.worker, replica: a.replica, sources: slices.Concat(a.sources, a.search.formerSources),
 			rank: a.plan.rank, generation: status.Generation, getLossPolicy: a.getLossPolicy, progressLimits: a.search.progressLimits,
+			checkpoint: checkpoint,
 		}
 		err = copier.copyExtents(ctx, extents)
 		a.search.recordCopy(copier, err)
@@ -218,7 +228,13 @@ func (a *rebuildAttempt) promoteReplica(ctx context.Context, localGeneration uin
 		if err = a.replica.FinishRebuild(ctx, localGeneration); err != nil {
 			return err
 		}
-		record, err = s.proposeCommand(ctx, disk, diskrecord.PromoteReplica(record.GetVersion(), s.host))
+		command := diskrecord.PromoteReplica(record.GetVersion(), s.host)
+		if extents, err := a.replica.ListAbsentExtents(); err != nil {
+			return err
+		} else if len(extents) > 0 {
+			command = diskrecord.PromoteBackedReplica(record.GetVersion(), s.host, record.Checkpoints.Latest.Stamp)
+		}
+		record, err = s.proposeCommand(ctx, disk, command)
 		a.worker.adoptRecord(record)
 		if !errors.Is(err, diskrecord.ErrVersionMismatch) {
 			break

@@ -113,7 +113,7 @@ func (s *Store) compareWithPeers(replicas []*replicastore.Replica) {
 // The peer fetches those that it lacks in its own comparison.
 func (w *replicaWorker) compareWithPeer(ctx context.Context, replica *replicastore.Replica, peer ids.HostID) error {
 	s := w.store
-	for remote, err := range s.fetchSummaries(ctx, peer, w.disk, 0, replica.GetExtentCount()) {
+	for remote, err := range s.fetchSummaries(ctx, peer, w.disk, 0, replica.GetExtentCount(), diskrecord.Stamp{}) {
 		if err != nil {
 			return err
 		}

@@ -83,6 +83,8 @@ type summaryRequest struct {
 	Disk        ids.VMID `cbor:"1,keyasint"`
 	FirstExtent int64    `cbor:"2,keyasint,omitempty"`
 	MaxCount    int      `cbor:"3,keyasint"`
+	// Checkpoint becomes that of the summary.
+	Checkpoint diskrecord.Stamp `cbor:"4,keyasint,omitzero"`
 }
 
 func (s *Store) registerHandlers() {
@@ -95,6 +97,7 @@ func (s *Store) registerHandlers() {
 	offerRepairMethod.Handle(t, s.handleOfferRepair)
 	inspectMethod.Handle(t, s.handleInspect)
 	summaryMethod.Handle(t, s.handleSummary)
+	checkpointMethod.Handle(t, s.handleCheckpoint)
 	t.HandleMessage(recordMessageName, s.handleRecordMessage)
 	t.HandleStream(copyStreamName, s.handleCopyStream)
 }
@@ -121,6 +124,9 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	}
 	if !status.Verified {
 		status.Witness = witness
+	}
+	if worker := s.getWorker(request.Disk); worker != nil {
+		worker.describeCheckpointState(&status)
 	}
 	return status, err
 }
@@ -190,6 +196,11 @@ func (s *Store) handleRead(ctx context.Context, from ids.HostID, payload []byte)
 		return nil, err
 	}
 	blocks, status, err := replica.ReadBlocks(request.First, request.Count)
+	if !status.Rebuilding && slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return !block.IsIntact() }) {
+		if worker := s.getWorker(request.Disk); worker != nil && (status.AbsentExtentCount > 0 || !slices.Contains(worker.getRecord().ListFullHosts(), s.host)) {
+			worker.supplyAbsentBlocks(ctx, replica, blocks)
+		}
+	}
 	if err == nil {
 		err = s.waitForLink(ctx, linksched.Egress, from, request.Disk, blocks)
 	}
@@ -214,5 +225,9 @@ func (s *Store) handleSummary(_ context.Context, _ ids.HostID, request summaryRe
 	if err != nil {
 		return replicastore.Summary{}, err
 	}
-	return replica.SummarizeExtents(request.FirstExtent, min(max(request.MaxCount, 1), maxSummaryExtentCount))
+	summary, err := replica.SummarizeExtents(request.FirstExtent, min(max(request.MaxCount, 1), maxSummaryExtentCount))
+	if !request.Checkpoint.IsZero() {
+		summary.Checkpoint, summary.TailBytes = request.Checkpoint, replica.EstimateTailBytes(request.Checkpoint)
+	}
+	return summary, err
 }

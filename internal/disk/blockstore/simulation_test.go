@@ -18,6 +18,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/disk/objectstore/objectstoretest"
 )
 
 var (
@@ -98,7 +99,11 @@ func TestRandomFaultsKeepBlocksLinearizable(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, clusterOptions{seed: seed, hostCount: simulatedHostCount, pinsGroups: seed%2 == 0}, simulateFaults)
+			options := clusterOptions{seed: seed, hostCount: simulatedHostCount, pinsGroups: seed%2 == 0}
+			if seed%4 >= 2 {
+				options.bucket = objectstoretest.NewBucket()
+			}
+			runCluster(t, options, simulateFaults)
 		})
 	}
 }
@@ -126,6 +131,15 @@ func simulateFaults(t *testing.T, c *testCluster) {
 	drawHost := func() hostNumber { return hostNumber(1 + c.random.IntN(simulatedHostCount)) }
 	c.network.SetLatency(100*time.Microsecond, time.Duration(1+c.random.IntN(30))*time.Millisecond)
 	startOwner(1)
+	if bucket := c.options.bucket; bucket != nil {
+		random := rand.New(rand.NewPCG(c.options.seed, 2))
+		clients.Go(func() {
+			defer bucket.SetFaults(objectstoretest.Faults{})
+			for workqueue.Sleep(ctx, time.Duration(random.Int64N(int64(4*time.Second)))) == nil {
+				bucket.SetFaults(objectstoretest.DrawFaults(random))
+			}
+		})
+	}
 
 	// One host is rolled back, at a time when the disk has another complete replica.
 	rolledBack, snapshot := drawHost(), (*vfs.MemFS)(nil)
@@ -168,7 +182,7 @@ func simulateFaults(t *testing.T, c *testCluster) {
 	clients.Wait()
 	c.waitUntil("the disk is at full strength", func() bool {
 		record := c.readRecord()
-		return !record.Lost && len(record.Replicas) == 3 && len(record.ListCompleteHosts()) == 3 && len(record.FormerHosts) == 0
+		return !record.Lost && len(record.Replicas) == 3 && len(record.ListFullHosts()) == 3 && len(record.FormerHosts) == 0
 	})
 	device := c.attachDisk(drawHost(), epoch+1)
 	for _, index := range simulatedBlocks {
@@ -177,7 +191,13 @@ func simulateFaults(t *testing.T, c *testCluster) {
 			t.Errorf("the %d operations on block %d are not linearizable", len(history.operations[index]), index)
 		}
 	}
-	c.requireIdenticalReplicas(device)
+	if c.requireIdenticalReplicas(device); c.options.bucket != nil {
+		expected := make([]byte, testSizeBytes)
+		requireNoError(t, device.ReadAt(t.Context(), expected, 0))
+		if !bytes.Equal(c.readCheckpoint(c.pinCheckpoint("final")), expected) {
+			t.Error("the last checkpoint differs from the disk")
+		}
+	}
 	c.waitUntil("only three replicas have files", func() bool {
 		replicaCount := 0
 		for _, host := range c.hosts {

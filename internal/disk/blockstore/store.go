@@ -20,6 +20,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/wire"
 	"evac/internal/network/transport"
@@ -70,6 +71,10 @@ type Config struct {
 	Logger          *slog.Logger
 	// RankHosts returns usable hosts, best first, for one more replica of a disk. It may return none.
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
+	// GetObjectStore, if set, returns the store for checkpoints, or nil while there is none.
+	GetObjectStore func() *objectstore.Store
+	// CheckpointInterval is the time after which even a short tail is uploaded. Zero selects a minute.
+	CheckpointInterval time.Duration
 	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	JournalSegmentBytes int64
 	// ScrubInterval is the time between the starts of two passes of the scrub. Zero selects 6 hours.
@@ -121,8 +126,9 @@ type Store struct {
 	admission                      admission
 	announcedDisks                 announcedDisks
 
-	damage  damageMonitor
-	witness progressWitness
+	damage      damageMonitor
+	witness     progressWitness
+	checkpoints checkpointScheduler
 
 	staleWriteCount, repairedBlockCount, copiedBytes atomic.Int64
 
@@ -153,7 +159,9 @@ func Open(config Config) (*Store, error) {
 		controllers: make(map[ids.VMID]*controller),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.checkpoints.wake = workqueue.NewSignal()
 	s.startWitness()
+	s.goroutines.Go(s.runCheckpointScheduler)
 	s.goroutines.Go(s.runScrub)
 	s.goroutines.Go(func() { s.dispatchDamage(damageFound) })
 	s.goroutines.Go(s.runOrphanCollection)

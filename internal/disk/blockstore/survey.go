@@ -163,7 +163,9 @@ func compareReplicas(record diskrecord.Record, statuses map[ids.HostID]replicast
 
 // listWritableHosts returns the trusted replicas that can justify the removal of another.
 func (s survey) listWritableHosts() []ids.HostID {
-	return filterHosts(s.trusted, func(host ids.HostID) bool { return !s.statuses[host].IsReadOnly })
+	return filterHosts(s.trusted, func(host ids.HostID) bool {
+		return !s.statuses[host].IsReadOnly && !s.statuses[host].IsBackingUnconfirmed
+	})
 }
 
 // findHeadSource returns the most advanced replica that can bring all current ones to its progress,

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -49,6 +51,9 @@ type replicaWorker struct {
 	// isQuarantined is set while the replica holds data and no record is known to name it.
 	isQuarantined atomic.Bool
 
+	uploader uploader
+	backing  backing
+
 	// Only run uses these fields.
 	repair             repairState
 	failedAttemptCount int
@@ -79,6 +84,7 @@ func (s *Store) startWorker(disk ids.VMID) {
 	worker := s.workers[disk]
 	if worker == nil {
 		worker = &replicaWorker{store: s, disk: disk, wake: workqueue.NewSignal(), auditTime: time.Now()}
+		worker.uploader.lock, worker.uploader.collector.Disk = semaphore.NewWeighted(1), disk
 		s.workers[disk] = worker
 		defer s.startGoroutineLocked(worker.run)
 	}
@@ -105,8 +111,10 @@ func (w *replicaWorker) adoptRecord(record diskrecord.Record) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if record.GetVersion().Compare(w.record.GetVersion()) > 0 {
-		w.record = record
 		w.wake.Notify()
+	}
+	if record.IsLaterThan(w.record) {
+		w.record = record
 	}
 }
 
@@ -222,6 +230,7 @@ func (w *replicaWorker) rebuildReplica(ctx context.Context, replica *replicastor
 
 	// The promotion changes the plan, which may cancel the wait for its own result.
 	if slices.Contains(w.getRecord().ListCompleteHosts(), s.host) {
+		s.checkpoints.wake.Notify()
 		s.config.Logger.Info("rebuilt disk replica", "disk", w.disk, "rank", plan.rank, "duration", time.Since(start))
 	} else if !errors.Is(err, errSourceBusy) {
 		s.config.Logger.Debug("disk rebuild attempt ended", "disk", w.disk, "error", err)

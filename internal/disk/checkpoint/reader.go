@@ -26,6 +26,8 @@ const (
 // Reader reads one checkpoint. It is safe for concurrent use. An object that has been collected meanwhile
 // fails a read with objectstore.ErrNotFound.
 type Reader struct {
+	// Name is that of the manifest's object.
+	Name     string
 	Manifest Manifest
 	store    *objectstore.Store
 	priority objectstore.Priority
@@ -39,12 +41,12 @@ func Open(ctx context.Context, store *objectstore.Store, name string, priority o
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Manifest: manifest, store: store, priority: priority, indexes: new(sync.Map)}, nil
+	return &Reader{Name: name, Manifest: manifest, store: store, priority: priority, indexes: new(sync.Map)}, nil
 }
 
 // WithPriority returns a Reader that shares the cache of r.
 func (r *Reader) WithPriority(priority objectstore.Priority) *Reader {
-	return &Reader{Manifest: r.Manifest, store: r.store, priority: priority, indexes: r.indexes}
+	return &Reader{Name: r.Name, Manifest: r.Manifest, store: r.store, priority: priority, indexes: r.indexes}
 }
 
 // AdoptCache spares r the requests for the indexes that the Reader of an earlier checkpoint has loaded.

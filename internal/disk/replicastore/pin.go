@@ -74,7 +74,7 @@ func (p *Pin) ListExtents() []int64 { return p.listed }
 // IsExact reports that ReadExtent has omitted no block.
 func (p *Pin) IsExact() bool { return p.isExact }
 
-// ReadExtent returns the pinned blocks of extent, once. A discarded block has no data.
+// ReadExtent returns the pinned blocks of extent, once. A discarded block has no data. It reports no damage.
 func (p *Pin) ReadExtent(extent int64) ([]Block, error) {
 	r, after, buffer := p.replica, p.getAfter(extent), acquireSlotBuffer()
 	defer buffer.releaseBuffer()
@@ -82,10 +82,9 @@ func (p *Pin) ReadExtent(extent int64) ([]Block, error) {
 	if err != nil || isPinned && !slices.ContainsFunc(blocks, func(block Block) bool { return !block.IsIntact() }) {
 		return appendBlockCopies(nil, blocks), err
 	}
-	// This read also reports damage, and finds a repair since the pin.
-	blocks, view, _, err := r.readExtent(extent, buffer, func(block Block) blockSelection {
-		return selectValueIf(after.IsBefore(block.Stamp) && (!p.stamp.IsBefore(block.Stamp) || block.Corrupt))
-	})
+	blocks, view, _, err := r.readCurrentView(extent, buffer, func(block Block) blockSelection {
+		return selectValueIf(after.IsBefore(block.Stamp) && (!p.stamp.IsBefore(block.Stamp) || !block.IsIntact()))
+	}, func(int64) {})
 	p.isExact = p.isExact && !p.stamp.IsBefore(view.row.Stamp)
 	return appendBlockCopies(nil, blocks), cmp.Or(err, view.status.ValidateGeneration(p.status.Generation))
 }

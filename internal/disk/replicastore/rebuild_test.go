@@ -114,25 +114,6 @@ func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
 	})
 }
 
-func TestFetchFillsOnlyAbsentBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		checkpoint, target := createTestReplica(t, State{}), createTestReplica(t, State{Rebuilding: true})
-		writeBatches(t, checkpoint, makeBatch(1, 0, 1, 2, 260))
-		writeBatches(t, target, makeBatch(1, 7)) // It belongs to another chain.
-		writeBatches(t, target, makeBatch(2, 1), makeDiscard(3, 2, 1))
-		target = reopenReplica(t, target)
-		for _, block := range readAllBlocks(t, target) {
-			if block.Corrupt || block.Unavailable == (block.Index == 1 || block.Index == 2) {
-				t.Fatalf("block %d is corrupt: %t, unavailable: %t", block.Index, block.Corrupt, block.Unavailable)
-			}
-		}
-		copyAllExtents(t, target, checkpoint, makeStamp(1), AcceptNoLoss)
-		if actual, expected := readSequences(t, target), map[int64]uint64{0: 1, 1: 2, 260: 1}; !maps.Equal(actual, expected) || target.engine.GetDetectedDamageCount() > 0 {
-			t.Fatalf("blocks are %v, expected %v and no damage", actual, expected)
-		}
-	})
-}
-
 // The inventory of an unreadable entry page has only upper bounds on the stamps.
 func TestResyncAfterReadErrorOfTargetKeepsNoOldBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

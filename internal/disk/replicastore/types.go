@@ -134,8 +134,8 @@ type Status struct {
 
 	// This package does not set the remaining fields.
 	Witness Witness `cbor:"10,keyasint,omitzero"`
-	// IsBackingReadable reports that the host has lately been able to read the checkpoint that has its absent blocks.
-	IsBackingReadable bool `cbor:"11,keyasint,omitempty"`
+	// IsBackingUnconfirmed reports absent blocks whose checkpoint the host has not lately been able to read.
+	IsBackingUnconfirmed bool `cbor:"11,keyasint,omitempty"`
 	// HasUploadFailed reports that the host's last upload of a checkpoint has failed.
 	HasUploadFailed bool `cbor:"12,keyasint,omitempty"`
 }

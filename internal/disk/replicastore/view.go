@@ -143,6 +143,11 @@ func (r *Replica) readData(view extentView, buffer *slotBuffer, blocks []Block) 
 // readExtent is readView for the current content. It delays changes only if a first attempt finds
 // damage, which a concurrent change can have caused.
 func (r *Replica) readExtent(extent int64, buffer *slotBuffer, selector blockSelector) (blocks []Block, view extentView, hasDamage bool, err error) {
+	return r.readCurrentView(extent, buffer, selector, r.reportDamage)
+}
+
+func (r *Replica) readCurrentView(extent int64, buffer *slotBuffer, selector blockSelector, reportDamage func(extent int64),
+) (blocks []Block, view extentView, hasDamage bool, err error) {
 	if err := r.acquireFiles(); err != nil {
 		return nil, view, false, err
 	}
@@ -155,7 +160,7 @@ func (r *Replica) readExtent(extent int64, buffer *slotBuffer, selector blockSel
 		defer r.mu.RUnlock()
 		view = r.getViewLocked(extent)
 		if blocks, hasDamage = r.readView(view, buffer, selector); hasDamage {
-			r.reportDamage(extent)
+			reportDamage(extent)
 		}
 	}
 	return blocks, view, hasDamage, r.getError()

@@ -1,0 +1,284 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+)
+
+// This file supplies the absent blocks of a backed replica. The latest checkpoint has all of them.
+
+const (
+	// A confirmation that the checkpoint is readable is renewed on demand after half its lifetime.
+	confirmationLifetime = 30 * time.Second
+	// fillStepTime is how long a fill keeps its turn.
+	fillStepTime = 20 * time.Second
+	// One read of a fill takes fetchLinkTime of the link, and has at least minFetchBytes.
+	fetchLinkTime = time.Second
+	minFetchBytes = 4 << 20
+	// peerFillDelay is how long the store fails before blocks are copied from replicas, which may cost money.
+	peerFillDelay = 5 * time.Second
+	// maxReadAttemptCount bounds the checkpoints that one read tries while they are being replaced.
+	maxReadAttemptCount = 4
+)
+
+// backing is the state of one replica's use of checkpoints.
+type backing struct {
+	fill, confirmation objectTask
+	needsConfirmation  atomic.Bool
+	// confirmationTime is nil after a failed read.
+	confirmationTime atomic.Pointer[time.Time]
+	opened           atomic.Pointer[openedCheckpoint]
+}
+
+type openedCheckpoint struct {
+	// name is the record's, which after a forced recovery may not be that of the reader's manifest.
+	name   string
+	reader *checkpoint.Reader
+}
+
+func getFetchPriority() (linksched.Class, int) { return linksched.ClassRepair, fetchOrder }
+
+// getTailStart returns the checkpoint after which a rebuild copies blocks, or zero if it copies all.
+func getTailStart(record diskrecord.Record) diskrecord.Stamp {
+	if record.Checkpoints.IsSuspended() {
+		return diskrecord.Stamp{}
+	}
+	return record.Checkpoints.Latest.Stamp
+}
+
+func (w *replicaWorker) openCheckpoint(ctx context.Context, checkpoints diskrecord.Checkpoints, priority objectstore.Priority) (reader *checkpoint.Reader, err error) {
+	store, previous := w.store.getObjectStore(), w.backing.opened.Load()
+	switch {
+	case previous != nil && previous.name == checkpoints.Latest.Manifest:
+		return previous.reader.WithPriority(priority), nil
+	case store == nil:
+		return nil, fmt.Errorf("%w: %w", objectstore.ErrUnavailable, ErrNoObjectStore)
+	case checkpoints.IsSuspended():
+		reader, err = checkpoint.OpenLatestStored(ctx, store, w.disk, priority)
+	case checkpoints.Latest.Version == 0:
+		return nil, diskrecord.ErrNoCheckpoint
+	default:
+		reader, err = checkpoint.Open(ctx, store, checkpoints.Latest.Manifest, priority)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if previous != nil {
+		reader.AdoptCache(previous.reader)
+	}
+	w.backing.opened.Store(&openedCheckpoint{checkpoints.Latest.Manifest, reader})
+	return reader, nil
+}
+
+// readCheckpoint calls read with the latest checkpoint. An object that is lost twice leads to a rewrite.
+func (w *replicaWorker) readCheckpoint(ctx context.Context, priority objectstore.Priority, read func(*checkpoint.Reader) error) (err error) {
+	for attempt := range maxReadAttemptCount {
+		checkpoints := w.getRecord().Checkpoints
+		var reader *checkpoint.Reader
+		if reader, err = w.openCheckpoint(ctx, checkpoints, priority); err == nil {
+			err = read(reader)
+		}
+		if isObjectLost(err) && checkpoints.IsSuspended() {
+			w.backing.opened.Store(nil)
+		}
+		if !isObjectLost(err) || attempt > 0 && !w.reportObjectFailure(ctx, checkpoints.Latest.Version, err) {
+			break
+		}
+	}
+	if err != nil {
+		w.backing.confirmationTime.Store(nil)
+	}
+	return err
+}
+
+func (w *replicaWorker) confirmBacking(ctx context.Context) error {
+	start := time.Now()
+	err := w.readCheckpoint(ctx, objectstore.FixedPriority(linksched.ClassUrgentRepair), func(reader *checkpoint.Reader) error { return reader.Verify(ctx) })
+	if err == nil {
+		w.backing.confirmationTime.Store(&start)
+	}
+	return err
+}
+
+// describeCheckpointState completes the status for a survey, and prepares the confirmation that a later one may need.
+func (w *replicaWorker) describeCheckpointState(status *replicastore.Status) {
+	record, confirmationTime := w.getRecord(), cmp.Or(w.backing.confirmationTime.Load(), new(time.Time))
+	member, _ := record.GetReplica(w.store.host)
+	isBacked := status.AbsentExtentCount > 0 || member.IsBacked() && status.DamagedExtentCount > 0
+	status.HasUploadFailed = w.uploader.task.failure.Load() != nil
+	status.IsBackingUnconfirmed = isBacked && (record.Checkpoints.NeedsRewrite || time.Since(*confirmationTime) >= confirmationLifetime)
+	if (isBacked || status.Rebuilding) && record.Checkpoints.Latest.Version > 0 && time.Since(*confirmationTime) >= confirmationLifetime/2 {
+		w.backing.needsConfirmation.Store(true)
+		w.store.checkpoints.wake.Notify()
+	}
+}
+
+// fetchedBlocks are all the blocks of some consecutive extents in the checkpoint at stamp.
+type fetchedBlocks struct {
+	stamp  diskrecord.Stamp
+	blocks []replicastore.Block
+}
+
+func (w *replicaWorker) fetchExtents(ctx context.Context, first, end int64, priority objectstore.Priority) (fetched fetchedBlocks, err error) {
+	err = w.readCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
+		fetched.stamp = reader.Manifest.Stamp
+		fetched.blocks, err = reader.ReadExtents(ctx, first, end)
+		return err
+	})
+	return fetched, err
+}
+
+// installExtents stores the fetched blocks that are still absent or corrupt.
+func installExtents(ctx context.Context, replica *replicastore.Replica, fetched fetchedBlocks) error {
+	var staged []replicastore.StagedExtent
+	stageExtent := func(blocks []replicastore.Block) error {
+		inventory, err := replica.InspectExtent(blocks[0].Index/replicastore.ExtentBlockCount, diskrecord.Stamp{})
+		if err != nil || !inventory.LacksBlocks() {
+			return err
+		}
+		if !inventory.Limit.IsZero() { // The replica has begun a resync.
+			return replicastore.ErrChanged
+		}
+		extent, err := replica.StageExtent(inventory, blocks, fetched.stamp, replicastore.AcceptNoLoss)
+		if err == nil {
+			staged = append(staged, extent)
+		}
+		return err
+	}
+	var err error
+	for blocks := range slices.Chunk(fetched.blocks, replicastore.ExtentBlockCount) {
+		if err = stageExtent(blocks); err != nil {
+			break
+		}
+	}
+	err = errors.Join(err, replica.CommitExtents(context.WithoutCancel(ctx), staged))
+	if err == nil && slices.ContainsFunc(staged, func(extent replicastore.StagedExtent) bool { return len(extent.Missing) > 0 }) {
+		return fmt.Errorf("the checkpoint at %s is too old for some blocks: %w", fetched.stamp, replicastore.ErrIncomplete)
+	}
+	return err
+}
+
+// supplyAbsentBlocks replaces the elements of blocks, a result of ReadBlocks, whose values the checkpoint has.
+// The others stay unavailable, so that the device asks another replica or waits.
+func (w *replicaWorker) supplyAbsentBlocks(ctx context.Context, replica *replicastore.Replica, blocks []replicastore.Block) {
+	first, last := blocks[0].Index/replicastore.ExtentBlockCount, blocks[len(blocks)-1].Index/replicastore.ExtentBlockCount
+	fetched, err := w.fetchExtents(ctx, first, last+1, objectstore.FixedPriority(linksched.ClassGuestIO))
+	if err != nil {
+		w.store.config.Logger.Debug("absent blocks were not fetched", "disk", w.disk, "error", err)
+		return
+	}
+	for position, local := range blocks {
+		stored := fetched.blocks[local.Index-first*replicastore.ExtentBlockCount]
+		if !local.IsIntact() && !fetched.stamp.IsBefore(local.Stamp) && !local.Stamp.IsBefore(stored.Stamp) {
+			blocks[position] = stored
+		}
+	}
+	_ = installExtents(ctx, replica, fetched) // It only spares the next read a request.
+}
+
+// fillReplica fetches absent blocks for fillStepTime, and records a replica that has none left as full.
+func (w *replicaWorker) fillReplica(ctx context.Context) error {
+	s := w.store
+	replica, err := s.engine.GetReplica(w.disk)
+	if err != nil {
+		return err
+	}
+	extents, err := replica.ListAbsentExtents()
+	if err == nil && len(extents) > 0 {
+		err = w.fillFromStore(ctx, replica, extents)
+		failure, record := w.backing.fill.failure.Load(), w.getRecord()
+		if err != nil && (failure != nil && time.Since(failure.since) >= peerFillDelay || !slices.ContainsFunc(record.ListFullHosts(), s.isStable)) {
+			err = errors.Join(err, w.fillFromPeers(ctx, replica, record))
+		}
+	}
+	if isFull, promotionErr := w.promoteFullReplica(ctx, replica); isFull || err == nil {
+		return promotionErr
+	}
+	return fmt.Errorf("fetch the absent blocks of disk %s: %w", w.disk, err)
+}
+
+// fillFromStore continues after a lost object, which concerns only some extents.
+func (w *replicaWorker) fillFromStore(ctx context.Context, replica *replicastore.Replica, extents []int64) (lossErr error) {
+	s, start := w.store, time.Now()
+	maxCount := max(computeLinkBytes(s.getLinkRate(), fetchLinkTime, checkpoint.MaxReadExtentCount*extentBytes), minFetchBytes) / extentBytes
+	for len(extents) > 0 && (time.Since(start) < fillStepTime || lossErr != nil) && !s.isLeaving(s.host) {
+		count, _ := slices.BinarySearch(extents, extents[0]+maxCount)
+		fetched, err := w.fetchExtents(ctx, extents[0], extents[count-1]+1, getFetchPriority)
+		if err == nil {
+			err = installExtents(ctx, replica, fetched)
+		}
+		if err != nil && (!isObjectLost(err) && !errors.Is(err, replicastore.ErrIncomplete) || lossErr != nil && len(filterHosts(w.getRecord().ListFullHosts(), s.isAlive)) > 0) {
+			return err
+		}
+		extents, lossErr = extents[count:], cmp.Or(err, lossErr)
+	}
+	return lossErr
+}
+
+func (s *Store) isAlive(host ids.HostID) bool { return !s.isSuspect(host) }
+
+// fillFromPeers copies absent blocks from the full replicas, or else from any other that may have some.
+func (w *replicaWorker) fillFromPeers(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) error {
+	s := w.store
+	ctx, cancel := context.WithTimeout(ctx, fillStepTime)
+	defer cancel()
+	result, statuses := s.surveyReplicas(ctx, w.disk, record, diskrecord.Version{}), map[ids.HostID]replicastore.Status{}
+	for _, host := range subtractHosts(result.current, s.host) {
+		if status := result.statuses[host]; status.AbsentExtentCount == 0 {
+			statuses[host] = status
+		}
+	}
+	if len(statuses) == 0 {
+		statuses, _ = s.surveyFormerHosts(ctx, w.disk, record)
+		for _, host := range subtractHosts(result.current, s.host) {
+			if record.Checkpoints.NeedsRewrite {
+				statuses[host] = result.statuses[host]
+			}
+		}
+	}
+	extents, err := replica.ListAbsentExtents()
+	if err != nil {
+		return err
+	}
+	copier := &extentCopy{worker: w, replica: replica, rank: diskrecord.TargetReplicaCount, progressLimits: computeProgressLimits(statuses, result.statuses[s.host])}
+	for host, status := range statuses {
+		copier.sources = append(copier.sources, copySource{host, status.Generation})
+	}
+	pending := make([]replicastore.PendingExtent, len(extents))
+	for index, extent := range extents {
+		pending[index] = replicastore.PendingExtent{Extent: extent, ByteCount: extentBytes}
+	}
+	w.remainingBytes.Store(sumPendingBytes(pending))
+	// A checkpoint that is only unreachable still counts. With a lost object, this is the last copy of some blocks.
+	if record.Checkpoints.NeedsRewrite && !slices.ContainsFunc(record.ListFullHosts(), s.isStable) && s.estimateLinkTime(sumPendingBytes(pending)) < s.getTimeToDeadline(record) {
+		copier.rank = 0
+	}
+	return copier.copyExtents(ctx, pending)
+}
+
+func (w *replicaWorker) promoteFullReplica(ctx context.Context, replica *replicastore.Replica) (isFull bool, err error) {
+	// The record is taken first. A resync that makes blocks absent again follows a change of its version.
+	s, record := w.store, w.getRecord()
+	extents, err := replica.ListAbsentExtents()
+	if member, _ := record.GetReplica(s.host); err != nil || len(extents) > 0 || !member.IsBacked() {
+		return err == nil && len(extents) == 0, err
+	}
+	w.backing.opened.Store(nil)
+	record, err = s.proposeCommand(ctx, w.disk, diskrecord.PromoteReplica(record.GetVersion(), s.host))
+	if w.adoptRecord(record); errors.Is(err, diskrecord.ErrVersionMismatch) {
+		return true, nil // The next poll repeats it.
+	}
+	return true, err
+}

@@ -1,0 +1,218 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+)
+
+// This file starts the uploads and the fetches of a host. See journal/checkpoints.md.
+
+const (
+	checkpointPollInterval = time.Second
+	// defaultCheckpointInterval bounds how long a write stays out of the object store.
+	defaultCheckpointInterval = time.Minute
+	// The tails of a host's replicas together take tailLinkTime of its link. Each has a share within these bounds.
+	tailLinkTime      = 2 * time.Second
+	minTailShareBytes = 64 << 10
+	maxTailShareBytes = 64 << 20
+	// A tail of urgentTailFactor shares is over its budget.
+	urgentTailFactor = 4
+	// The limits bound the memory of the objects in flight.
+	maxUploadCount = 3
+	maxFillCount   = 2
+	// A failed upload or fetch is repeated at intervals that double between these bounds.
+	minObjectBackoff = time.Second
+	maxObjectBackoff = 15 * time.Second
+
+	// Among repairs, uploads follow second copies, and fetches are last.
+	uploadOrder = minStableReplicaCount << (orderBits + 1)
+	fetchOrder  = (diskrecord.TargetReplicaCount + 1) << (orderBits + 1)
+)
+
+// checkpointScheduler is the state that the checkpoints of a host's replicas share.
+type checkpointScheduler struct {
+	wake                   workqueue.Signal
+	uploadCount, fillCount atomic.Int32
+	// isMigrating reports that guest memory has lately left the host.
+	isMigrating                    atomic.Bool
+	committedCount, tailShareBytes atomic.Int64
+}
+
+// localMember is a replica that its record names.
+type localMember struct {
+	worker  *replicaWorker
+	replica *replicastore.Replica
+	record  diskrecord.Record
+	member  diskrecord.Replica
+	status  replicastore.Status
+}
+
+// getObjectStore returns nil if the cluster has none, or the host does not know it yet.
+func (s *Store) getObjectStore() *objectstore.Store {
+	if s.config.GetObjectStore == nil {
+		return nil
+	}
+	return s.config.GetObjectStore()
+}
+
+func (s *Store) listLocalMembers() (members []localMember) {
+	for _, worker := range s.listWorkers() {
+		local := localMember{worker: worker, record: worker.getRecord()}
+		member, isMember := local.record.GetReplica(s.host)
+		replica, err := s.engine.GetReplica(worker.disk)
+		if err == nil && isMember && !local.record.Deleted {
+			local.replica, local.member = replica, member
+			if local.status, err = replica.GetStatus(); err == nil {
+				members = append(members, local)
+			}
+		}
+	}
+	return members
+}
+
+func (s *Store) runCheckpointScheduler() {
+	c, link := &s.checkpoints, s.config.Transport.GetScheduler()
+	migratedBytes, migrationTime := int64(0), time.Time{}
+	for c.wake.Wait(s.ctx, workqueue.AlignDelay(checkpointPollInterval)) {
+		if s.getObjectStore() == nil {
+			continue
+		}
+		if sentBytes := link.GetSentBytes(linksched.ClassMigration); sentBytes > migratedBytes {
+			migratedBytes, migrationTime = sentBytes, time.Now()
+		}
+		c.isMigrating.Store(time.Since(migrationTime) < 2*checkpointPollInterval)
+		members := s.listLocalMembers()
+		replicaCount := int64(max(len(members), 1))
+		c.tailShareBytes.Store(max(computeLinkBytes(s.getLinkRate(), tailLinkTime, replicaCount*maxTailShareBytes)/replicaCount, minTailShareBytes))
+		for _, local := range members {
+			if b := &local.worker.backing; b.needsConfirmation.Swap(false) {
+				s.startObjectTask(&b.confirmation, nil, local.worker.confirmBacking)
+			}
+		}
+		// A leaving host spends its link on its guests and on the copies that replace it.
+		if !s.isLeaving(s.host) {
+			members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
+			s.startUploads(members)
+			s.startFills(members)
+		}
+	}
+}
+
+// startUploads serves the oldest checkpoints first.
+func (s *Store) startUploads(members []localMember) {
+	slices.SortFunc(members, func(a, b localMember) int {
+		return a.record.Checkpoints.Latest.Time.Compare(b.record.Checkpoints.Latest.Time)
+	})
+	for _, local := range members {
+		if u := &local.worker.uploader; s.checkpoints.uploadCount.Load() < maxUploadCount && u.task.isReady() && s.isUploadDue(local) {
+			s.startObjectTask(&u.task, &s.checkpoints.uploadCount, local.worker.maintainCheckpoints)
+		}
+	}
+}
+
+// startFills serves the disks with the fewest lasting full replicas first, and ends one fill before the next.
+func (s *Store) startFills(members []localMember) {
+	slices.SortFunc(members, func(a, b localMember) int {
+		return cmp.Or(cmp.Compare(len(filterHosts(a.record.ListFullHosts(), s.isStable)), len(filterHosts(b.record.ListFullHosts(), s.isStable))),
+			cmp.Compare(a.status.AbsentExtentCount, b.status.AbsentExtentCount))
+	})
+	for _, local := range members {
+		if (local.member.IsBacked() || local.status.AbsentExtentCount > 0) && !local.status.IsReadOnly && s.checkpoints.fillCount.Load() < maxFillCount {
+			s.startObjectTask(&local.worker.backing.fill, &s.checkpoints.fillCount, local.worker.fillReplica)
+		}
+	}
+}
+
+// objectTask is an activity of one replica that runs at most once at a time. The zero value is ready.
+type objectTask struct {
+	isRunning atomic.Bool
+	// backoff is guarded by isRunning.
+	backoff backoff
+	// failure is nil unless the last run has failed.
+	failure atomic.Pointer[taskFailure]
+}
+
+type taskFailure struct {
+	err error
+	// since is the end of the first of the consecutive runs that have failed.
+	since time.Time
+}
+
+// isReady is called only by the scheduler.
+func (t *objectTask) isReady() bool { return !t.isRunning.Load() && !t.backoff.isActive() }
+
+// startObjectTask does nothing unless task is ready. runningCount, if set, counts the run.
+func (s *Store) startObjectTask(task *objectTask, runningCount *atomic.Int32, run func(context.Context) error) {
+	if !task.isReady() {
+		return
+	}
+	runningCount = cmp.Or(runningCount, new(atomic.Int32))
+	task.isRunning.Store(true)
+	runningCount.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startGoroutineLocked(func() {
+		start, err := time.Now(), run(s.ctx)
+		if err == nil {
+			task.backoff = backoff{until: start.Add(checkpointPollInterval / 2)}
+			task.failure.Store(nil)
+		} else {
+			task.backoff = task.backoff.extend(minObjectBackoff, maxObjectBackoff)
+			task.failure.Store(&taskFailure{err, cmp.Or(task.failure.Load(), &taskFailure{since: time.Now()}).since})
+			s.config.Logger.Debug("object store task failed", "error", err)
+		}
+		task.isRunning.Store(false)
+		runningCount.Add(-1)
+		s.checkpoints.wake.Notify()
+	})
+}
+
+// CheckpointUsage describes the part that a host has in checkpoints.
+type CheckpointUsage struct {
+	// CommittedCount counts the checkpoints that the host has uploaded.
+	CommittedCount int64 `cbor:"1,keyasint,omitempty"`
+	// TailBytes estimates what its complete replicas have beyond their checkpoints.
+	TailBytes int64 `cbor:"2,keyasint,omitempty"`
+	// AbsentBytes is the size of the extents that its backed replicas have yet to fetch.
+	BackedReplicaCount int   `cbor:"3,keyasint,omitempty"`
+	AbsentBytes        int64 `cbor:"4,keyasint,omitempty"`
+	// FailingDisks have had uploads or fetches fail since FailureTime, for one of them with Failure.
+	FailingDisks []ids.VMID `cbor:"5,keyasint,omitempty"`
+	FailureTime  time.Time  `cbor:"6,keyasint,omitzero"`
+	Failure      string     `cbor:"7,keyasint,omitempty"`
+}
+
+// GetCheckpointUsage returns the zero value without an object store.
+func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
+	if s.getObjectStore() == nil {
+		return usage
+	}
+	usage.CommittedCount = s.checkpoints.committedCount.Load()
+	for _, local := range s.listLocalMembers() {
+		if !local.member.Complete {
+			continue
+		}
+		usage.TailBytes += local.replica.EstimateTailBytes(local.record.Checkpoints.Latest.Stamp)
+		failure := local.worker.uploader.task.failure.Load()
+		if local.member.IsBacked() {
+			usage.BackedReplicaCount, usage.AbsentBytes = usage.BackedReplicaCount+1, usage.AbsentBytes+local.status.AbsentExtentCount*extentBytes
+			failure = cmp.Or(failure, local.worker.backing.fill.failure.Load())
+		}
+		if failure != nil {
+			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); usage.Failure == "" || failure.since.Before(usage.FailureTime) {
+				usage.FailureTime, usage.Failure = failure.since, failure.err.Error()
+			}
+		}
+	}
+	return usage
+}

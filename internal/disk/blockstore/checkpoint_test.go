@@ -1,0 +1,257 @@
+package blockstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore/objectstoretest"
+)
+
+// runCheckpointCluster runs test once testDisk is filled with 1 and has a checkpoint, and block 5 has then become 2.
+func runCheckpointCluster(t *testing.T, test func(*testing.T, *testCluster, *Device)) {
+	options := clusterOptions{hostCount: 7, pinsGroups: true, bucket: objectstoretest.NewBucket()}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		c.pinCheckpoint("filled")
+		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "filled"))
+		c.writeBlock(device, 5, 2)
+		test(t, c, device)
+	})
+}
+
+func (c *testCluster) pinCheckpoint(id string) diskrecord.Checkpoint {
+	c.t.Helper()
+	pinned, err := c.getObserver().PinCheckpoint(c.newContext(time.Minute), testDisk, id)
+	requireNoError(c.t, err)
+	return pinned
+}
+
+func (c *testCluster) openCheckpoint(stored diskrecord.Checkpoint) *checkpoint.Reader {
+	c.t.Helper()
+	reader, err := checkpoint.Open(c.t.Context(), c.getObserver().getObjectStore(), stored.Manifest, getFetchPriority)
+	requireNoError(c.t, err)
+	return reader
+}
+
+func (c *testCluster) readCheckpoint(stored diskrecord.Checkpoint) []byte {
+	c.t.Helper()
+	data := make([]byte, testSizeBytes)
+	requireNoError(c.t, c.openCheckpoint(stored).ReadAt(c.t.Context(), data, 0))
+	return data
+}
+
+func (c *testCluster) waitUntilFull() {
+	c.t.Helper()
+	c.waitUntil("three replicas are full", func() bool {
+		record := c.readRecord()
+		return len(record.Replicas) == 3 && len(record.ListFullHosts()) == 3 && len(record.FormerHosts) == 0
+	})
+}
+
+func (c *testCluster) requireFilledDisk(device *Device) {
+	c.t.Helper()
+	expected, actual := bytes.Repeat(makeBlock(1), testBlockCount), make([]byte, testSizeBytes)
+	copy(expected[5*blockSize:], makeBlock(2))
+	if requireNoError(c.t, device.ReadAt(c.newContext(time.Minute), actual, 0)); !bytes.Equal(actual, expected) {
+		c.t.Fatal("the disk has other content than was written")
+	}
+}
+
+func (c *testCluster) countReplicaFiles(hosts ...hostNumber) (replicaCount int) {
+	for _, host := range hosts {
+		replicaCount += len(c.hosts[host].store.GetUsage().Replicas)
+	}
+	return replicaCount
+}
+
+func (c *testCluster) sumCopiedBytes() (byteCount int64) {
+	for _, host := range c.hosts {
+		byteCount += host.store.GetUsage().CopiedBytes
+	}
+	return byteCount
+}
+
+func (c *testCluster) revokeFirstHolders() {
+	for _, host := range []hostNumber{1, 2, 3} {
+		c.setLeaving(host, true)
+	}
+}
+
+func TestHoldersAreReleasedAfterCopyingOnlyTheTail(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.revokeFirstHolders()
+		c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
+		c.requireFilledDisk(device)
+		c.waitUntilFull()
+		if c.requireIdenticalReplicas(device); c.sumCopiedBytes() > 3*blockSize {
+			t.Fatalf("%d bytes were copied between hosts, expected at most one block for each replica", c.sumCopiedBytes())
+		}
+		if usage := c.hosts[4].store.GetUsage(); usage.CorruptBlocksRepaired+usage.DamagedExtentsFound > 0 {
+			t.Fatalf("the fetch was counted as damage: %+v", usage)
+		}
+	})
+}
+
+func TestBackedReplicasSurviveAnOutageOfTheStoreAndSupplyEachOther(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
+		c.revokeFirstHolders()
+		c.waitUntil("three more replicas are complete", func() bool { return len(c.readRecord().ListCompleteHosts()) == 6 })
+		if time.Sleep(2 * time.Second); c.countReplicaFiles(1, 2, 3) < 3 {
+			t.Fatal("a full replica was released although the checkpoint is not confirmed")
+		}
+		device.Close()
+		for _, host := range []hostNumber{1, 2, 3, 4} {
+			c.crashHost(host)
+		}
+		device = c.attachDisk(controlHosts[2], 2)
+		c.writeBlock(device, 300, 1)
+		c.requireBlock(device, 5, 2)
+		c.waitUntilReplicasAre(5, 6, 7)
+		if err := device.ReadAt(c.newContext(time.Minute), make([]byte, blockSize), 0); err == nil || errors.Is(err, ErrCorrupt) {
+			t.Fatalf("the read of an absent block returned %v, expected it to wait", err)
+		}
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.requireFilledDisk(device)
+		c.waitUntilFull()
+		c.requireIdenticalReplicas(device)
+	})
+}
+
+func TestBrokenStoreCostsOnlyTimeWhileAFullReplicaLives(t *testing.T) {
+	editObjects := func(edit func([]byte) []byte) func(*objectstoretest.Bucket) {
+		return func(bucket *objectstoretest.Bucket) {
+			for _, object := range bucket.ListObjects() {
+				if strings.HasSuffix(object.Name, ".blocks") {
+					bucket.EditObject(object.Name, edit)
+				}
+			}
+		}
+	}
+	for name, breakStore := range map[string]func(*objectstoretest.Bucket){
+		"down":       func(bucket *objectstoretest.Bucket) { bucket.SetFaults(objectstoretest.Faults{IsDown: true}) },
+		"throttling": func(bucket *objectstoretest.Bucket) { bucket.SetFaults(objectstoretest.Faults{ThrottleFraction: 1}) },
+		"deleted":    editObjects(func([]byte) []byte { return nil }),
+		"truncated":  editObjects(func(data []byte) []byte { return data[:len(data)/2] }),
+		"damaged":    editObjects(func(data []byte) []byte { return append([]byte{^data[0]}, data[1:]...) }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+				breakStore(c.options.bucket)
+				c.revokeFirstHolders()
+				c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
+				c.waitUntilFull()
+				c.requireFilledDisk(device)
+				c.requireIdenticalReplicas(device)
+				c.options.bucket.SetFaults(objectstoretest.Faults{})
+				if data := c.readCheckpoint(c.pinCheckpoint("rewritten")); !bytes.Equal(data[4*blockSize:6*blockSize], append(makeBlock(1), makeBlock(2)...)) {
+					t.Fatal("the next checkpoint has other content than was written")
+				}
+			})
+		})
+	}
+}
+
+func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.network.SetLatency(time.Millisecond, 5*time.Millisecond)
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 30 * time.Millisecond})
+		getIndex := func(value uint64) int64 { return rand.New(rand.NewPCG(value, 0)).Int64N(testBlockCount) }
+		var acknowledged atomic.Uint64
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for value := uint64(3); value < 2000; value++ {
+				c.writeBlock(device, getIndex(value), value)
+				acknowledged.Store(value)
+			}
+		})
+		time.Sleep(2 * time.Second)
+		minValue := acknowledged.Load()
+		pinned := c.pinCheckpoint("snapshot")
+		writer.Wait()
+		actual, lastValue := c.readCheckpoint(pinned), uint64(0)
+		for block := range slices.Chunk(actual, blockSize) {
+			lastValue = max(lastValue, binary.LittleEndian.Uint64(block))
+		}
+		expected := bytes.Repeat(makeBlock(1), testBlockCount)
+		copy(expected[5*blockSize:], makeBlock(2))
+		for value := uint64(3); value <= lastValue; value++ {
+			copy(expected[getIndex(value)*blockSize:], makeBlock(value))
+		}
+		if lastValue < minValue || !bytes.Equal(actual, expected) {
+			t.Fatalf("the checkpoint is not the disk after write %d, or that precedes write %d", lastValue, minValue)
+		}
+
+		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "snapshot"))
+		c.waitUntil("only the latest checkpoint is stored", func() bool {
+			return len(c.options.bucket.ListObjects()) == 1+len(c.openCheckpoint(c.readRecord().Checkpoints.Latest).Manifest.Objects)
+		})
+		pinned = c.pinCheckpoint("kept")
+		c.fillDisk(device, 7)
+		c.pinCheckpoint("dropped")
+		requireNoError(t, errors.Join(c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "dropped"), c.getObserver().DeleteDisk(t.Context(), testDisk)))
+		time.Sleep(time.Minute)
+		reader := c.openCheckpoint(pinned)
+		if requireNoError(t, reader.Verify(t.Context())); len(c.options.bucket.ListObjects()) != 1+len(reader.Manifest.Objects) {
+			t.Fatalf("the deleted disk has left %v, expected only the objects of its pin", c.options.bucket.ListObjects())
+		}
+	})
+}
+
+func TestCloneStartsFromItsOriginAndLeavesItUnchanged(t *testing.T) {
+	const clone ids.VMID = 0xc107e
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		pinned := c.pinCheckpoint("origin")
+		origin := c.readCheckpoint(pinned)
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 2 * time.Second})
+		requireNoError(t, c.getObserver().CloneDisk(t.Context(), clone, 2*testSizeBytes, c.openCheckpoint(pinned).Manifest, c.getIDs(4, 5, 6), c.getIDs(controlHosts[:2]...)...))
+		c.setLeaving(4, true)
+		device := c.hosts[7].store.Attach(clone, 2*testSizeBytes, 1)
+		c.writeBlock(device, 6, 3)
+		requireNoError(t, device.DiscardRange(t.Context(), 200*blockSize, blockSize))
+		expected, actual := append(slices.Clone(origin), make([]byte, testSizeBytes)...), make([]byte, 2*testSizeBytes)
+		copy(expected[6*blockSize:], makeBlock(3))
+		copy(expected[200*blockSize:], makeBlock(0))
+		for range 2 { // The replicas are backed at first, and then full.
+			if requireNoError(t, device.ReadAt(t.Context(), actual, 0)); !bytes.Equal(actual, expected) {
+				t.Fatal("the clone differs from its origin and its writes")
+			}
+			c.options.bucket.SetFaults(objectstoretest.Faults{})
+			c.waitUntil("the clone is full", func() bool {
+				record, err := c.getObserver().readRecord(t.Context(), clone)
+				return err == nil && len(record.ListFullHosts()) == 3 && !record.HasReplica(c.hosts[4].id)
+			})
+		}
+		requireNoError(t, c.getObserver().DeleteDisk(t.Context(), clone))
+		if time.Sleep(time.Minute); !bytes.Equal(c.readCheckpoint(pinned), origin) {
+			t.Fatal("the origin has changed")
+		}
+	})
+}
+
+func TestForcedRecoveryUploadsANewCheckpointAndDeletesNoEarlierObject(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		earlier := c.pinCheckpoint("lost")
+		_, err := c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.SuspendCheckpoints(time.Now()))
+		requireNoError(t, errors.Join(err, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "lost")))
+		c.writeBlock(device, 6, 3)
+		later := c.openCheckpoint(c.pinCheckpoint("later")).Manifest.ListObjectNames()
+		time.Sleep(3 * minSweepInterval)
+		reader := c.openCheckpoint(earlier)
+		if requireNoError(t, reader.Verify(t.Context())); slices.ContainsFunc(reader.Manifest.ListObjectNames(), func(name string) bool { return slices.Contains(later, name) }) {
+			t.Fatal("the checkpoint after the recovery shares an object with an earlier one")
+		}
+	})
+}
