@@ -5,3 +5,6 @@ data_dir: /var/lib/evac-gateway
 #listen: 192.0.2.2:7400
 #join: [192.0.2.10:7400, 192.0.2.11:7400]
 #token_file: /etc/evac/join-token
+
+# Link-local prefixes or nodes that guests may reach:
+#guest_allow: [169.254.169.253/32]

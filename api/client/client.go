@@ -9,6 +9,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -64,7 +65,7 @@ func New(config Config) (*Client, error) {
 		config.DialContext = new(net.Dialer).DialContext
 	}
 	c := &Client{config: config, tlsConfig: &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: pool, ServerName: ServerName, NextProtos: []string{"h2", "http/1.1"},
+		MinVersion: tls.VersionTLS13, RootCAs: pool, ServerName: cmp.Or(config.Credentials.ServerName, ServerName), NextProtos: []string{"h2", "http/1.1"},
 	}}
 	c.route.Store(c.newRoute(0))
 	c.EvacServiceClient = evacv1connect.NewEvacServiceClient(bearerClient{c}, "https://"+ServerName,

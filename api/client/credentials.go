@@ -25,6 +25,9 @@ type Credentials struct {
 	CACertificate string `json:"ca_certificate"`
 	// Token is a secret bearer token.
 	Token string `json:"token"`
+	// ServerName, if set, replaces the constant ServerName. While a cluster has several CAs, it selects
+	// the server certificate from CACertificate.
+	ServerName string `json:"server_name,omitempty"`
 }
 
 // LoadCredentials reads a JSON credentials file.

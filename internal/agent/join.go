@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +17,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"evac/internal/agent/datadir"
+	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/keysync"
+	"evac/internal/cluster/membership"
 	"evac/internal/network/pki"
 )
 
@@ -23,6 +30,8 @@ const (
 	// Failed attempts are logged after joinLogDelay, and then once per joinLogInterval.
 	joinLogDelay    = time.Second
 	joinLogInterval = 10 * time.Second
+	// maxCachedAddressCount bounds the former members that one attempt tries.
+	maxCachedAddressCount = 16
 )
 
 // JoinConfig tells an agent or a gateway how to find its cluster.
@@ -31,52 +40,121 @@ type JoinConfig struct {
 	Seeds                    []string
 	// Source is the local address of the connections to Seeds.
 	Source netip.Addr
-	Logger *slog.Logger
+	// IsStable makes the node ask for the signing keys.
+	IsStable bool
+	Logger   *slog.Logger
 }
 
-// JoinAsGateway returns the cluster's authority, and stores it if it came from a seed. It takes no
+// JoinAsGateway returns the cluster's authority, with its signing keys, and stores it. It takes no
 // lock, so a gateway can share the data directory of an agent.
 func JoinAsGateway(ctx context.Context, config JoinConfig) (*pki.Authority, error) {
-	authority, isStored, err := obtainAuthority(ctx, config)
-	if err != nil || isStored {
-		return authority, err
-	}
-	// A volume may have been mounted during the wait for a seed.
-	if _, err := datadir.LoadAuthority(vfs.Default, config.DataDirectory, authority.GetClusterID()); err != nil {
+	path := filepath.Join(config.DataDirectory, pki.GatewayFile)
+	authority, isStored, err := obtainAuthority(ctx, config, func(found *pki.Authority) (*pki.Authority, error) {
+		if own, err := pki.LoadAuthorityFile(vfs.Default, path); err == nil {
+			found = own
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if !found.IsSigner() {
+			found = nil // A gateway has no lasting host ID, so only a token can admit it.
+		}
+		return found, nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	return authority, authority.Save(vfs.Default, config.DataDirectory)
+	// A volume may have been mounted during the wait for a seed.
+	if _, err := datadir.LoadAuthority(vfs.Default, config.DataDirectory, authority.GetClusterID()); err != nil || isStored {
+		return authority, err
+	}
+	return authority, authority.SaveChanges(vfs.Default, path)
 }
 
-// obtainAuthority returns the authority in the data directory. A node that has none obtains it from a
-// seed, and keeps trying while none answers. It writes nothing.
-func obtainAuthority(ctx context.Context, config JoinConfig) (authority *pki.Authority, isStored bool, err error) {
-	// A node that has joined needs no token, but is refused if it has one of another cluster.
-	token, cluster, tokenErr := readJoinToken(config.TokenFile)
-	start, logLimiter := time.Now(), rate.Sometimes{Interval: joinLogInterval}
-	for {
+// obtainAuthority returns the authority in the data directory, as replaced by selectStored if that is not
+// nil. A node that has none obtains it from a seed, and keeps trying while none answers. It writes nothing.
+func obtainAuthority(ctx context.Context, config JoinConfig, selectStored func(*pki.Authority) (*pki.Authority, error)) (authority *pki.Authority, isStored bool, err error) {
+	err = config.retryJoin(ctx, func() (isFinal bool, err error) {
+		// A node that has joined needs no token, but is refused if it has one of another cluster.
+		token, cluster, tokenErr := readJoinToken(config.TokenFile)
 		// Each attempt reads the directory, whose volume may be mounted late while all seeds wait too.
-		if authority, err = datadir.LoadAuthority(vfs.Default, config.DataDirectory, cluster); err != nil || authority != nil {
-			return authority, true, err
+		if authority, err = datadir.LoadAuthority(vfs.Default, config.DataDirectory, cluster); authority != nil && err == nil && selectStored != nil {
+			authority, err = selectStored(authority)
 		}
-		if config.TokenFile == "" || len(config.Seeds) == 0 {
-			return nil, false, fmt.Errorf("data directory %s belongs to no cluster; mount its volume, pass --join and --token-file, or run evac init to create a cluster", config.DataDirectory)
+		switch isStored = authority != nil; {
+		case err != nil || isStored:
+			return true, err
+		case config.TokenFile == "" || len(config.Seeds) == 0:
+			return true, fmt.Errorf("data directory %s belongs to no cluster; mount its volume, pass --join and --token-file, or run evac init to create a cluster", config.DataDirectory)
+		case tokenErr != nil:
+			return true, fmt.Errorf("read the join token in %s: %w", config.TokenFile, tokenErr)
 		}
-		if tokenErr != nil {
-			return nil, false, fmt.Errorf("read the join token in %s: %w", config.TokenFile, tokenErr)
+		if authority, err = pki.Join(ctx, config.Source, pki.Node{IsStable: config.IsStable, Token: token}, config.Seeds); errors.Is(err, pki.ErrRejected) {
+			return true, fmt.Errorf("join with the token in %s: %w", config.TokenFile, err)
 		}
-		if authority, err = pki.Join(ctx, config.Source, token, config.Seeds); err == nil {
-			return authority, false, nil
-		} else if errors.Is(err, pki.ErrInvalidToken) {
-			return nil, false, fmt.Errorf("join with the token in %s: %w", config.TokenFile, err)
+		return err == nil, err
+	})
+	if err == nil {
+		authority.SetSigners(nil, config.IsStable)
+	}
+	return authority, isStored, err
+}
+
+// obtainSecrets returns when a host that has no signing key has received what it needs to run.
+func obtainSecrets(ctx context.Context, config JoinConfig, authority *pki.Authority, host ids.HostID) error {
+	if authority.IsSigner() {
+		return nil
+	}
+	return config.retryJoin(ctx, func() (isFinal bool, err error) {
+		if err = config.resumeNode(ctx, authority, host); errors.Is(err, pki.ErrRejected) {
+			return true, fmt.Errorf("rejoin the cluster, for which a host without a valid identity needs a valid --token-file: %w", err)
+		}
+		return err == nil, err
+	})
+}
+
+// retryJoin calls attempt until its result is final.
+func (c JoinConfig) retryJoin(ctx context.Context, attempt func() (isFinal bool, err error)) error {
+	for start, logLimiter := time.Now(), (&rate.Sometimes{Interval: joinLogInterval}); ; {
+		isFinal, err := attempt()
+		if isFinal {
+			return err
 		}
 		if time.Since(start) >= joinLogDelay {
-			logLimiter.Do(func() { config.Logger.Warn("cannot join the cluster yet", "seeds", config.Seeds, "error", err) })
+			logLimiter.Do(func() { c.Logger.Warn("cannot join the cluster yet", "seeds", c.Seeds, "error", err) })
 		}
 		if err := workqueue.Sleep(ctx, joinRetryDelay); err != nil {
-			return nil, false, err
+			return err
 		}
 	}
+}
+
+func (c JoinConfig) resumeNode(ctx context.Context, authority *pki.Authority, host ids.HostID) error {
+	cached := membership.ListCachedAddresses(vfs.Default, c.DataDirectory)
+	addresses := slices.Concat(cached[:min(len(cached), 2)], c.Seeds, cached[:min(len(cached), maxCachedAddressCount)])
+	return authority.Resume(ctx, c.Source, pki.Node{Host: host, IsStable: c.IsStable, Token: c.readToken()}, addresses)
+}
+
+// NewKeysConfig returns the functions with which a running node stores authority in the file at path and recovers it.
+func (c JoinConfig) NewKeysConfig(authority *pki.Authority, files vfs.FS, path string) keysync.Config {
+	return keysync.Config{
+		Save: func() error {
+			err := authority.SaveChanges(files, path)
+			if authority.IsDiscarded() && !authority.IsSigner() {
+				err = errors.Join(err, removal.InitialTokens.RemoveFiles(files, c.DataDirectory))
+			}
+			return err
+		},
+		ReadToken: c.readToken, Logger: c.Logger,
+		Resume: func(ctx context.Context, host ids.HostID) error { return c.resumeNode(ctx, authority, host) },
+	}
+}
+
+// readToken returns "" unless the node has a well-formed token.
+func (c JoinConfig) readToken() string {
+	if token, _, err := readJoinToken(c.TokenFile); err == nil {
+		return token
+	}
+	return ""
 }
 
 // readJoinToken returns the token in the file at path and the ID of the cluster that issued it.

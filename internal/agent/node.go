@@ -21,6 +21,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/clusterversion"
+	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -91,6 +92,8 @@ type NodeConfig struct {
 	OpenBucket objectstore.OpenBucketFunc
 	// Removals authorizes every removal of a disk replica or a Raft replica.
 	Removals removal.Gate
+	// Keys needs no Transport and no Members. The caller runs Node.Keys.
+	Keys keysync.Config
 	// Webhook is nil unless events are posted to a receiver.
 	Webhook *webhook.Config
 	Logger  *slog.Logger
@@ -108,6 +111,7 @@ type Node struct {
 	Controller *hostcontrol.Controller
 	Health     *health.Monitor
 	API        *apiserver.Server
+	Keys       *keysync.Service
 	Metrics    metrics.Agent
 	// VersionRefusal receives an error if the node does not support the cluster version and must stop.
 	VersionRefusal chan error
@@ -264,8 +268,10 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	// The evacuator waits for its migrations, which a parked one ends only with its instance.
 	n.cleanup.pushCloser(evacuator.Close)
 	n.cleanup.pushCloser(n.Supervisor.Close)
+	config.Keys.Transport, config.Keys.Members = t, config.Members
+	n.Keys = keysync.New(config.Keys)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
-		FS: config.FS, DataDirectory: config.DataDirectory,
+		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,
@@ -292,6 +298,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
+		Keys: n.Keys, Logger: logger,
 	})
+	n.cleanup.pushCloser(n.API.Close)
 	return nil
 }

@@ -31,6 +31,7 @@ import (
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/webhook"
+	"evac/internal/route/apiproxy"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/driver/process"
@@ -39,7 +40,7 @@ import (
 )
 
 // APIPortOffset is the distance of the API's port from the node's port.
-const APIPortOffset = 3
+const APIPortOffset = apiproxy.PortOffset
 
 const (
 	// apiShutdownTimeout is how long a drained agent waits for running API calls.
@@ -83,7 +84,9 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := clusterversion.LoadVersion(vfs.Default, config.DataDirectory, version.Supported); errors.Is(err, version.ErrUnsupported) {
 		return err
 	}
-	authority, err := joinUnlessDrained(ctx, config)
+	joinCtx, cancelJoin := newJoinContext(ctx, config)
+	defer cancelJoin()
+	authority, _, err := obtainAuthority(joinCtx, config.getJoinConfig(), nil)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
@@ -105,10 +108,9 @@ func (s *cleanupStack) runWithTimeout(timeout time.Duration) error {
 	}
 }
 
-// joinUnlessDrained lets a shutdown end the wait for a seed.
-func joinUnlessDrained(ctx context.Context, config Config) (*pki.Authority, error) {
+// newJoinContext lets a shutdown end the wait for a seed.
+func newJoinContext(ctx context.Context, config Config) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go func() {
 		select {
 		case <-config.Drain:
@@ -116,10 +118,13 @@ func joinUnlessDrained(ctx context.Context, config Config) (*pki.Authority, erro
 		case <-ctx.Done():
 		}
 	}()
-	authority, _, err := obtainAuthority(ctx, JoinConfig{
-		DataDirectory: config.DataDirectory, TokenFile: config.TokenFile, Seeds: config.Seeds, Source: config.Member.Address.Addr(), Logger: config.Logger,
-	})
-	return authority, err
+	return ctx, cancel
+}
+
+func (c Config) getJoinConfig() JoinConfig {
+	return JoinConfig{
+		DataDirectory: c.DataDirectory, TokenFile: c.TokenFile, Seeds: c.Seeds, Source: c.Member.Address.Addr(), IsStable: c.Member.OnDemand, Logger: c.Logger,
+	}
 }
 
 // runComponents starts the agent and returns when it must stop. The caller runs cleanup.
@@ -136,6 +141,13 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		if err := validateCapacities(member, config.DataDirectory); err != nil {
 			return err
 		}
+	}
+	joinCtx, cancelJoin := newJoinContext(ctx, config)
+	defer cancelJoin()
+	if err := obtainSecrets(joinCtx, config.getJoinConfig(), authority, member.ID); joinCtx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	link := linksched.New(member.LinkBytesPerSecond)
 	cleanup.pushCloser(link.Close)
@@ -167,7 +179,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			return overlayNetwork{endpoint}, err
 		},
 		Announce: func() (err error) {
-			if listener, err = net.Listen("tcp", netip.AddrPortFrom(member.Address.Addr(), member.Address.Port()+APIPortOffset).String()); err != nil {
+			if listener, err = net.Listen("tcp", apiproxy.GetAddress(member.Address).String()); err != nil {
 				return err
 			}
 			cleanup.pushCloser(func() { _ = listener.Close() })
@@ -175,6 +187,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		},
 		StandbyOptions:  config.StandbyOptions,
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
+		Keys:    config.getJoinConfig().NewKeysConfig(authority, files, files.PathJoin(config.DataDirectory, pki.AgentFile)),
 		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger},
 	}
 	if config.EnableFailpoints {
@@ -191,6 +204,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	cleanup.pushFallible(node.Close)
 	defer node.Liveness.Close() // The failover must not wait for cleanup.
+	cleanup.pushCloser(startTask(ctx, node.Keys.Run))
 	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
 		notices := *config.Notices

@@ -192,8 +192,8 @@ func TestCredentialsHaveRequestedRole(t *testing.T) {
 		output, _ := runCommand(t, 0, "credentials", "create", "--data-dir", directory, "--role", expected.String(), "--ttl", "7d")
 		credentials, err := client.LoadCredentials(writeFile(t, "credentials.json", output))
 		requireNoError(t, err)
-		if role, err := authority.VerifyBearerToken(credentials.Token); err != nil || role != expected {
-			t.Errorf("role is %v with error %v, expected %v", role, err, expected)
+		if token, err := authority.VerifyBearerToken(credentials.Token); err != nil || token.Role != expected {
+			t.Errorf("role is %v with error %v, expected %v", token.Role, err, expected)
 		}
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"evac/internal/agent"
@@ -287,6 +289,7 @@ func handleStopSignals(abort func()) <-chan struct{} {
 func newGatewayCommand() *cobra.Command {
 	var node nodeFlags
 	var tunName, zone string
+	var allowedTexts []string
 	var shutdownDelay time.Duration
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -296,6 +299,14 @@ func newGatewayCommand() *cobra.Command {
 			if err := node.validateFlags(); err != nil {
 				return exitError{err, exitUsage}
 			}
+			var guestAllowed []netip.Prefix
+			for _, text := range allowedTexts {
+				prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+				if err != nil {
+					return newExitError(exitUsage, "--guest-allow has %q, expected a prefix such as 192.0.2.2/32", text)
+				}
+				guestAllowed = append(guestAllowed, prefix)
+			}
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGTERM, syscall.SIGINT)
 			defer stop()
 			logger, metricsServer, err := node.startDaemon(command)
@@ -303,9 +314,10 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			defer metricsServer.Close()
-			authority, err := agent.JoinAsGateway(ctx, agent.JoinConfig{
-				DataDirectory: node.dataDirectory, TokenFile: node.tokenFile, Seeds: node.seeds, Source: node.address.Addr(), Logger: logger,
-			})
+			join := agent.JoinConfig{
+				DataDirectory: node.dataDirectory, TokenFile: node.tokenFile, Seeds: node.seeds, Source: node.address.Addr(), IsStable: true, Logger: logger,
+			}
+			authority, err := agent.JoinAsGateway(ctx, join)
 			if ctx.Err() != nil {
 				return nil
 			} else if err != nil {
@@ -318,6 +330,7 @@ func newGatewayCommand() *cobra.Command {
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
 				Authority: authority, Zone: zone, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
+				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
 				},
@@ -326,6 +339,7 @@ func newGatewayCommand() *cobra.Command {
 	}
 	node.registerFlags(command)
 	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents prefer it")
+	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")

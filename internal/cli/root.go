@@ -30,7 +30,8 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addGroup("Operate a cluster:", newStatusCommand(), newVMCommand(), newApplyCommand(), newHostCommand(), newEventsCommand(), newDashboardCommand(), newClusterCommand(), newRecoverAllCommand(), newCatalogCommand())
-	addGroup("Run on a node:", newDoctorCommand(), newInitCommand(), newAgentCommand(), newGatewayCommand(), newTokenCommand(), newCredentialsCommand())
+	addGroup("Run on a node:", newDoctorCommand(), newInitCommand(), newAgentCommand(), newGatewayCommand())
+	addGroup("Manage access:", newTokenCommand(), newCredentialsCommand(), newKeysCommand())
 	addGroup("Try and test:", drillcmd.NewCommands()...)
 	root.AddCommand(newKeeperCommand(), newVersionCommand())
 	return root

@@ -35,7 +35,7 @@ func newClientCommand(command *cobra.Command, run func(ctx context.Context, s *s
 	s := &session{}
 	var timeout time.Duration
 	flags := command.Flags()
-	flags.String("server", "", "comma-separated `HOST[:PORT]` of any agents' APIs (default $EVAC_SERVER; port "+defaultAPIPort+")")
+	flags.String("server", "", "comma-separated `HOST[:PORT]` of any gateways or agents (default $EVAC_SERVER; port "+defaultAPIPort+")")
 	flags.String("credentials", "", "credentials `file` (default $EVAC_CREDENTIALS)")
 	addDurationFlag(command, &timeout, "timeout", 0, "limit for the whole command (default: none)")
 	s.registerOutputFlag(command)

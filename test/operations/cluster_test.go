@@ -54,6 +54,7 @@ type cluster struct {
 	*testbed.Cluster
 	api             *client.Client
 	local           *testbed.Local
+	directory       string
 	hosts, gateways []string
 	// exits receives the description of each node's exit.
 	exits map[string]chan error
@@ -61,7 +62,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 	directory := t.TempDir()
-	c := &cluster{T: t, gateways: []string{"gateway-0", "gateway-1"}, exits: map[string]chan error{}}
+	c := &cluster{T: t, directory: directory, gateways: []string{"gateway-0", "gateway-1"}, exits: map[string]chan error{}}
 	var hosts []scenario.Host
 	for index := range hostCount {
 		zone := string(rune('a' + index%3))
@@ -85,7 +86,7 @@ func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 		}
 	})
 	c.Cluster, err = testbed.StartCluster(t.Context(), flagTestbed{c.local, agentFlags}, testbed.ClusterConfig{
-		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: directory, GroupSize: 3, Standby: true,
+		Executable: getEvacPath(), SecretDirectory: directory, GroupSize: 3, Standby: true,
 	}, hosts, c.gateways)
 	c.requireNoError(err)
 	credentialsPath := filepath.Join(directory, testbed.CredentialsFileName)
@@ -97,6 +98,8 @@ func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 	c.requireNoError(err)
 	return c
 }
+
+func getEvacPath() string { return sandboxtest.GetBinaryPath("evac") }
 
 func (c *cluster) listNodes() []string { return slices.Concat(c.hosts, c.gateways) }
 
@@ -112,7 +115,7 @@ func (c *cluster) runEvac(expectedStatus int, arguments ...string) string {
 	c.Helper()
 	ctx, cancel := context.WithTimeout(c.Context(), waitTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, sandboxtest.GetBinaryPath("evac"), arguments...)
+	command := exec.CommandContext(ctx, getEvacPath(), arguments...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedStatus {
 		c.Fatalf("evac %v ended with %v, expected exit status %d:\n%s", arguments, err, expectedStatus, output)

@@ -90,7 +90,7 @@ func TestImportAndExportAreExactAndFenced(t *testing.T) {
 		requireDisk(content)
 
 		readOnlyPath := sandboxtest.GetTestPath("read-only.json")
-		credentials, err := f.newCommand("credentials", "create", "--data-dir", sandboxtest.GetTestPath("data/"+apiHost), "--role", "read-only").Output()
+		credentials, err := f.newCommand("credentials", "create", "--role", "read-only").Output()
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(readOnlyPath, credentials, 0o600))
 		f.runEvac(exitDenied, "vm", "disk", "export", "vm", exportPath, "--credentials", readOnlyPath)

@@ -1518,7 +1518,7 @@ type Event struct {
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
 	// deleted, capacity_needed, disk_lost, recovered, conflict. Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
-	// host_recovered, disk_damaged. Others: catalog_recovered.
+	// host_recovered, disk_damaged. Others: api_change, catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Vm   string `protobuf:"bytes,3,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host that the VM runs on after the event, or the subject of a host event.
@@ -1648,6 +1648,842 @@ func (x *Event) GetVmId() string {
 	return ""
 }
 
+// A join token or the bearer token of credentials, without its secret.
+type Token struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// admin, read-only, join, or join-spot, which admits only spot agents.
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// valid, expired, or revoked, also by the retirement of its key.
+	State      string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	KeyId      string                 `protobuf:"bytes,5,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	CreateTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	RevokeTime *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=revoke_time,json=revokeTime,proto3" json:"revoke_time,omitempty"`
+	// The names and IDs of the callers' tokens.
+	Creator       string `protobuf:"bytes,9,opt,name=creator,proto3" json:"creator,omitempty"`
+	Revoker       string `protobuf:"bytes,10,opt,name=revoker,proto3" json:"revoker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Token) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Token) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Token) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Token) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Token) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *Token) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
+func (x *Token) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *Token) GetRevokeTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RevokeTime
+	}
+	return nil
+}
+
+func (x *Token) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
+func (x *Token) GetRevoker() string {
+	if x != nil {
+		return x.Revoker
+	}
+	return ""
+}
+
+type CreateTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See Token.role.
+	Role string               `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Ttl  *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Optional, and need not be unique.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenRequest) Reset() {
+	*x = CreateTokenRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenRequest) ProtoMessage() {}
+
+func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
+func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CreateTokenRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *CreateTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// The last three fields are those of a credentials file. The token cannot be read again.
+type CreateTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	CaCertificate string                 `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	ServerName    string                 `protobuf:"bytes,4,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenResponse) Reset() {
+	*x = CreateTokenResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenResponse) ProtoMessage() {}
+
+func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
+func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CreateTokenResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CreateTokenResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CreateTokenResponse) GetCaCertificate() string {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return ""
+}
+
+func (x *CreateTokenResponse) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListTokensResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type RevokeTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RevokeTokenRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type RevokeTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevokeTokenResponse) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+// A CA together with the keys of gossip, heartbeats and the overlay.
+type Key struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Unset for the key of a cluster that was created with format version 1.
+	CreateTime    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	Creator       string                 `protobuf:"bytes,3,opt,name=creator,proto3" json:"creator,omitempty"`
+	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retirer       string                 `protobuf:"bytes,5,opt,name=retirer,proto3" json:"retirer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Key) Reset() {
+	*x = Key{}
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Key) ProtoMessage() {}
+
+func (x *Key) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Key.ProtoReflect.Descriptor instead.
+func (*Key) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Key) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Key) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
+func (x *Key) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
+func (x *Key) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Key) GetRetirer() string {
+	if x != nil {
+		return x.Retirer
+	}
+	return ""
+}
+
+type ListKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeysRequest) Reset() {
+	*x = ListKeysRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeysRequest) ProtoMessage() {}
+
+func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListKeysRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+}
+
+type ListKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The running nodes that store the keys.
+	SigningHosts  []string `protobuf:"bytes,2,rep,name=signing_hosts,json=signingHosts,proto3" json:"signing_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeysResponse) Reset() {
+	*x = ListKeysResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeysResponse) ProtoMessage() {}
+
+func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListKeysResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListKeysResponse) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetSigningHosts() []string {
+	if x != nil {
+		return x.SigningHosts
+	}
+	return nil
+}
+
+type RotateKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeysRequest) Reset() {
+	*x = RotateKeysRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeysRequest) ProtoMessage() {}
+
+func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
+func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+}
+
+type RotateKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeysResponse) Reset() {
+	*x = RotateKeysResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeysResponse) ProtoMessage() {}
+
+func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
+func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RotateKeysResponse) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type RetireKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireKeysRequest) Reset() {
+	*x = RetireKeysRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireKeysRequest) ProtoMessage() {}
+
+func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
+func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+}
+
+type RetireKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireKeysResponse) Reset() {
+	*x = RetireKeysResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireKeysResponse) ProtoMessage() {}
+
+func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireKeysResponse.ProtoReflect.Descriptor instead.
+func (*RetireKeysResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RetireKeysResponse) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type RemoveHostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name or an ID. A host that is no longer listed has only its ID.
+	Host          string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostRequest) Reset() {
+	*x = RemoveHostRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostRequest) ProtoMessage() {}
+
+func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
+func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RemoveHostRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type RemoveHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        string                 `protobuf:"bytes,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostResponse) Reset() {
+	*x = RemoveHostResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostResponse) ProtoMessage() {}
+
+func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
+func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RemoveHostResponse) GetHostId() string {
+	if x != nil {
+		return x.HostId
+	}
+	return ""
+}
+
 type CreateVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1662,7 +2498,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +2510,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +2523,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -1722,7 +2558,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +2570,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +2583,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -1773,7 +2609,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +2621,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2634,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -1817,7 +2653,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2665,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2678,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -1868,7 +2704,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2716,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2729,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -1942,7 +2778,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2790,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2803,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -1995,7 +2831,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2843,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2856,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -2053,7 +2889,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2901,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2914,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -2100,7 +2936,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2948,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2961,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -2165,7 +3001,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +3013,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +3026,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -2211,7 +3047,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +3059,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +3072,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -2268,7 +3104,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +3116,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +3129,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 type StartVMRequest struct {
@@ -2307,7 +3143,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +3155,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +3168,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -2365,7 +3201,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +3213,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +3226,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -2415,7 +3251,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +3263,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +3276,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -2489,7 +3325,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +3337,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +3350,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -2544,7 +3380,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +3392,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +3405,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -2613,7 +3449,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +3461,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +3474,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -2680,7 +3516,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3528,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3541,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -2737,7 +3573,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +3585,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +3598,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 type RecoverGroupsRequest struct {
@@ -2778,7 +3614,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +3626,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3639,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -2839,7 +3675,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3687,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3700,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -2905,7 +3741,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3753,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3766,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -2983,7 +3819,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3831,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3844,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 type ExportDiskRequest struct {
@@ -3021,7 +3857,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3869,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3882,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -3074,7 +3910,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3922,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3935,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -3128,7 +3964,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3976,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3989,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -3189,7 +4025,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +4037,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +4050,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -3250,7 +4086,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +4098,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +4111,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -3307,7 +4143,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +4155,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +4168,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 type ListHostsRequest struct {
@@ -3343,7 +4179,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +4191,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +4204,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 type ListHostsResponse struct {
@@ -3380,7 +4216,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +4228,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +4241,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -3425,7 +4261,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +4273,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +4286,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -3470,7 +4306,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +4318,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +4331,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -3525,7 +4361,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +4373,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +4386,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -3590,7 +4426,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +4438,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +4451,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -3635,7 +4471,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +4483,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +4496,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -3686,7 +4522,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +4534,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +4547,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -3732,7 +4568,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +4580,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +4593,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -3790,7 +4626,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +4638,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +4651,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -3837,7 +4673,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +4685,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +4698,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -3902,7 +4738,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4750,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4763,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -3980,7 +4816,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4828,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4841,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -4069,7 +4905,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4917,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4930,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -4149,7 +4985,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4997,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +5010,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -4220,7 +5056,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +5068,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +5081,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 type GetSettingsResponse struct {
@@ -4257,7 +5093,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4269,7 +5105,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +5118,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4309,7 +5145,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +5157,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +5170,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -4381,7 +5217,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +5229,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +5242,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4424,7 +5260,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +5272,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +5285,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 type GetStatusResponse struct {
@@ -4494,7 +5330,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +5342,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +5355,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4695,7 +5531,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +5543,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +5556,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Problem) GetKind() string {
@@ -4784,7 +5620,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +5632,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +5645,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -4867,7 +5703,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +5715,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +5728,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -4931,7 +5767,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5779,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5792,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -5005,7 +5841,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5853,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5866,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -5076,7 +5912,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5924,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5937,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
@@ -5253,7 +6089,60 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\t \x01(\tR\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x1e \x01(\tR\x02id\x12\x13\n" +
-	"\x05vm_id\x18\x1f \x01(\tR\x04vmId\"u\n" +
+	"\x05vm_id\x18\x1f \x01(\tR\x04vmId\"\xd7\x02\n" +
+	"\x05Token\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x15\n" +
+	"\x06key_id\x18\x05 \x01(\tR\x05keyId\x12;\n" +
+	"\vcreate_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\x12;\n" +
+	"\vexpire_time\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12;\n" +
+	"\vrevoke_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"revokeTime\x12\x18\n" +
+	"\acreator\x18\t \x01(\tR\acreator\x12\x18\n" +
+	"\arevoker\x18\n" +
+	" \x01(\tR\arevoker\"i\n" +
+	"\x12CreateTokenRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12+\n" +
+	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x13CreateTokenResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12%\n" +
+	"\x0eca_certificate\x18\x03 \x01(\tR\rcaCertificate\x12\x1f\n" +
+	"\vserver_name\x18\x04 \x01(\tR\n" +
+	"serverName\"\x13\n" +
+	"\x11ListTokensRequest\"<\n" +
+	"\x12ListTokensResponse\x12&\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x0e.evac.v1.TokenR\x06tokens\"$\n" +
+	"\x12RevokeTokenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
+	"\x13RevokeTokenResponse\x12$\n" +
+	"\x05token\x18\x01 \x01(\v2\x0e.evac.v1.TokenR\x05token\"\xa0\x01\n" +
+	"\x03Key\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
+	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\x12\x18\n" +
+	"\acreator\x18\x03 \x01(\tR\acreator\x12\x18\n" +
+	"\aretired\x18\x04 \x01(\bR\aretired\x12\x18\n" +
+	"\aretirer\x18\x05 \x01(\tR\aretirer\"\x11\n" +
+	"\x0fListKeysRequest\"Y\n" +
+	"\x10ListKeysResponse\x12 \n" +
+	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\x12#\n" +
+	"\rsigning_hosts\x18\x02 \x03(\tR\fsigningHosts\"\x13\n" +
+	"\x11RotateKeysRequest\"6\n" +
+	"\x12RotateKeysResponse\x12 \n" +
+	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\"\x13\n" +
+	"\x11RetireKeysRequest\"6\n" +
+	"\x12RetireKeysResponse\x12 \n" +
+	"\x04keys\x18\x01 \x03(\v2\f.evac.v1.KeyR\x04keys\"'\n" +
+	"\x11RemoveHostRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"-\n" +
+	"\x12RemoveHostResponse\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\tR\x06hostId\"u\n" +
 	"\x0fCreateVMRequest\x12#\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12#\n" +
@@ -5540,7 +6429,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xda\x0e\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xd5\x12\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -5571,7 +6460,18 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\vGetSettings\x12\x1b.evac.v1.GetSettingsRequest\x1a\x1c.evac.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\x0eUpdateSettings\x12\x1e.evac.v1.UpdateSettingsRequest\x1a\x1f.evac.v1.UpdateSettingsResponse\x12J\n" +
 	"\n" +
-	"ListEvents\x12\x1a.evac.v1.ListEventsRequest\x1a\x1b.evac.v1.ListEventsResponse\"\x03\x90\x02\x01\x12K\n" +
+	"ListEvents\x12\x1a.evac.v1.ListEventsRequest\x1a\x1b.evac.v1.ListEventsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\vCreateToken\x12\x1b.evac.v1.CreateTokenRequest\x1a\x1c.evac.v1.CreateTokenResponse\x12J\n" +
+	"\n" +
+	"ListTokens\x12\x1a.evac.v1.ListTokensRequest\x1a\x1b.evac.v1.ListTokensResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\vRevokeToken\x12\x1b.evac.v1.RevokeTokenRequest\x1a\x1c.evac.v1.RevokeTokenResponse\x12D\n" +
+	"\bListKeys\x12\x18.evac.v1.ListKeysRequest\x1a\x19.evac.v1.ListKeysResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\n" +
+	"RotateKeys\x12\x1a.evac.v1.RotateKeysRequest\x1a\x1b.evac.v1.RotateKeysResponse\x12E\n" +
+	"\n" +
+	"RetireKeys\x12\x1a.evac.v1.RetireKeysRequest\x1a\x1b.evac.v1.RetireKeysResponse\x12E\n" +
+	"\n" +
+	"RemoveHost\x12\x1a.evac.v1.RemoveHostRequest\x1a\x1b.evac.v1.RemoveHostResponse\x12K\n" +
 	"\fSetFailpoint\x12\x1c.evac.v1.SetFailpointRequest\x1a\x1d.evac.v1.SetFailpointResponseB\x19Z\x17evac/api/evac/v1;evacv1b\x06proto3"
 
 var (
@@ -5587,7 +6487,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -5604,194 +6504,234 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*HostDetail)(nil),              // 12: evac.v1.HostDetail
 	(*Instance)(nil),                // 13: evac.v1.Instance
 	(*Event)(nil),                   // 14: evac.v1.Event
-	(*CreateVMRequest)(nil),         // 15: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),        // 16: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),            // 17: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 18: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),          // 19: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),         // 20: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),         // 21: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),        // 22: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),        // 23: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),       // 24: evac.v1.ReplaceVMResponse
-	(*DeleteVMRequest)(nil),         // 25: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 26: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 27: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 28: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 29: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 30: evac.v1.StopVMResponse
-	(*MigrateVMRequest)(nil),        // 31: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 32: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 33: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 34: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 35: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 36: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 37: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 38: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 39: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 40: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 41: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 42: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 43: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 44: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 45: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 46: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 47: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 48: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 49: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 50: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 51: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 52: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 53: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 54: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 55: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 56: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 57: evac.v1.HostPlan
-	(*Settings)(nil),                // 58: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),       // 59: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),      // 60: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 61: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 62: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 63: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 64: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 65: evac.v1.GetStatusResponse
-	(*Problem)(nil),                 // 66: evac.v1.Problem
-	(*VersionStatus)(nil),           // 67: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 68: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 69: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 70: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 71: evac.v1.SetFailpointResponse
-	nil,                             // 72: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 73: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 74: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 75: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 76: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 77: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 78: evac.v1.GetStatusResponse.ProblemCountsEntry
-	(*durationpb.Duration)(nil),     // 79: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 80: google.protobuf.Timestamp
+	(*Token)(nil),                   // 15: evac.v1.Token
+	(*CreateTokenRequest)(nil),      // 16: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 17: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 18: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 19: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 20: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 21: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                     // 22: evac.v1.Key
+	(*ListKeysRequest)(nil),         // 23: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 24: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),       // 25: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),      // 26: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),       // 27: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),      // 28: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),       // 29: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),      // 30: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),         // 31: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),        // 32: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),            // 33: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),           // 34: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),          // 35: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),         // 36: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),         // 37: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),        // 38: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),        // 39: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),       // 40: evac.v1.ReplaceVMResponse
+	(*DeleteVMRequest)(nil),         // 41: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),        // 42: evac.v1.DeleteVMResponse
+	(*StartVMRequest)(nil),          // 43: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),         // 44: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),           // 45: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),          // 46: evac.v1.StopVMResponse
+	(*MigrateVMRequest)(nil),        // 47: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),       // 48: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),  // 49: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil), // 50: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),    // 51: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),   // 52: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),       // 53: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 54: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 55: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 56: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 57: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 58: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 59: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 60: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 61: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 62: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 63: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 64: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 65: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 66: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 67: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 68: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 69: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 70: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 71: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 72: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 73: evac.v1.HostPlan
+	(*Settings)(nil),                // 74: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),       // 75: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),      // 76: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 77: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 78: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 79: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 80: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 81: evac.v1.GetStatusResponse
+	(*Problem)(nil),                 // 82: evac.v1.Problem
+	(*VersionStatus)(nil),           // 83: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 84: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 85: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 86: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 87: evac.v1.SetFailpointResponse
+	nil,                             // 88: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 89: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 90: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 91: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 92: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 93: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 94: evac.v1.GetStatusResponse.ProblemCountsEntry
+	(*durationpb.Duration)(nil),     // 95: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 96: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	72, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	73, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
-	5,  // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	79, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	79, // 4: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	79, // 5: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	4,  // 6: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
-	0,  // 7: evac.v1.VM.state:type_name -> evac.v1.VMState
-	7,  // 8: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	8,  // 9: evac.v1.VM.groups:type_name -> evac.v1.Group
-	80, // 10: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
-	1,  // 11: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	2,  // 12: evac.v1.Host.state:type_name -> evac.v1.HostState
-	79, // 13: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	79, // 14: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	79, // 15: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	11, // 16: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	80, // 17: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	9,  // 18: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	3,  // 19: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	13, // 20: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	79, // 21: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	80, // 22: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	4,  // 23: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 24: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 25: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	74, // 26: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,  // 27: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,  // 28: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,  // 29: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 30: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,  // 31: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,  // 32: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 33: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	79, // 34: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,  // 35: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,  // 36: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	79, // 37: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	79, // 38: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10, // 39: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10, // 40: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12, // 41: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	79, // 42: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10, // 43: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10, // 44: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10, // 45: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	79, // 46: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	57, // 47: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	79, // 48: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	79, // 49: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	58, // 50: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	59, // 51: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	58, // 52: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	75, // 53: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	76, // 54: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	77, // 55: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	67, // 56: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	66, // 57: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	78, // 58: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,  // 59: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	80, // 60: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14, // 61: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	79, // 62: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	15, // 63: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	17, // 64: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	19, // 65: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	21, // 66: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	23, // 67: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	25, // 68: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	27, // 69: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	29, // 70: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	31, // 71: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	33, // 72: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	35, // 73: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	37, // 74: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	39, // 75: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	41, // 76: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	43, // 77: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	45, // 78: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	47, // 79: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	49, // 80: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	51, // 81: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	53, // 82: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	55, // 83: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	64, // 84: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	60, // 85: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	62, // 86: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	68, // 87: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	70, // 88: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	16, // 89: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	18, // 90: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	20, // 91: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	22, // 92: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	24, // 93: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	26, // 94: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	28, // 95: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	30, // 96: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	32, // 97: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	34, // 98: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	36, // 99: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	38, // 100: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	40, // 101: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	42, // 102: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	44, // 103: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	46, // 104: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	48, // 105: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	50, // 106: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	52, // 107: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	54, // 108: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	56, // 109: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	65, // 110: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	61, // 111: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	63, // 112: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	69, // 113: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	71, // 114: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	89, // [89:115] is the sub-list for method output_type
-	63, // [63:89] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	88,  // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	89,  // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
+	95,  // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	95,  // 4: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	95,  // 5: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	4,   // 6: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	0,   // 7: evac.v1.VM.state:type_name -> evac.v1.VMState
+	7,   // 8: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	8,   // 9: evac.v1.VM.groups:type_name -> evac.v1.Group
+	96,  // 10: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	1,   // 11: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
+	2,   // 12: evac.v1.Host.state:type_name -> evac.v1.HostState
+	95,  // 13: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	95,  // 14: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	95,  // 15: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	11,  // 16: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	96,  // 17: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	9,   // 18: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	3,   // 19: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	13,  // 20: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	95,  // 21: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	96,  // 22: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	96,  // 23: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	96,  // 24: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	96,  // 25: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	95,  // 26: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 27: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	15,  // 28: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	96,  // 29: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	22,  // 30: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 31: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 32: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	4,   // 33: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 34: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 35: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	90,  // 36: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 37: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,   // 38: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,   // 39: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 40: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,   // 41: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 42: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 43: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	95,  // 44: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 45: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 46: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	95,  // 47: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	95,  // 48: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 49: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 50: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12,  // 51: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	95,  // 52: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 53: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 54: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 55: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	95,  // 56: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	73,  // 57: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	95,  // 58: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	95,  // 59: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	74,  // 60: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	75,  // 61: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	74,  // 62: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	91,  // 63: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	92,  // 64: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	93,  // 65: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	83,  // 66: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	82,  // 67: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	94,  // 68: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 69: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	96,  // 70: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14,  // 71: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	95,  // 72: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	31,  // 73: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	33,  // 74: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	35,  // 75: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	37,  // 76: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	39,  // 77: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	41,  // 78: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	43,  // 79: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	45,  // 80: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	47,  // 81: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	49,  // 82: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	51,  // 83: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	53,  // 84: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	55,  // 85: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	57,  // 86: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	59,  // 87: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	61,  // 88: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	63,  // 89: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	65,  // 90: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	67,  // 91: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	69,  // 92: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	71,  // 93: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	80,  // 94: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	76,  // 95: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	78,  // 96: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	84,  // 97: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	16,  // 98: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	18,  // 99: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	20,  // 100: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	23,  // 101: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	25,  // 102: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	27,  // 103: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	29,  // 104: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	86,  // 105: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	32,  // 106: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	34,  // 107: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	36,  // 108: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	38,  // 109: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	40,  // 110: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	42,  // 111: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	44,  // 112: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	46,  // 113: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	48,  // 114: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	50,  // 115: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	52,  // 116: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	54,  // 117: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	56,  // 118: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	58,  // 119: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	60,  // 120: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	62,  // 121: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	64,  // 122: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	66,  // 123: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	68,  // 124: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	70,  // 125: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	72,  // 126: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	81,  // 127: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	77,  // 128: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	79,  // 129: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	85,  // 130: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	17,  // 131: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	19,  // 132: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	21,  // 133: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	24,  // 134: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	26,  // 135: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	28,  // 136: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	30,  // 137: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	87,  // 138: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	106, // [106:139] is the sub-list for method output_type
+	73,  // [73:106] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -5799,14 +6739,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[58].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   75,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,8 @@ var (
 	StandbyFiles = Disposable{regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}\.v\d+$`)}
 	// BallastFiles only hold space.
 	BallastFiles = Disposable{regexp.MustCompile(`^ballast$`)}
+	// InitialTokens are the copies that evac init leaves for the operator. A signing node can issue others.
+	InitialTokens = Disposable{regexp.MustCompile(`^(join-token|admin-credentials\.json)$`)}
 	// AcceptFiles are an operator's one-time confirmations of a volume.
 	AcceptFiles = Disposable{regexp.MustCompile(`^accept-volume$`)}
 )

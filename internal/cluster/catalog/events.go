@@ -41,7 +41,12 @@ type Event struct {
 // GetShard returns the shard whose history holds the events of e's VM or host.
 func (e Event) GetShard() Shard { return GetShard(e.getSubject()) }
 
-func (e Event) getSubject() string { return cmp.Or(e.VM, e.Host) }
+func (e Event) getSubject() string {
+	if e.Type == vmrecord.EventAPIChange {
+		return string(e.ID) // This spreads them over all shards.
+	}
+	return cmp.Or(e.VM, e.Host)
+}
 
 // Cursor holds, for each shard, the generation that appended its latest event and, in the low
 // cursorIndexBits, the index of its next event.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +54,28 @@ func (t *table) loadCache(files vfs.FS, path string) error {
 		}
 	}
 	return nil
+}
+
+// ListCachedAddresses returns the node addresses in the member cache of dataDirectory. Those that were
+// alive come first, and of them the signing nodes. Otherwise the order is random.
+func ListCachedAddresses(files vfs.FS, dataDirectory string) (addresses []string) {
+	data, _ := durable.ReadFile(files, files.PathJoin(dataDirectory, cacheFileName))
+	file, _ := wire.DecodeKnownFields[cacheFile](data) // A missing or damaged cache has no members.
+	getRank := func(cached cachedMember) int {
+		switch {
+		case cached.Member.Alive && !cached.Member.LacksSigningKeys:
+			return 0
+		case cached.Member.Alive, cached.Member.OnDemand:
+			return 1
+		}
+		return 2
+	}
+	rand.Shuffle(len(file.Members), func(i, j int) { file.Members[i], file.Members[j] = file.Members[j], file.Members[i] })
+	slices.SortStableFunc(file.Members, func(a, b cachedMember) int { return getRank(a) - getRank(b) })
+	for _, cached := range file.Members {
+		addresses = append(addresses, cached.Member.Address.String())
+	}
+	return addresses
 }
 
 func (t *table) saveCache(files vfs.FS, path string) error {

@@ -64,6 +64,7 @@ type Gossip struct {
 	nodeName string
 	table    *table
 	list     *memberlist.Memberlist
+	keyring  *memberlist.Keyring
 	ctx      context.Context
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
@@ -97,6 +98,7 @@ func Start(config Config) (*Gossip, error) {
 func New(config Config) (*Gossip, error) {
 	local := config.Local
 	local.Versions, local.Release = cmp.Or(local.Versions, version.Supported), local.Release[:min(len(local.Release), maxReleaseBytes)]
+	local.LacksSigningKeys = config.Authority != nil && !config.Authority.IsSigner()
 	if local.ID == 0 || !local.Address.IsValid() || local.Address.Addr().IsUnspecified() {
 		return nil, fmt.Errorf("local member needs a non-zero ID and a specific address, got %s and %s", local.ID, local.Address)
 	}
@@ -130,6 +132,8 @@ func New(config Config) (*Gossip, error) {
 
 // Join binds the gossip port and joins the cluster in the background.
 func (g *Gossip) Join() (err error) {
+	g.keyring, _ = memberlist.NewKeyring(nil, nil) // Only a key can be invalid.
+	g.updateKeys()
 	if g.list, err = g.createMemberlist(); err != nil {
 		return fmt.Errorf("start gossip on %s: %w", getGossipAddress(g.config.Local.Address), err)
 	}
@@ -173,13 +177,12 @@ func (g *Gossip) createMemberlist() (*memberlist.Memberlist, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := g.config.Authority.DeriveKey("gossip")
 	config := memberlist.DefaultLANConfig()
 	config.Name = g.nodeName
 	config.Transport = gossipTransport{network, g}
 	config.BindPort = int(address.Port())
 	config.AdvertiseAddr, config.AdvertisePort = address.Addr().String(), int(address.Port())
-	config.SecretKey = key[:]
+	config.Keyring = g.keyring
 	config.Delegate, config.Events = delegate{g}, delegate{g}
 	config.Logger = logger
 	config.TCPTimeout = exchangeTimeout
@@ -279,6 +282,7 @@ func (g *Gossip) publishChange(id ids.HostID) {
 func (g *Gossip) runMaintenance(seeds []seed) {
 	memberCount, remainingExchangeCount := 0, 0
 	for round := 0; ; round++ {
+		g.updateKeys()
 		members := g.ListMembers()
 		if len(members) > memberCount {
 			remainingExchangeCount = exchangeRoundCount

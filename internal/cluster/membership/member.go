@@ -1,7 +1,7 @@
 // Package membership discovers the nodes of a cluster by gossip (hashicorp/memberlist).
 //
 // Gossip takes 10 s or more to report a crash, so its view is a hint for placement and address
-// resolution; package liveness detects failures. Messages are encrypted with a key derived from the
+// resolution; package liveness detects failures. Messages are encrypted with the keyring of the
 // cluster's authority and use TCP and UDP on the node's port plus GossipPortOffset.
 //
 // Every process start gossips under its own name with a generation number. A higher generation
@@ -57,6 +57,8 @@ type Member struct {
 	Versions version.Range `cbor:"31,keyasint,omitzero"`
 	// ClusterVersion is the latest committed version that the node has heard of, or zero.
 	ClusterVersion version.Number `cbor:"32,keyasint,omitempty"`
+	// LacksSigningKeys is set on a spot host that has left the cluster's keys to the stable nodes.
+	LacksSigningKeys bool `cbor:"80,keyasint,omitempty"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.

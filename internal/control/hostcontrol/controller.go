@@ -31,7 +31,11 @@ import (
 	"evac/internal/network/transport"
 )
 
-const releasePollInterval = 100 * time.Millisecond
+const (
+	releasePollInterval = 100 * time.Millisecond
+	// discardLeadTime is how long before its deadline a host that is not released gives up its stored identity.
+	discardLeadTime = 2 * time.Second
+)
 
 // ChangeMethod applies a Change on the called host and returns its status afterwards.
 var ChangeMethod = transport.Method[Change, Status]{Name: "host.change", Class: linksched.ClassControl}
@@ -57,7 +61,9 @@ type Config struct {
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator
 	Health         *health.Monitor
-	Logger         *slog.Logger
+	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.
+	SetDiscarded func(bool)
+	Logger       *slog.Logger
 }
 
 // Controller is safe for concurrent use.
@@ -208,6 +214,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Liveness.SetLeaving(isLeaving, deadline)
 	if !state.IsLeaving() {
 		c.isReleaseReported.Store(false)
+		c.SetDiscarded(false)
 	}
 	c.reportChangesLocked(false)
 	workqueue.Notify(c.releaseSignal)

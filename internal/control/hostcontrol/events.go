@@ -99,7 +99,12 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	if !inputs.getState().IsLeaving() {
 		return false
 	}
-	if !inputs.Reported.IsReleased && !c.buildStatus(StatusRequest{}).Released {
+	isReleased, deadline := inputs.Reported.IsReleased || c.buildStatus(StatusRequest{}).Released, inputs.getState().Deadline
+	// The drain of a shutdown sets neither field: that host is expected back.
+	if isReleased && inputs.Draining || !deadline.IsZero() && (isReleased || time.Until(deadline) < discardLeadTime) {
+		c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.SetDiscarded(true) })
+	}
+	if !isReleased {
 		return true
 	}
 	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.reportChangesLocked(true) })

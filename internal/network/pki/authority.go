@@ -1,38 +1,59 @@
-// Package pki holds the secrets of a cluster and issues its certificates and tokens.
+// Package pki holds the keys of a cluster, and issues and verifies its certificates and tokens.
 //
-// Nodes are fully trusted. A node that presents a join token receives the Authority, including
-// the CA key, and from then on issues its own short-lived certificates, so renewal needs no other
-// node. A compromised node therefore compromises the cluster; there is no revocation.
+// A cluster key is a CA key, which signs, and a secret, from which the gossip, datagram and sealing
+// keys are derived. A signing node stores both. Any other node stores neither. It has:
 //
-// The Authority is stored in the file "authority" as wire-encoded authorityRecord, mode 0600.
-// Certificates tolerate a clock difference of maxClockSkew. Tokens expire by the clock of the node
-// that verifies them.
+//	in memory   the secrets, the API certificate and a running identity
+//	on disk     a stored identity, with which it obtains the rest from a running node after a restart
+//
+// An identity is a private key with one certificate from each trusted CA. Revoking the stored identity
+// thus makes the data directory useless without cutting off the process.
+//
+// Keys, tokens and revocations are entries of a registry that only grows, so nodes merge their
+// registries in any order and without consensus (see Message). Running nodes are trusted not to lie,
+// but an entry that grants access needs the signature of a CA.
+//
+// Identities expire by the signing clock, which advances only while a signing node runs. No outage
+// therefore expires them. Tokens expire by the wall clock of the node that verifies them.
+//
+// The Authority is stored as a wire-encoded authorityRecord, mode 0600.
 package pki
 
 import (
-	"crypto/ed25519"
+	"bytes"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/durable"
+	"evac/internal/base/ids"
 	"evac/internal/format/wire"
 )
 
+// The files of an Authority. They differ because a gateway may share the directory of a spot agent.
 const (
-	authorityFileName = "authority"
-	authorityVersion  = 1
-	secretSize        = 32
+	AgentFile   = "authority"
+	GatewayFile = "gateway-authority"
 )
+
+const (
+	authorityVersion = 2
+	secretSize       = 32
+)
+
+// ErrNoSigningKey reports that an operation needs a signing node.
+var ErrNoSigningKey = wire.NewError("pki.no-signing-key", "this node has no signing key")
 
 // Settings are fixed when the cluster is created and handed to every node that joins.
 type Settings struct {
@@ -44,46 +65,84 @@ type Settings struct {
 	ObjectStore string `cbor:"18,keyasint,omitempty"`
 }
 
-// Authority is immutable and safe for concurrent use.
+// Authority is one node's keys and registry. It is safe for concurrent use.
 type Authority struct {
-	record      authorityRecord
-	key         ed25519.PrivateKey
-	certificate *x509.Certificate
-	pool        *x509.CertPool
+	cluster  KeyID
+	settings Settings
+	// instance identifies the order of the registry, which a restart changes.
+	instance uint64
+	// removedHosts is copied on write, because each call between nodes reads it.
+	removedHosts atomic.Pointer[map[ids.HostID]bool]
+	// saveMu orders the writes of the file, and guards savedData.
+	saveMu    sync.Mutex
+	savedData []byte
+
+	mu sync.Mutex
+	registry
+	// keys holds every key that the cluster has had, oldest first.
+	keys     []*clusterKey
+	keyrings map[string]*Keyring
+	// clock is the signing clock in Unix seconds. clockAdvanceTime is when this node last saw it change.
+	clock            int64
+	clockAdvanceTime time.Time
+	// running has an identity for each host that uses this Authority: one, except in tests.
+	running     map[ids.HostID]*identity
+	stored, api *identity
+	// isDiscarded keeps stored out of the file.
+	isDiscarded bool
+	// changeCount counts the changes of the signing keys and of stored.
+	changeCount uint64
+	// savedKeys lists the signing keys that are durable on this node.
+	savedKeys       []KeyID
+	signerAddresses []string
+	hasStableSigner bool
 }
 
 type authorityRecord struct {
-	Version     int      `cbor:"1,keyasint" v1:"Version"`
-	Settings    Settings `cbor:"2,keyasint" v1:"Settings"`
-	Certificate []byte   `cbor:"3,keyasint" v1:"Certificate"` // DER encoding of the CA certificate
-	KeySeed     []byte   `cbor:"4,keyasint" v1:"KeySeed"`     // Ed25519 seed of the CA key
-	Secret      []byte   `cbor:"5,keyasint" v1:"Secret"`      // input of DeriveKey
+	Version  int      `cbor:"1,keyasint" v1:"Version"`
+	Settings Settings `cbor:"2,keyasint" v1:"Settings"`
+	// Version 1 has only the DER encoding of its CA certificate, the Ed25519 seed and the secret.
+	Certificate []byte `cbor:"3,keyasint" v1:"Certificate"`
+	KeySeed     []byte `cbor:"4,keyasint" v1:"KeySeed"`
+	Secret      []byte `cbor:"5,keyasint" v1:"Secret"`
+
+	Cluster  KeyID            `cbor:"6,keyasint,omitempty"`
+	Entries  []Entry          `cbor:"7,keyasint,omitempty"`
+	Clock    int64            `cbor:"8,keyasint,omitempty"`
+	Seeds    map[KeyID][]byte `cbor:"9,keyasint,omitempty"`
+	Secrets  map[KeyID][]byte `cbor:"10,keyasint,omitempty"`
+	Identity *identityRecord  `cbor:"11,keyasint,omitempty"`
 }
 
-// CreateAuthority generates the secrets of a new cluster.
+// CreateAuthority generates the keys of a new cluster.
 func CreateAuthority(settings Settings) (*Authority, error) {
-	record := authorityRecord{
-		Version: authorityVersion, Settings: settings,
-		KeySeed: generateRandomBytes(ed25519.SeedSize), Secret: generateRandomBytes(secretSize),
+	entry, seed, secret, err := generateKey(0, "")
+	if err != nil {
+		return nil, err
 	}
-	key := ed25519.NewKeyFromSeed(record.KeySeed)
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "evac cluster CA"},
-		NotBefore: time.Unix(0, 0),
-		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280: no expiration
-		KeyUsage:  x509.KeyUsageCertSign,
-		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}
-	var err error
-	if record.Certificate, err = x509.CreateCertificate(rand.Reader, template, template, key.Public(), key); err != nil {
-		return nil, fmt.Errorf("create CA certificate: %w", err)
-	}
-	return newAuthority(record)
+	return newAuthority(newSingleKeyRecord(settings, entry, seed, secret))
 }
 
-// LoadAuthority reads the Authority from directory. The error wraps fs.ErrNotExist if it has none.
+func newSingleKeyRecord(settings Settings, key Entry, seed, secret []byte) authorityRecord {
+	id := KeyID(key.ID)
+	return authorityRecord{
+		Version: authorityVersion, Settings: settings, Cluster: id, Entries: []Entry{key}, Clock: time.Now().Unix(),
+		Seeds: map[KeyID][]byte{id: seed}, Secrets: map[KeyID][]byte{id: secret},
+	}
+}
+
+// LoadAuthority reads the Authority from directory, and prefers that of an agent. The error wraps
+// fs.ErrNotExist if it has none.
 func LoadAuthority(files vfs.FS, directory string) (*Authority, error) {
-	path := files.PathJoin(directory, authorityFileName)
+	authority, err := LoadAuthorityFile(files, files.PathJoin(directory, AgentFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return LoadAuthorityFile(files, files.PathJoin(directory, GatewayFile))
+	}
+	return authority, err
+}
+
+// LoadAuthorityFile reads the Authority in the file at path.
+func LoadAuthorityFile(files vfs.FS, path string) (*Authority, error) {
 	data, err := durable.ReadFile(files, path)
 	if err != nil {
 		return nil, fmt.Errorf("load cluster authority: %w", err)
@@ -100,63 +159,143 @@ func decodeAuthority(data []byte) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	if record.Version == 1 {
+		entry := newKeyEntry(record.Certificate, record.Secret)
+		entry.IsVersion1 = true
+		record = newSingleKeyRecord(record.Settings, entry, record.KeySeed, record.Secret)
+	}
 	return newAuthority(record)
 }
 
 func newAuthority(record authorityRecord) (*Authority, error) {
 	if record.Version != authorityVersion {
-		return nil, fmt.Errorf("authority version is %d, expected %d", record.Version, authorityVersion)
+		return nil, fmt.Errorf("authority version is %d, expected 1 or %d", record.Version, authorityVersion)
 	}
-	if len(record.KeySeed) != ed25519.SeedSize || len(record.Secret) != secretSize {
-		return nil, fmt.Errorf("key seed and secret have %d and %d bytes, expected %d and %d",
-			len(record.KeySeed), len(record.Secret), ed25519.SeedSize, secretSize)
+	a := &Authority{
+		cluster: record.Cluster, settings: record.Settings, instance: ids.New[uint64](), registry: registry{indexes: map[entryKey]int{}},
+		keyrings: map[string]*Keyring{}, clock: record.Clock, clockAdvanceTime: time.Now(),
+		running: map[ids.HostID]*identity{}, stored: newIdentity(), api: newIdentity(),
 	}
-	certificate, err := x509.ParseCertificate(record.Certificate)
-	if err != nil {
-		return nil, fmt.Errorf("parse CA certificate: %w", err)
+	a.removedHosts.Store(&map[ids.HostID]bool{})
+	a.mergeEntriesLocked(record.Entries, true)
+	if len(a.keys) == 0 {
+		return nil, errors.New("it has no valid CA certificate")
 	}
-	key := ed25519.NewKeyFromSeed(record.KeySeed)
-	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
-		return nil, errors.New("the CA key does not match the CA certificate")
+	for _, key := range a.keys {
+		key.retireTime = time.Time{} // The grace period does not survive a restart.
+		if secret, ok := record.Secrets[key.id]; ok && !key.setSecret(secret) {
+			return nil, fmt.Errorf("the secret of key %s does not match its hash", key.id)
+		}
+		if seed, ok := record.Seeds[key.id]; ok && !key.setSeed(seed) {
+			return nil, fmt.Errorf("the CA key %s does not match its certificate", key.id)
+		}
 	}
-	pool := x509.NewCertPool()
-	pool.AddCert(certificate)
-	return &Authority{record: record, key: key, certificate: certificate, pool: pool}, nil
+	var err error
+	if record.Identity != nil {
+		a.stored, err = parseIdentity(*record.Identity)
+	}
+	return a, err
 }
 
-// Save writes the Authority atomically and durably. It creates directory if necessary.
+// Save writes the Authority to the AgentFile in directory, which it creates if necessary.
 func (a *Authority) Save(files vfs.FS, directory string) error {
-	err := durable.CreateDirectory(files, directory)
+	return a.saveFile(files, files.PathJoin(directory, AgentFile), true)
+}
+
+// SaveChanges writes the Authority to path, atomically and durably, unless nothing that the file
+// holds has changed since the last write.
+func (a *Authority) SaveChanges(files vfs.FS, path string) error {
+	return a.saveFile(files, path, false)
+}
+
+func (a *Authority) saveFile(files vfs.FS, path string, isForced bool) error {
+	if !isForced { // Simulated hosts share an Authority, and must not wait for each other's disks.
+		a.saveMu.Lock()
+		defer a.saveMu.Unlock()
+	}
+	record := a.buildRecord()
+	data := wire.Encode(record)
+	if !isForced && bytes.Equal(data, a.savedData) {
+		return nil
+	}
+	err := durable.CreateDirectory(files, files.PathDir(path))
 	if err == nil {
-		err = durable.ReplaceFile(files, files.PathJoin(directory, authorityFileName), wire.Encode(a.record))
+		err = durable.ReplaceFile(files, path, data)
 	}
 	if err != nil {
 		return fmt.Errorf("save cluster authority: %w", err)
 	}
+	if !isForced {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.savedData, a.savedKeys = data, slices.Collect(maps.Keys(record.Seeds))
+	}
 	return nil
 }
 
-// GetClusterID returns a public identifier: a prefix of the hash of the CA certificate.
-func (a *Authority) GetClusterID() string {
-	return formatClusterID(sha256.Sum256(a.record.Certificate))
+func (a *Authority) buildRecord() authorityRecord {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	record := authorityRecord{Version: authorityVersion, Settings: a.settings, Cluster: a.cluster, Entries: a.listEntries(0)}
+	if a.isSignerLocked() {
+		record.Clock, record.Seeds, record.Secrets = a.clock, a.listSeedsLocked(), a.listSecretsLocked()
+		return record
+	}
+	// The node learns the other entries together with the secrets. A wave of releases thus causes it no write.
+	record.Entries = slices.DeleteFunc(record.Entries, func(entry Entry) bool { return entry.Kind == kindIdentityRevoked || entry.Kind == kindToken })
+	if !a.isDiscarded && len(a.stored.leaves) > 0 {
+		record.Identity = a.stored.encode()
+	}
+	return record
 }
 
-func formatClusterID(caHash [sha256.Size]byte) string { return hex.EncodeToString(caHash[:8]) }
+// GetClusterID returns a public identifier: the ID of the cluster's first key.
+func (a *Authority) GetClusterID() string { return a.cluster.String() }
 
 // GetSettings returns the settings that the cluster was created with.
-func (a *Authority) GetSettings() Settings { return a.record.Settings }
+func (a *Authority) GetSettings() Settings { return a.settings }
 
 // CopyWithSettings returns the authority of the same cluster with other settings. It is only for a
 // cluster that has never run.
 func (a *Authority) CopyWithSettings(settings Settings) *Authority {
-	copied := *a
-	copied.record.Settings = settings
-	return &copied
+	record := a.buildRecord()
+	record.Settings = settings
+	copied, err := newAuthority(record)
+	if err != nil {
+		panic(err) // The record comes from a valid Authority.
+	}
+	return copied
 }
 
-// DeriveKey returns a cluster-wide key. Keys of different purposes are independent.
-func (a *Authority) DeriveKey(purpose string) [32]byte {
-	return [32]byte(computeMAC(a.record.Secret, []byte(purpose)))
+// IsSigner reports whether the node has a signing key that the cluster trusts.
+func (a *Authority) IsSigner() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.isSignerLocked()
+}
+
+func (a *Authority) isSignerLocked() bool {
+	return slices.ContainsFunc(a.keys, func(key *clusterKey) bool { return key.signer != nil })
+}
+
+func (a *Authority) listSeedsLocked() map[KeyID][]byte {
+	seeds := map[KeyID][]byte{}
+	for _, key := range a.keys {
+		if key.signer != nil {
+			seeds[key.id] = key.signer.Seed()
+		}
+	}
+	return seeds
+}
+
+func (a *Authority) listSecretsLocked() map[KeyID][]byte {
+	secrets := map[KeyID][]byte{}
+	for _, key := range a.keys {
+		if key.secret != nil {
+			secrets[key.id] = key.secret
+		}
+	}
+	return secrets
 }
 
 func computeMAC(key, message []byte) []byte {

@@ -1,112 +1,110 @@
 package pki
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
+	"cmp"
 	"crypto/tls"
-	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"evac/api/client"
 	"evac/internal/base/ids"
 )
 
-const (
-	// A certificate is used for renewalInterval and is valid for maxClockSkew before and after.
-	renewalInterval = 12 * time.Hour
-	maxClockSkew    = 12 * time.Hour
+const nodeNameSuffix = ".node.evac.internal"
 
-	nodeNameSuffix = ".node.evac.internal"
-)
-
-// certificateSource issues a leaf certificate on demand and renews it when it is due.
-type certificateSource struct {
-	authority *Authority
-	dnsName   string
-
-	mu        sync.Mutex
-	current   *tls.Certificate
-	issueTime time.Time // wall clock only, so that a clock step causes a renewal
-}
-
-func (s *certificateSource) getCertificate() (*tls.Certificate, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now().Round(0)
-	if age := now.Sub(s.issueTime); s.current != nil && age >= 0 && age < renewalInterval {
-		return s.current, nil
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("generate key for %s: %w", s.dnsName, err)
-	}
-	leaf, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: s.dnsName},
-		DNSNames:    []string{s.dnsName},
-		NotBefore:   now.Add(-maxClockSkew),
-		NotAfter:    now.Add(renewalInterval + maxClockSkew),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, s.authority.certificate, key.Public(), s.authority.key)
-	if err != nil {
-		return nil, fmt.Errorf("issue certificate for %s: %w", s.dnsName, err)
-	}
-	// The chain includes the CA certificate because a joining node knows only its hash.
-	s.current = &tls.Certificate{Certificate: [][]byte{leaf, s.authority.record.Certificate}, PrivateKey: key}
-	s.issueTime = now
-	return s.current, nil
-}
-
-func (a *Authority) newTLSConfig(dnsName string) *tls.Config {
-	source := &certificateSource{authority: a, dnsName: dnsName}
-	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return source.getCertificate() },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return source.getCertificate() },
-	}
-}
-
-// GetAPIServerTLSConfig returns the configuration of a public API listener.
-func (a *Authority) GetAPIServerTLSConfig() *tls.Config {
-	config := a.newTLSConfig(client.ServerName)
-	config.NextProtos = []string{"h2", "http/1.1"}
-	return config
-}
-
-// GetNodeTLSConfig returns the configuration of host for both ends of peer connections. A dialer
-// sets ServerName to GetNodeName(peer). A listener also admits joining nodes, which have no
-// certificate, so it must call GetPeerHost before it trusts a connection.
-func (a *Authority) GetNodeTLSConfig(host ids.HostID) *tls.Config {
-	config := a.newTLSConfig(GetNodeName(host))
-	config.RootCAs, config.ClientCAs = a.pool, a.pool
-	config.ClientAuth = tls.VerifyClientCertIfGiven
-	config.SessionTicketsDisabled = true
-	config.DynamicRecordSizingDisabled = true
-	return config
-}
+// ErrInvalidIdentity reports a missing, foreign, expired or revoked certificate of a node.
+var ErrInvalidIdentity = errors.New("invalid identity")
 
 // GetNodeName returns the DNS name in the certificate of host.
 func GetNodeName(host ids.HostID) string { return host.String() + nodeNameSuffix }
 
-// GetPeerHost returns the HostID in the verified certificate of the peer.
-func GetPeerHost(state tls.ConnectionState) (ids.HostID, error) {
-	if len(state.VerifiedChains) == 0 {
-		return 0, errors.New("the peer presented no certificate")
+// getServerName returns the name by which a client asks for the API certificate from one CA.
+func getServerName(key KeyID) string { return key.String() + "." + client.ServerName }
+
+// getAPICertificate answers a client that names no trusted key with the oldest.
+func (a *Authority) getAPICertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	keys := a.listTrustedKeysLocked()
+	keys = keys[max(slices.IndexFunc(keys, func(key *clusterKey) bool { return hello.ServerName == getServerName(key.id) }), 0):]
+	if certificate := selectCertificate(a.getAPILocked(), keys); certificate != nil {
+		return certificate, nil
 	}
-	return parseNodeName(state.VerifiedChains[0][0].DNSNames)
+	return nil, errors.New("this node has no API certificate")
 }
 
-func parseNodeName(names []string) (ids.HostID, error) {
-	for _, name := range names {
-		if text, ok := strings.CutSuffix(name, nodeNameSuffix); ok {
-			return ids.Parse[ids.HostID](text)
-		}
+func (a *Authority) getNodeCertificate(host ids.HostID) (*tls.Certificate, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	keys := a.listTrustedKeysLocked()
+	if certificate := cmp.Or(selectCertificate(a.getRunningLocked(host), keys), selectCertificate(a.stored, keys)); certificate != nil {
+		return certificate, nil
 	}
-	return 0, fmt.Errorf("certificate names %q contain no node name", names)
+	return nil, fmt.Errorf("host %s has no certificate from a trusted key", host)
+}
+
+// GetAPIServerTLSConfig returns the configuration of a public API listener.
+func (a *Authority) GetAPIServerTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: a.getAPICertificate, NextProtos: []string{"h2", "http/1.1"}}
+}
+
+// GetDialerTLSConfig returns the configuration with which host connects to peer.
+func (a *Authority) GetDialerTLSConfig(host, peer ids.HostID) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return a.getNodeCertificate(host) },
+		// VerifyConnection replaces the default verification, which has fixed roots and the wall clock.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			actual, err := a.VerifyPeer(state)
+			if err == nil && actual != peer {
+				err = fmt.Errorf("the certificate names host %s, expected %s", actual, peer)
+			}
+			return err
+		},
+	}
+}
+
+// GetListenerTLSConfig returns the configuration with which host accepts connections. It also admits
+// joining nodes, which have no certificate, so the listener must call VerifyPeer before it trusts a connection.
+func (a *Authority) GetListenerTLSConfig(host ids.HostID) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, ClientAuth: tls.RequestClientCert,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			// A joining node knows no revocation, so only a key that is on no spot host's disk can authenticate its seed.
+			if slices.Contains(hello.SupportedProtos, JoinProtocol) {
+				return a.getAPICertificate(hello)
+			}
+			return a.getNodeCertificate(host)
+		},
+	}
+}
+
+// VerifyPeer returns the host in the certificate of the peer. Its errors wrap ErrInvalidIdentity.
+func (a *Authority) VerifyPeer(state tls.ConnectionState) (ids.HostID, error) {
+	chain := state.PeerCertificates
+	if len(chain) != 2 || len(chain[0].DNSNames) != 1 {
+		return 0, fmt.Errorf("%w: the peer presented no node certificate", ErrInvalidIdentity)
+	}
+	leaf := chain[0]
+	text, isNode := strings.CutSuffix(leaf.DNSNames[0], nodeNameSuffix)
+	host, err := ids.Parse[ids.HostID](text)
+	a.mu.Lock()
+	issuer := a.findKeyLocked(KeyID(computeID(chain[1].Raw)))
+	isAccepted, isExpired := issuer != nil && issuer.isAccepted(), leaf.NotAfter.Unix() < a.clock
+	isRevoked := a.hasEntry(kindIdentityRevoked, computeID(leaf.RawSubjectPublicKeyInfo))
+	a.mu.Unlock()
+	switch {
+	case !isNode || err != nil || host == 0:
+		return 0, fmt.Errorf("%w: certificate name %q is not that of a node", ErrInvalidIdentity, leaf.DNSNames[0])
+	case !isAccepted || leaf.CheckSignatureFrom(issuer.certificate) != nil:
+		return 0, fmt.Errorf("%w: no trusted key of cluster %s has signed the certificate of host %s", ErrInvalidIdentity, a.cluster, host)
+	case isExpired:
+		return 0, fmt.Errorf("%w: the certificate of host %s has expired", ErrInvalidIdentity, host)
+	case isRevoked || a.IsHostRemoved(host):
+		return 0, fmt.Errorf("%w: host %s was released or removed", ErrInvalidIdentity, host)
+	}
+	return host, nil
 }

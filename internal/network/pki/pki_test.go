@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"net/netip"
@@ -36,10 +35,10 @@ func TestSavedAuthorityLoadsUnchanged(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if loaded.GetClusterID() != saved.GetClusterID() || loaded.GetSettings() != saved.GetSettings() || loaded.DeriveKey("a") != saved.DeriveKey("a") {
+	if loaded.GetClusterID() != saved.GetClusterID() || loaded.GetSettings() != saved.GetSettings() || loaded.GetKeyring("a").GetKeys()[0] != saved.GetKeyring("a").GetKeys()[0] {
 		t.Error("the loaded authority differs from the saved one")
 	}
-	if info, err := os.Stat(filepath.Join(directory, authorityFileName)); err != nil || info.Mode() != 0o600 {
+	if info, err := os.Stat(filepath.Join(directory, AgentFile)); err != nil || info.Mode() != 0o600 {
 		t.Errorf("file info is %v with error %v, expected mode 0600", info, err)
 	}
 }
@@ -48,8 +47,8 @@ func TestBearerTokenIsBoundToClusterTypeAndLifetime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority := createTestAuthority(t)
 		credentials, _ := authority.CreateCredentials(RoleReadOnly, time.Hour)
-		if role, err := authority.VerifyBearerToken(credentials.Token); err != nil || role != RoleReadOnly {
-			t.Fatalf("role is %s with error %v, expected %s", role, err, RoleReadOnly)
+		if token, err := authority.VerifyBearerToken(credentials.Token); err != nil || token.Role != RoleReadOnly {
+			t.Fatalf("role is %s with error %v, expected %s", token.Role, err, RoleReadOnly)
 		}
 		time.Sleep(time.Hour + time.Second)
 		foreign, _ := createTestAuthority(t).CreateCredentials(RoleAdmin, time.Hour)
@@ -62,37 +61,23 @@ func TestBearerTokenIsBoundToClusterTypeAndLifetime(t *testing.T) {
 	})
 }
 
-func TestCertificateStaysValidForSkewedClocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		authority := createTestAuthority(t)
-		config := authority.GetNodeTLSConfig(7)
-		for range 20 {
-			certificate, err := config.GetCertificate(nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			leaf, _ := x509.ParseCertificate(certificate.Certificate[0])
-			for _, skew := range []time.Duration{-maxClockSkew, maxClockSkew} {
-				if _, err := leaf.Verify(x509.VerifyOptions{Roots: authority.pool, DNSName: GetNodeName(7), CurrentTime: time.Now().Add(skew)}); err != nil {
-					t.Fatalf("skew %s: %v", skew, err)
-				}
-			}
-			time.Sleep(5 * time.Hour)
-		}
-	})
-}
-
 func FuzzParseUntrustedInput(f *testing.F) {
 	authority, foreign := createTestAuthority(f), createTestAuthority(f)
 	credentials, _ := foreign.CreateCredentials(RoleAdmin, time.Hour)
 	f.Add([]byte(credentials.Token))
-	f.Add(wire.Encode(foreign.record))
+	f.Add(wire.Encode(foreign.buildRecord()))
+	f.Add(wire.Encode(foreign.BuildRequest(Node{Host: 1}, Cursor{})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := authority.VerifyBearerToken(string(data)); err == nil {
 			t.Errorf("token %q was accepted", data)
 		}
-		if decoded, err := decodeAuthority(data); err == nil && decoded.record.Version != authorityVersion {
-			t.Errorf("authority version %d was accepted", decoded.record.Version)
+		if decoded, err := decodeAuthority(data); err == nil && len(decoded.ListKeys()) == 0 {
+			t.Error("an authority without a key was accepted")
+		}
+		if request, err := wire.Decode[Message](data); err == nil {
+			if _, _ = authority.ServeRequest(Node{}, 1, request); len(authority.ListKeys()) != 1 {
+				t.Error("an unsigned key was accepted")
+			}
 		}
 	})
 }

@@ -2,7 +2,6 @@ package pki
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"net"
 	"net/netip"
@@ -13,13 +12,15 @@ import (
 
 // IdentifyNode connects from source to the HOST:PORT in address. It returns the ID and the resolved
 // address of the node of this cluster that listens there.
-func (a *Authority) IdentifyNode(ctx context.Context, source netip.Addr, address string) (ids.HostID, netip.AddrPort, error) {
-	config := newPinnedTLSConfig(sha256.Sum256(a.record.Certificate))
+func (a *Authority) IdentifyNode(ctx context.Context, source netip.Addr, address string) (host ids.HostID, _ netip.AddrPort, _ error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) (err error) {
+		host, err = a.VerifyPeer(state)
+		return err
+	}}
 	conn, err := (&tls.Dialer{NetDialer: dialer.New(source), Config: config}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return 0, netip.AddrPort{}, err
 	}
 	defer conn.Close()
-	host, err := parseNodeName(conn.(*tls.Conn).ConnectionState().PeerCertificates[0].DNSNames)
-	return host, conn.RemoteAddr().(*net.TCPAddr).AddrPort(), err
+	return host, conn.RemoteAddr().(*net.TCPAddr).AddrPort(), nil
 }

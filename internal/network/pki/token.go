@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -12,128 +14,314 @@ import (
 	"time"
 
 	"evac/api/client"
+	"evac/internal/base/ids"
+	"evac/internal/format/wire"
 )
 
-// Role is the permission level of a bearer token.
+// Role is what a token permits.
 type Role uint8
 
 // The values are part of the token format.
 const (
 	RoleAdmin Role = iota + 1
 	RoleReadOnly
+	// RoleJoinAny admits any node, and gives a stable one the signing keys. RoleJoinSpot admits only spot agents.
+	RoleJoinAny
+	RoleJoinSpot
 )
 
-func (r Role) String() string {
-	switch r {
-	case RoleAdmin:
-		return "admin"
-	case RoleReadOnly:
-		return "read-only"
+var roleNames = map[Role]string{RoleAdmin: "admin", RoleReadOnly: "read-only", RoleJoinAny: "join", RoleJoinSpot: "join-spot"}
+
+func (r Role) String() string { return cmp.Or(roleNames[r], fmt.Sprintf("role-%d", uint8(r))) }
+
+// IsJoin tells join tokens from bearer tokens of the API.
+func (r Role) IsJoin() bool { return r == RoleJoinAny || r == RoleJoinSpot }
+
+// ParseRole reverses Role.String.
+func ParseRole(name string) (Role, error) {
+	for role, roleName := range roleNames {
+		if name == roleName {
+			return role, nil
+		}
 	}
-	return fmt.Sprintf("role-%d", uint8(r))
+	return 0, fmt.Errorf("role is %.40q, expected admin, read-only, join or join-spot", name)
 }
 
-// ErrInvalidToken reports a malformed, forged or expired token.
-var ErrInvalidToken = errors.New("invalid token")
+var (
+	// ErrInvalidToken reports a malformed, forged, expired or revoked token.
+	ErrInvalidToken = wire.NewError("pki.invalid-token", "invalid token")
+	// ErrExpiredToken and ErrRevokedToken are the ErrInvalidToken of a token that this cluster has signed.
+	ErrExpiredToken = fmt.Errorf("%w: it expired", ErrInvalidToken)
+	ErrRevokedToken = fmt.Errorf("%w: it was revoked", ErrInvalidToken)
+	// ErrTokenNotFound reports an ID that the registry does not list.
+	ErrTokenNotFound = errors.New("no such token")
+)
 
-// ErrExpiredToken is the ErrInvalidToken of a token that this cluster has signed.
-var ErrExpiredToken = fmt.Errorf("%w: it expired", ErrInvalidToken)
+// TokenID is a prefix of the hash of a token. It is no secret.
+type TokenID uint64
+
+func (id TokenID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // A token is a prefix, which names its type and version, followed by the base64url encoding of
 //
-//	expiration in Unix seconds (8) | payload | HMAC-SHA256 (32)
+//	version 2: wire-encoded tokenClaims | Ed25519 signature of the prefix and the claims (64)
+//	version 1: expiration in Unix seconds (8) | CA hash (32) or Role (1) | HMAC-SHA256 (32)
 //
-// The payload is the SHA-256 of the CA certificate in a join token and the Role in a bearer token.
-type tokenFormat struct {
-	prefix      string
-	payloadSize int
+// Only a key of version 1 accepts the second form, which any node that has the secret could forge.
+type tokenType struct {
+	prefix string
+	isJoin bool
 }
 
-const expirationSize = 8
-
 var (
-	joinTokenFormat   = tokenFormat{prefix: "evac-join-1.", payloadSize: sha256.Size}
-	bearerTokenFormat = tokenFormat{prefix: "evac-api-1.", payloadSize: 1}
+	joinTokenType   = tokenType{"evac-join-", true}
+	bearerTokenType = tokenType{"evac-api-", false}
 )
 
-// CreateJoinToken returns a token that admits any number of nodes until ttl has elapsed.
-func (a *Authority) CreateJoinToken(ttl time.Duration) (string, error) {
-	hash := sha256.Sum256(a.record.Certificate)
-	return a.signToken(joinTokenFormat, hash[:], ttl)
+type tokenClaims struct {
+	Role       Role   `cbor:"1,keyasint"`
+	ExpiryTime int64  `cbor:"2,keyasint"`
+	CAHash     []byte `cbor:"3,keyasint"`
+	Cluster    KeyID  `cbor:"4,keyasint"`
+	CreateTime int64  `cbor:"5,keyasint,omitempty"`
+	Nonce      uint64 `cbor:"6,keyasint,omitempty"`
+	Name       string `cbor:"7,keyasint,omitempty"`
+	Creator    string `cbor:"8,keyasint,omitempty"`
+}
+
+func getKeyID(caHash []byte) KeyID { return KeyID(binary.BigEndian.Uint64(caHash)) }
+
+type parsedToken struct {
+	claims     tokenClaims
+	isVersion1 bool
+	// body is what signature covers.
+	body, signature []byte
+}
+
+// parseToken does not verify token. Its errors never contain the token.
+func (t tokenType) parseToken(token string) (parsed parsedToken, err error) {
+	prefix, encoded, _ := strings.Cut(strings.TrimSpace(token), ".")
+	if parsed.isVersion1 = prefix == t.prefix+"1"; !parsed.isVersion1 && prefix != t.prefix+"2" {
+		return parsed, fmt.Errorf("%w: expected the prefix %q", ErrInvalidToken, t.prefix+"2.")
+	}
+	const expirationSize = 8
+	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
+	switch bodySize := len(data) - sha256.Size; {
+	case err != nil:
+	case parsed.isVersion1 && t.isJoin && bodySize == expirationSize+sha256.Size:
+		caHash := data[expirationSize:bodySize]
+		parsed.claims = tokenClaims{Role: RoleJoinAny, CAHash: caHash, Cluster: getKeyID(caHash)}
+	case parsed.isVersion1 && !t.isJoin && bodySize == expirationSize+1:
+		parsed.claims = tokenClaims{Role: Role(data[expirationSize]), CAHash: make([]byte, sha256.Size)}
+	case !parsed.isVersion1 && len(data) > ed25519.SignatureSize:
+		claims := data[:len(data)-ed25519.SignatureSize]
+		parsed.body, parsed.signature = append([]byte(prefix+"."), claims...), data[len(claims):]
+		parsed.claims, err = wire.Decode[tokenClaims](claims)
+	}
+	if err != nil || len(parsed.claims.CAHash) != sha256.Size || parsed.claims.Role.IsJoin() != t.isJoin {
+		return parsed, fmt.Errorf("%w: the text after the prefix is truncated or damaged", ErrInvalidToken)
+	}
+	if parsed.isVersion1 {
+		parsed.body, parsed.signature = data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
+		parsed.claims.ExpiryTime = int64(binary.BigEndian.Uint64(data))
+	}
+	return parsed, nil
 }
 
 // GetTokenClusterID returns the ID of the cluster that issued a join token, without verifying it.
 func GetTokenClusterID(token string) (string, error) {
-	caHash, err := parseCAHash(token)
+	parsed, err := joinTokenType.parseToken(token)
 	if err != nil {
 		return "", err
 	}
-	return formatClusterID(caHash), nil
+	return parsed.claims.Cluster.String(), nil
 }
 
-func parseCAHash(joinToken string) (caHash [sha256.Size]byte, err error) {
-	body, _, err := joinTokenFormat.parseToken(joinToken)
-	if err != nil {
-		return caHash, err
+// Token describes a join token or the bearer token of API credentials.
+type Token struct {
+	ID            TokenID
+	Role          Role
+	Key           KeyID
+	Name, Creator string
+	// CreateTime is zero for a token of version 1.
+	CreateTime, ExpiryTime time.Time
+	// RevokeTime is zero unless the token was revoked.
+	RevokeTime   time.Time
+	Revoker      string
+	IsKeyRetired bool
+}
+
+// DescribeCaller returns what the records of a change say about the holder of t.
+func (t Token) DescribeCaller() string {
+	if t.Name == "" {
+		return t.ID.String()
 	}
-	return [sha256.Size]byte(body[expirationSize:]), nil
+	return fmt.Sprintf("%s (%s)", t.Name, t.ID)
+}
+
+// Validate returns nil if t is accepted now.
+func (t Token) Validate() error {
+	switch {
+	case !t.RevokeTime.IsZero():
+		return fmt.Errorf("%w at %s", ErrRevokedToken, t.RevokeTime.Format(time.RFC3339))
+	case t.IsKeyRetired:
+		return fmt.Errorf("%w by the retirement of key %s", ErrRevokedToken, t.Key)
+	case time.Now().Unix() > t.ExpiryTime.Unix():
+		return fmt.Errorf("%w at %s", ErrExpiredToken, t.ExpiryTime.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// registerTokenLocked lists a token, and returns its current state.
+func (a *Authority) registerTokenLocked(id TokenID, claims tokenClaims) Token {
+	a.mergeEntriesLocked([]Entry{{Kind: kindToken, ID: uint64(id), Claims: &claims, RemovalTime: claims.ExpiryTime + int64(tokenRetention.Seconds())}}, true)
+	return a.describeTokenLocked(id, claims)
+}
+
+func (a *Authority) describeTokenLocked(id TokenID, claims tokenClaims) Token {
+	revocation, _ := a.findEntry(kindTokenRevoked, uint64(id))
+	key := getKeyID(claims.CAHash)
+	return Token{
+		ID: id, Role: claims.Role, Key: key, Name: claims.Name, Creator: claims.Creator,
+		CreateTime: convertTime(claims.CreateTime), ExpiryTime: convertTime(claims.ExpiryTime),
+		RevokeTime: convertTime(revocation.Time), Revoker: revocation.Caller, IsKeyRetired: a.hasEntry(kindKeyRetired, uint64(key)),
+	}
+}
+
+// VerifyBearerToken describes token, which excludes the "Bearer " scheme, if it is valid.
+func (a *Authority) VerifyBearerToken(token string) (Token, error) {
+	return a.verifyToken(bearerTokenType, token)
+}
+
+// verifyToken also lists a token that was issued by version 1 or without a running node.
+func (a *Authority) verifyToken(expected tokenType, token string) (Token, error) {
+	parsed, err := expected.parseToken(token)
+	if err != nil {
+		return Token{}, err
+	}
+	a.mu.Lock()
+	key, secret := a.findKeyLocked(getKeyID(parsed.claims.CAHash)), a.keys[0].secret
+	if parsed.isVersion1 {
+		key = a.keys[0]
+	}
+	a.mu.Unlock()
+	isSigned := key != nil && !parsed.isVersion1 && key.verifySignature(parsed.body, parsed.signature)
+	if parsed.isVersion1 && key.entry.IsVersion1 && secret != nil {
+		caHash := sha256.Sum256(key.certificate.Raw)
+		isSigned = hmac.Equal(parsed.signature, computeMAC(computeMAC(secret, []byte(expected.prefix+"1.")), parsed.body))
+		parsed.claims.CAHash = caHash[:]
+	}
+	if !isSigned {
+		return Token{}, fmt.Errorf("%w: it was not signed by this cluster", ErrInvalidToken)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	id := TokenID(computeID(parsed.body))
+	if err := a.describeTokenLocked(id, parsed.claims).Validate(); err != nil {
+		return Token{}, err
+	}
+	return a.registerTokenLocked(id, parsed.claims), nil
+}
+
+// TokenRequest describes a token to issue.
+type TokenRequest struct {
+	Role    Role          `cbor:"1,keyasint"`
+	TTL     time.Duration `cbor:"2,keyasint"`
+	Name    string        `cbor:"3,keyasint,omitempty"`
+	Creator string        `cbor:"4,keyasint,omitempty"`
+}
+
+// IssuedToken has the secret text of a token, and for the API what verifies the server.
+type IssuedToken struct {
+	ID            TokenID `cbor:"1,keyasint"`
+	Text          string  `cbor:"2,keyasint"`
+	CACertificate string  `cbor:"3,keyasint"`
+	ServerName    string  `cbor:"4,keyasint,omitempty"`
+}
+
+// GetCredentials returns the contents of a credentials file.
+func (t IssuedToken) GetCredentials() client.Credentials {
+	return client.Credentials{Version: client.CredentialsVersion, CACertificate: t.CACertificate, Token: t.Text, ServerName: t.ServerName}
+}
+
+// IssueToken signs with the newest key.
+func (a *Authority) IssueToken(request TokenRequest) (IssuedToken, error) {
+	if roleNames[request.Role] == "" || request.TTL <= 0 {
+		return IssuedToken{}, fmt.Errorf("role %s is unknown, or token lifetime %s is not positive", request.Role, request.TTL)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	key, now := a.getNewestKeyLocked(), time.Now()
+	if key.signer == nil {
+		return IssuedToken{}, ErrNoSigningKey
+	}
+	caHash := sha256.Sum256(key.certificate.Raw)
+	claims := tokenClaims{
+		Role: request.Role, ExpiryTime: now.Add(request.TTL).Unix(), CAHash: caHash[:], Cluster: a.cluster,
+		CreateTime: now.Unix(), Nonce: ids.New[uint64](), Name: request.Name, Creator: request.Creator,
+	}
+	prefix := bearerTokenType.prefix + "2."
+	if request.Role.IsJoin() {
+		prefix = joinTokenType.prefix + "2."
+	}
+	body := append([]byte(prefix), wire.Encode(claims)...)
+	issued := IssuedToken{
+		ID:            a.registerTokenLocked(TokenID(computeID(body)), claims).ID,
+		Text:          prefix + base64.RawURLEncoding.EncodeToString(append(body, ed25519.Sign(key.signer, body)...)[len(prefix):]),
+		CACertificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: key.certificate.Raw})),
+	}
+	if len(a.listTrustedKeysLocked()) > 1 {
+		issued.ServerName = getServerName(key.id)
+	}
+	return issued, nil
+}
+
+// initialTokenName names the tokens that are issued together with the cluster.
+const initialTokenName = "initial"
+
+// CreateJoinToken returns a token that admits any number of nodes until ttl has elapsed.
+func (a *Authority) CreateJoinToken(ttl time.Duration) (string, error) {
+	issued, err := a.IssueToken(TokenRequest{Role: RoleJoinAny, TTL: ttl, Name: initialTokenName})
+	return issued.Text, err
 }
 
 // CreateCredentials returns API credentials that are valid for ttl.
 func (a *Authority) CreateCredentials(role Role, ttl time.Duration) (client.Credentials, error) {
-	if role != RoleAdmin && role != RoleReadOnly {
-		return client.Credentials{}, fmt.Errorf("role %d is unknown", role)
-	}
-	token, err := a.signToken(bearerTokenFormat, []byte{byte(role)}, ttl)
-	if err != nil {
-		return client.Credentials{}, err
-	}
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.record.Certificate})
-	return client.Credentials{Version: client.CredentialsVersion, CACertificate: string(certificate), Token: token}, nil
+	issued, err := a.IssueToken(TokenRequest{Role: role, TTL: ttl, Name: initialTokenName})
+	return issued.GetCredentials(), err
 }
 
-// VerifyBearerToken returns the role of token, which excludes the "Bearer " scheme.
-func (a *Authority) VerifyBearerToken(token string) (Role, error) {
-	payload, err := a.verifyToken(bearerTokenFormat, token)
-	if err != nil {
-		return 0, err
+// ListTokens returns the tokens in the order in which this node has learned of them, expired ones too.
+func (a *Authority) ListTokens() (tokens []Token) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, entry := range a.entries {
+		if entry.Kind == kindToken {
+			tokens = append(tokens, a.describeTokenLocked(TokenID(entry.ID), *entry.Claims))
+		}
 	}
-	return Role(payload[0]), nil
+	return tokens
 }
 
-func (a *Authority) signToken(format tokenFormat, payload []byte, ttl time.Duration) (string, error) {
-	if ttl <= 0 {
-		return "", fmt.Errorf("token lifetime %s is not positive", ttl)
+// GetToken returns the current state of a listed token.
+func (a *Authority) GetToken(id TokenID) (Token, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	entry, isListed := a.findEntry(kindToken, uint64(id))
+	if !isListed {
+		return Token{}, fmt.Errorf("token %s: %w", id, ErrTokenNotFound)
 	}
-	body := append(binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(ttl).Unix())), payload...)
-	key := a.DeriveKey(format.prefix)
-	return format.prefix + base64.RawURLEncoding.EncodeToString(append(body, computeMAC(key[:], body)...)), nil
+	return a.describeTokenLocked(id, *entry.Claims), nil
 }
 
-func (a *Authority) verifyToken(format tokenFormat, token string) (payload []byte, err error) {
-	body, mac, err := format.parseToken(token)
-	if err != nil {
-		return nil, err
+// RevokeToken revokes a listed token. It needs no signing key.
+func (a *Authority) RevokeToken(id TokenID, caller string) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	entry, isListed := a.findEntry(kindToken, uint64(id))
+	if !isListed {
+		return fmt.Errorf("token %s: %w", id, ErrTokenNotFound)
 	}
-	if key := a.DeriveKey(format.prefix); !hmac.Equal(mac, computeMAC(key[:], body)) {
-		return nil, fmt.Errorf("%w: it was not signed by this cluster", ErrInvalidToken)
-	}
-	if expiration := int64(binary.BigEndian.Uint64(body)); time.Now().Unix() > expiration {
-		return nil, fmt.Errorf("%w at %s", ErrExpiredToken, time.Unix(expiration, 0).UTC().Format(time.RFC3339))
-	}
-	return body[expirationSize:], nil
-}
-
-// parseToken splits token without verifying it. Its errors never contain the token.
-func (f tokenFormat) parseToken(token string) (body, mac []byte, err error) {
-	encoded, ok := strings.CutPrefix(strings.TrimSpace(token), f.prefix)
-	if !ok {
-		return nil, nil, fmt.Errorf("%w: expected the prefix %q", ErrInvalidToken, f.prefix)
-	}
-	bodySize := expirationSize + f.payloadSize
-	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
-	if err != nil || len(data) != bodySize+sha256.Size {
-		return nil, nil, fmt.Errorf("%w: expected %d base64url-encoded bytes after the prefix", ErrInvalidToken, bodySize+sha256.Size)
-	}
-	return data[:bodySize], data[bodySize:], nil
+	a.mergeEntriesLocked([]Entry{{Kind: kindTokenRevoked, ID: entry.ID, Time: time.Now().Unix(), Caller: caller, RemovalTime: entry.RemovalTime}}, true)
+	return nil
 }

@@ -41,9 +41,7 @@ type endpoint struct {
 func connectEndpoints(t *testing.T, authority *pki.Authority) (client, server *endpoint) {
 	client, server = &endpoint{}, &endpoint{}
 	client.Conn, server.Conn = net.Pipe()
-	config := authority.GetNodeTLSConfig(1)
-	config.ServerName = pki.GetNodeName(2)
-	client.handshake, server.handshake = NewHandshake(client, config, Client), NewHandshake(server, authority.GetNodeTLSConfig(2), Server)
+	client.handshake, server.handshake = NewHandshake(client, authority.GetDialerTLSConfig(1, 2), Client), NewHandshake(server, authority.GetListenerTLSConfig(2), Server)
 	if _, _, err := client.handshake.SwitchToRecords(); err == nil {
 		t.Fatal("SwitchToRecords succeeded before the handshake")
 	}

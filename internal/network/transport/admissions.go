@@ -28,7 +28,7 @@ type Admission struct {
 	Address netip.Addr `cbor:"1,keyasint"`
 	// Refusal is empty if the node was admitted.
 	Refusal string `cbor:"2,keyasint,omitempty"`
-	// IsDuplicate tells a duplicate host ID or name from an expired token.
+	// IsDuplicate tells a duplicate host ID or name from an expired or revoked token.
 	IsDuplicate bool `cbor:"3,keyasint,omitempty"`
 	// Age is set by ListAdmissions.
 	Age time.Duration `cbor:"4,keyasint,omitempty"`
@@ -76,7 +76,7 @@ func (t *Transport) recordJoin(client net.Addr, joinErr error) {
 	case err != nil:
 	case joinErr == nil:
 		t.RecordAdmission(Admission{Address: address.Addr()})
-	case errors.Is(joinErr, pki.ErrExpiredToken):
+	case errors.Is(joinErr, pki.ErrExpiredToken), errors.Is(joinErr, pki.ErrRevokedToken):
 		t.RecordAdmission(Admission{Address: address.Addr(), Refusal: joinErr.Error()})
 	}
 }

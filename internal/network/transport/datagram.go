@@ -81,7 +81,7 @@ func (t *Transport) receiveDatagrams() {
 			hasLoggedSkew = true
 			t.config.Logger.Error("dropped datagram; check the clocks of both hosts", "error", err)
 		}
-		if err != nil || len(plaintext) == 0 {
+		if err != nil || len(plaintext) == 0 || t.config.Authority.IsHostRemoved(from) {
 			continue
 		}
 		// The source address is not authenticated, so it never replaces a known address.

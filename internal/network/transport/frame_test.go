@@ -33,8 +33,8 @@ func TestListenerRequiresClientCertificate(t *testing.T) {
 	}
 	defer server.Close()
 	for _, hasCertificate := range []bool{true, false} {
-		config := authority.GetNodeTLSConfig(2)
-		config.ServerName, config.NextProtos = pki.GetNodeName(1), listProtocols(version.Supported)
+		config := authority.GetDialerTLSConfig(2, 1)
+		config.NextProtos = listProtocols(version.Supported)
 		if !hasCertificate {
 			config.GetClientCertificate = nil
 		}

@@ -32,8 +32,8 @@ func (t *Transport) dialPeer(ctx context.Context, to ids.HostID, kind frameKind,
 	if err != nil {
 		return nil, describeError(ErrUnreachable, to, err)
 	}
-	config := t.tlsConfig.Clone()
-	config.ServerName, config.NextProtos = pki.GetNodeName(to), listProtocols(t.config.Versions.GetSupportedRange())
+	config := t.config.Authority.GetDialerTLSConfig(t.config.Host, to)
+	config.NextProtos = listProtocols(t.config.Versions.GetSupportedRange())
 	conn, handshake := newSecureConn(socket, config, record.Client)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -131,19 +131,16 @@ func (t *Transport) authenticatePeer(conn *secureConn, handshake *record.Handsha
 	if state.NegotiatedProtocol == pki.JoinProtocol {
 		err := t.config.Authority.ServeJoin(handshake.Conn)
 		t.recordJoin(conn.socket.RemoteAddr(), err)
-		t.config.Logger.Info("served join request", "address", conn.socket.RemoteAddr(), "error", err)
+		t.config.Logger.Debug("served join request", "address", conn.socket.RemoteAddr(), "error", err)
 		handshake.Close()
 		return 0, frame{}, nil
 	}
 	if state.NegotiatedProtocol == "" {
 		return 0, frame{}, errors.New("the peer offered no ALPN protocol")
 	}
-	from, err := pki.GetPeerHost(state)
+	from, err := t.config.Authority.VerifyPeer(state)
 	if err != nil {
 		return 0, frame{}, err
-	}
-	if from == 0 {
-		return 0, frame{}, errors.New("the peer certificate names host zero")
 	}
 	if err := conn.switchToRecords(handshake); err != nil {
 		return 0, frame{}, err

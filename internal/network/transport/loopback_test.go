@@ -36,7 +36,7 @@ func TestJoinedHostIsReachableAtItsAnnouncedAddress(t *testing.T) {
 	seed := startLoopbackHost(t, 1, authority, nil)
 	token, err := authority.CreateJoinToken(time.Hour)
 	requireError(t, err, nil)
-	received, err := pki.Join(t.Context(), netip.Addr{}, token+"\n", []string{seed.GetAddress().String()})
+	received, err := pki.Join(t.Context(), netip.Addr{}, pki.Node{Token: token + "\n", IsStable: true}, []string{seed.GetAddress().String()})
 	requireError(t, err, nil)
 	joined := startLoopbackHost(t, 2, received, seed)
 	_, err = echoMethod.Call(t.Context(), joined, 1, nil)
@@ -49,10 +49,10 @@ func TestJoinRejectsModifiedAndForeignTokens(t *testing.T) {
 	authority := createAuthority(t)
 	addresses := []string{startLoopbackHost(t, 1, authority, nil).GetAddress().String()}
 	token, _ := authority.CreateJoinToken(time.Hour)
-	_, err := pki.Join(t.Context(), netip.Addr{}, token[:len(token)-8]+"AAAAAAAA", addresses)
-	requireError(t, err, pki.ErrInvalidToken)
+	_, err := pki.Join(t.Context(), netip.Addr{}, pki.Node{Token: token[:len(token)-8] + "AAAAAAAA"}, addresses)
+	requireError(t, err, pki.ErrRejected)
 	foreignToken, _ := createAuthority(t).CreateJoinToken(time.Hour)
-	if _, err := pki.Join(t.Context(), netip.Addr{}, foreignToken, addresses); err == nil {
+	if _, err := pki.Join(t.Context(), netip.Addr{}, pki.Node{Token: foreignToken}, addresses); err == nil {
 		t.Error("the token of another cluster was accepted")
 	}
 }

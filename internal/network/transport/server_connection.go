@@ -41,6 +41,9 @@ func (t *Transport) serveCalls(conn frameConn, from ids.HostID) error {
 		if err != nil {
 			return err
 		}
+		if t.config.Authority.IsHostRemoved(from) {
+			return fmt.Errorf("host %s was removed", from)
+		}
 		switch f.kind {
 		case frameMessage:
 			t.dispatchMessage(from, f)

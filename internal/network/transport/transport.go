@@ -124,7 +124,7 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{
 		config:           config,
 		startTime:        time.Now(),
-		tlsConfig:        config.Authority.GetNodeTLSConfig(config.Host),
+		tlsConfig:        config.Authority.GetListenerTLSConfig(config.Host),
 		sealer:           datagram.NewSealer(keys, config.Host),
 		opener:           datagram.NewOpener(keys, config.Host),
 		localMessages:    newFrameQueue(),

@@ -27,7 +27,7 @@ func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 		}
-		err = s.serveCall(ctx, request.Header(), request.Spec(), func(ctx context.Context) error {
+		err = s.serveCall(ctx, request.Header(), request.Spec(), request.Any, func(ctx context.Context) error {
 			response, err = next(ctx, request)
 			return err
 		})
@@ -38,8 +38,9 @@ func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 // WrapStreamingHandler serves the disk transfers, which have no timeout.
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return i.server.serveCall(ctx, stream.RequestHeader(), stream.Spec(), func(ctx context.Context) error {
-			err := next(ctx, stream)
+		observed := &subjectStream{StreamingHandlerConn: stream}
+		return i.server.serveCall(ctx, stream.RequestHeader(), stream.Spec(), func() any { return observed.firstRequest }, func(ctx context.Context) error {
+			err := i.server.runUntilRevoked(ctx, func(ctx context.Context) error { return next(ctx, observed) })
 			if errors.Is(err, blockstore.ErrStaleEpoch) {
 				return newError(connect.CodeAborted, "the VM was started, or another import or export took its disk: %w", err)
 			}
@@ -48,8 +49,9 @@ func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) con
 	}
 }
 
-func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect.Spec, handle func(context.Context) error) error {
-	if err := s.authorizeCall(header, spec); err != nil {
+func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect.Spec, getRequest func() any, handle func(context.Context) error) error {
+	ctx, err := s.authorizeCall(ctx, header, spec)
+	if err != nil {
 		return err
 	}
 	ctx = recordArrival(ctx, header)
@@ -64,7 +66,9 @@ func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect
 			return err
 		}
 	}
-	return convertError(handle(ctx))
+	err = convertError(handle(ctx))
+	s.recordChange(ctx, spec, getRequest(), err)
+	return err
 }
 
 // newRefusal returns the error of a call that has had no effect, and that a client may repeat.

@@ -3,12 +3,13 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,7 +18,9 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/base/failpoint"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -52,6 +55,8 @@ type Config struct {
 	Objects     *objectstore.Follower
 	Cluster     *clusterstate.Collector
 	Drivers     map[string]driver.Driver
+	Keys        *keysync.Service
+	Logger      *slog.Logger
 	// Failpoints is nil unless failpoints are enabled.
 	Failpoints *failpoint.Set
 }
@@ -61,15 +66,22 @@ type Server struct {
 	Config
 	isolation      isolationCache
 	refusalLimiter *rate.Limiter
+	changeEvents   *workqueue.Queue[catalog.Event]
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	return &Server{
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{
 		Config: config, isolation: isolationCache{turn: make(chan struct{}, 1)},
 		refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst),
 	}
+	s.changeEvents = workqueue.New(config.Logger, s.storeChangeEvent)
+	return s
 }
+
+// Close abandons the events that the catalog has not stored yet.
+func (s *Server) Close() { s.changeEvents.Close() }
 
 // NewHandler returns the path prefix and the authenticating HTTP handler of the API.
 func (s *Server) NewHandler() (string, http.Handler) {
@@ -87,18 +99,6 @@ func selectCompression(spec connect.Spec) []connect.HandlerOption {
 	return []connect.HandlerOption{connect.WithCompressMinBytes(minBytes)}
 }
 
-func (s *Server) authorizeCall(header http.Header, spec connect.Spec) error {
-	token, _ := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
-	role, err := s.Authority.VerifyBearerToken(token)
-	if err != nil {
-		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the Authorization header needs a valid bearer token: %w", err))
-	}
-	if role != pki.RoleAdmin && spec.IdempotencyLevel != connect.IdempotencyNoSideEffects {
-		return connect.NewError(connect.CodePermissionDenied, errors.New("this call needs admin credentials"))
-	}
-	return nil
-}
-
 var errHostNotFound = errors.New("no such host")
 
 var errorCodes = []struct {
@@ -110,6 +110,10 @@ var errorCodes = []struct {
 	{objectstore.ErrInvalidChange, connect.CodeInvalidArgument},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},
+	{pki.ErrTokenNotFound, connect.CodeNotFound},
+	{pki.ErrInvalidToken, connect.CodeUnauthenticated},
+	{pki.ErrTooManyKeys, connect.CodeFailedPrecondition},
+	{keysync.ErrNotReady, connect.CodeFailedPrecondition},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
 	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},

@@ -9,6 +9,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/network/pki"
 )
 
 // Snapshot is the cluster as the agent named Observer saw it from Time on.
@@ -20,6 +21,7 @@ type Snapshot struct {
 	Hosts     []Host
 	Shards    [catalog.ShardCount]Shard
 	Outages   map[ids.VMID]Outage
+	Tokens    []pki.Token
 	// HasSilentAgent is set if an agent that gossip lists, and that other hosts may thus reach, missed a call.
 	HasSilentAgent bool
 	// ReadyCount counts the agents that accept new VMs and replicas without restriction.

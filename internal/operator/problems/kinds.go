@@ -24,6 +24,8 @@ const (
 	KindTooFewHosts          Kind = "too_few_hosts"
 	KindNoticeTooShort       Kind = "notice_too_short"
 	KindJoinTokenExpired     Kind = "join_token_expired"
+	KindJoinTokenExpiring    Kind = "join_token_expiring"
+	KindNoSigningNode        Kind = "no_signing_node"
 	KindDuplicateHost        Kind = "duplicate_host"
 	KindVersionRefused       Kind = "version_refused"
 	KindReplicasHalted       Kind = "replicas_halted"
@@ -105,6 +107,8 @@ var Definitions = []Definition{
 	{convertKind(health.KindAgentRestarting), SeverityWarning, "the agent's log gives the cause of each exit"},
 	{KindTooFewHosts, SeverityWarning, "add or uncordon hosts"},
 	{KindNoticeTooShort, SeverityWarning, "add hosts, at least two in the same zone, or move VMs away; evac host plan gives the projection"},
+	{KindNoSigningNode, SeverityWarning, "start a gateway or an on-demand agent with its data directory"},
+	{KindJoinTokenExpiring, SeverityWarning, "give new hosts a token from evac token create, or revoke the old one if no host will join"},
 	{KindJoinTokenExpired, SeverityWarning, "give new hosts a token from evac token create"},
 	{KindDuplicateHost, SeverityWarning, "give each host an empty data directory and a name of its own"},
 	{KindVersionRefused, SeverityWarning, "install this release on the node"},

@@ -34,6 +34,7 @@ func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
 	f := finder{Snapshot: snapshot, found: map[Kind][]Problem{}}
 	f.checkFleet()
 	f.checkAdmissions()
+	f.checkAccess()
 	for index := range f.Hosts {
 		f.checkHost(&f.Hosts[index])
 	}

@@ -162,6 +162,7 @@ func buildGatewayConfig(index int, authority *pki.Authority) Config {
 	return Config{
 		Name: fmt.Sprint("gateway-", index), Address: getNodeAddress(10 + index), TUNName: fmt.Sprint("evac", index),
 		Seeds: []string{getNodeAddress(0).String()}, Authority: authority,
+		GuestAllowed: []netip.Prefix{netip.PrefixFrom(clientAddress, 32)},
 	}
 }
 

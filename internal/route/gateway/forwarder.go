@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -21,6 +22,7 @@ type forwarder struct {
 	leases              *routelease.Client
 	table               *routelease.Table
 	path                *kernelPath
+	guestFilter         *guestfilter.Filter
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 

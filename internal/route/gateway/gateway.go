@@ -34,10 +34,12 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/clusterversion"
+	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
+	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -56,6 +58,10 @@ type Config struct {
 	Seeds         []string
 	Authority     *pki.Authority
 	TUNName       string
+	// Keys needs no Transport and no Members.
+	Keys keysync.Config
+	// GuestAllowed holds the exceptions of package guestfilter.
+	GuestAllowed []netip.Prefix
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -78,7 +84,7 @@ type Stats struct {
 	UnroutablePackets int64
 	// OverloadPackets were dropped because their VM sent more than its share of an overloaded shard.
 	OverloadPackets int64
-	// InvalidPackets were malformed or had another VM's source address.
+	// InvalidPackets were malformed, had another VM's source address, or were for a node or a link-local address.
 	InvalidPackets int64
 	// InvalidDatagrams were malformed, replayed or not authentic.
 	InvalidDatagrams int64
@@ -155,6 +161,7 @@ func Run(ctx context.Context, config Config) error {
 	defer members.Subscribe(probes.removeAgentIfDead)()
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
+	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
 	getStats := func() Stats {
 		stats := f.getStats()
 		for _, member := range members.ListMembers() {
@@ -170,6 +177,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
+	startAccessServices(workerCtx, workers, config, peers, members, f.guestFilter)
 	workers.Go(func() error { return versions.FollowVersion(workerCtx) })
 	workers.Go(func() error {
 		membership.RelayCatalogGeneration(workerCtx, members, host)

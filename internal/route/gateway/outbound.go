@@ -72,7 +72,7 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	case verdict == routelease.VerdictStale:
 		s.staleCount.Add(1)
 		s.reportStaleLocked(message.From, route)
-	case source != route.Address:
+	case source != route.Address, !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
 		s.invalidCount.Add(1)
 	case isForGuest:
 		s.inboundMu.Lock()

@@ -96,6 +96,20 @@ const (
 	EvacServiceUpdateSettingsProcedure = "/evac.v1.EvacService/UpdateSettings"
 	// EvacServiceListEventsProcedure is the fully-qualified name of the EvacService's ListEvents RPC.
 	EvacServiceListEventsProcedure = "/evac.v1.EvacService/ListEvents"
+	// EvacServiceCreateTokenProcedure is the fully-qualified name of the EvacService's CreateToken RPC.
+	EvacServiceCreateTokenProcedure = "/evac.v1.EvacService/CreateToken"
+	// EvacServiceListTokensProcedure is the fully-qualified name of the EvacService's ListTokens RPC.
+	EvacServiceListTokensProcedure = "/evac.v1.EvacService/ListTokens"
+	// EvacServiceRevokeTokenProcedure is the fully-qualified name of the EvacService's RevokeToken RPC.
+	EvacServiceRevokeTokenProcedure = "/evac.v1.EvacService/RevokeToken"
+	// EvacServiceListKeysProcedure is the fully-qualified name of the EvacService's ListKeys RPC.
+	EvacServiceListKeysProcedure = "/evac.v1.EvacService/ListKeys"
+	// EvacServiceRotateKeysProcedure is the fully-qualified name of the EvacService's RotateKeys RPC.
+	EvacServiceRotateKeysProcedure = "/evac.v1.EvacService/RotateKeys"
+	// EvacServiceRetireKeysProcedure is the fully-qualified name of the EvacService's RetireKeys RPC.
+	EvacServiceRetireKeysProcedure = "/evac.v1.EvacService/RetireKeys"
+	// EvacServiceRemoveHostProcedure is the fully-qualified name of the EvacService's RemoveHost RPC.
+	EvacServiceRemoveHostProcedure = "/evac.v1.EvacService/RemoveHost"
 	// EvacServiceSetFailpointProcedure is the fully-qualified name of the EvacService's SetFailpoint
 	// RPC.
 	EvacServiceSetFailpointProcedure = "/evac.v1.EvacService/SetFailpoint"
@@ -149,6 +163,20 @@ type EvacServiceClient interface {
 	// Changes the cluster-wide settings that the request has.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Issues a join token or the bearer token of credentials. UNAVAILABLE unless a signing node answers.
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// Includes the tokens that have expired within 90 days.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// Every connected node refuses the token within 5 s. Hosts that have joined with it stay.
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
+	// Adds a key, which signs all later tokens. The older keys stay trusted.
+	RotateKeys(context.Context, *v1.RotateKeysRequest) (*v1.RotateKeysResponse, error)
+	// Ends the trust in all keys but the newest, and in their tokens. FAILED_PRECONDITION unless the
+	// caller's token is from the newest key and every running node has that key.
+	RetireKeys(context.Context, *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error)
+	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released.
+	RemoveHost(context.Context, *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
 	SetFailpoint(context.Context, *v1.SetFailpointRequest) (*v1.SetFailpointResponse, error)
@@ -323,6 +351,50 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		createToken: connect.NewClient[v1.CreateTokenRequest, v1.CreateTokenResponse](
+			httpClient,
+			baseURL+EvacServiceCreateTokenProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("CreateToken")),
+			connect.WithClientOptions(opts...),
+		),
+		listTokens: connect.NewClient[v1.ListTokensRequest, v1.ListTokensResponse](
+			httpClient,
+			baseURL+EvacServiceListTokensProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListTokens")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
+			httpClient,
+			baseURL+EvacServiceRevokeTokenProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
+		listKeys: connect.NewClient[v1.ListKeysRequest, v1.ListKeysResponse](
+			httpClient,
+			baseURL+EvacServiceListKeysProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListKeys")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		rotateKeys: connect.NewClient[v1.RotateKeysRequest, v1.RotateKeysResponse](
+			httpClient,
+			baseURL+EvacServiceRotateKeysProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RotateKeys")),
+			connect.WithClientOptions(opts...),
+		),
+		retireKeys: connect.NewClient[v1.RetireKeysRequest, v1.RetireKeysResponse](
+			httpClient,
+			baseURL+EvacServiceRetireKeysProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RetireKeys")),
+			connect.WithClientOptions(opts...),
+		),
+		removeHost: connect.NewClient[v1.RemoveHostRequest, v1.RemoveHostResponse](
+			httpClient,
+			baseURL+EvacServiceRemoveHostProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RemoveHost")),
+			connect.WithClientOptions(opts...),
+		),
 		setFailpoint: connect.NewClient[v1.SetFailpointRequest, v1.SetFailpointResponse](
 			httpClient,
 			baseURL+EvacServiceSetFailpointProcedure,
@@ -359,6 +431,13 @@ type evacServiceClient struct {
 	getSettings     *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	updateSettings  *connect.Client[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse]
 	listEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	createToken     *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	listTokens      *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	revokeToken     *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listKeys        *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
+	rotateKeys      *connect.Client[v1.RotateKeysRequest, v1.RotateKeysResponse]
+	retireKeys      *connect.Client[v1.RetireKeysRequest, v1.RetireKeysResponse]
+	removeHost      *connect.Client[v1.RemoveHostRequest, v1.RemoveHostResponse]
 	setFailpoint    *connect.Client[v1.SetFailpointRequest, v1.SetFailpointResponse]
 }
 
@@ -579,6 +658,69 @@ func (c *evacServiceClient) ListEvents(ctx context.Context, req *v1.ListEventsRe
 	return nil, err
 }
 
+// CreateToken calls evac.v1.EvacService.CreateToken.
+func (c *evacServiceClient) CreateToken(ctx context.Context, req *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
+	response, err := c.createToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTokens calls evac.v1.EvacService.ListTokens.
+func (c *evacServiceClient) ListTokens(ctx context.Context, req *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RevokeToken calls evac.v1.EvacService.RevokeToken.
+func (c *evacServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
+	response, err := c.revokeToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListKeys calls evac.v1.EvacService.ListKeys.
+func (c *evacServiceClient) ListKeys(ctx context.Context, req *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
+	response, err := c.listKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RotateKeys calls evac.v1.EvacService.RotateKeys.
+func (c *evacServiceClient) RotateKeys(ctx context.Context, req *v1.RotateKeysRequest) (*v1.RotateKeysResponse, error) {
+	response, err := c.rotateKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RetireKeys calls evac.v1.EvacService.RetireKeys.
+func (c *evacServiceClient) RetireKeys(ctx context.Context, req *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error) {
+	response, err := c.retireKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveHost calls evac.v1.EvacService.RemoveHost.
+func (c *evacServiceClient) RemoveHost(ctx context.Context, req *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error) {
+	response, err := c.removeHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetFailpoint calls evac.v1.EvacService.SetFailpoint.
 func (c *evacServiceClient) SetFailpoint(ctx context.Context, req *v1.SetFailpointRequest) (*v1.SetFailpointResponse, error) {
 	response, err := c.setFailpoint.CallUnary(ctx, connect.NewRequest(req))
@@ -636,6 +778,20 @@ type EvacServiceHandler interface {
 	// Changes the cluster-wide settings that the request has.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Issues a join token or the bearer token of credentials. UNAVAILABLE unless a signing node answers.
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// Includes the tokens that have expired within 90 days.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// Every connected node refuses the token within 5 s. Hosts that have joined with it stay.
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
+	// Adds a key, which signs all later tokens. The older keys stay trusted.
+	RotateKeys(context.Context, *v1.RotateKeysRequest) (*v1.RotateKeysResponse, error)
+	// Ends the trust in all keys but the newest, and in their tokens. FAILED_PRECONDITION unless the
+	// caller's token is from the newest key and every running node has that key.
+	RetireKeys(context.Context, *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error)
+	// Revokes the identity of a host for good. FAILED_PRECONDITION if it runs and is not released.
+	RemoveHost(context.Context, *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error)
 	// Arms or releases a failpoint on the agent that receives the call. FAILED_PRECONDITION unless
 	// that agent was started with --enable-failpoints.
 	SetFailpoint(context.Context, *v1.SetFailpointRequest) (*v1.SetFailpointResponse, error)
@@ -806,6 +962,50 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServiceCreateTokenHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceCreateTokenProcedure,
+		svc.CreateToken,
+		connect.WithSchema(evacServiceMethods.ByName("CreateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListTokensHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(evacServiceMethods.ByName("ListTokens")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRevokeTokenHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(evacServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListKeysHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListKeysProcedure,
+		svc.ListKeys,
+		connect.WithSchema(evacServiceMethods.ByName("ListKeys")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRotateKeysHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRotateKeysProcedure,
+		svc.RotateKeys,
+		connect.WithSchema(evacServiceMethods.ByName("RotateKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRetireKeysHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRetireKeysProcedure,
+		svc.RetireKeys,
+		connect.WithSchema(evacServiceMethods.ByName("RetireKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRemoveHostHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRemoveHostProcedure,
+		svc.RemoveHost,
+		connect.WithSchema(evacServiceMethods.ByName("RemoveHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceSetFailpointHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceSetFailpointProcedure,
 		svc.SetFailpoint,
@@ -864,6 +1064,20 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceUpdateSettingsHandler.ServeHTTP(w, r)
 		case EvacServiceListEventsProcedure:
 			evacServiceListEventsHandler.ServeHTTP(w, r)
+		case EvacServiceCreateTokenProcedure:
+			evacServiceCreateTokenHandler.ServeHTTP(w, r)
+		case EvacServiceListTokensProcedure:
+			evacServiceListTokensHandler.ServeHTTP(w, r)
+		case EvacServiceRevokeTokenProcedure:
+			evacServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case EvacServiceListKeysProcedure:
+			evacServiceListKeysHandler.ServeHTTP(w, r)
+		case EvacServiceRotateKeysProcedure:
+			evacServiceRotateKeysHandler.ServeHTTP(w, r)
+		case EvacServiceRetireKeysProcedure:
+			evacServiceRetireKeysHandler.ServeHTTP(w, r)
+		case EvacServiceRemoveHostProcedure:
+			evacServiceRemoveHostHandler.ServeHTTP(w, r)
 		case EvacServiceSetFailpointProcedure:
 			evacServiceSetFailpointHandler.ServeHTTP(w, r)
 		default:
@@ -973,6 +1187,34 @@ func (UnimplementedEvacServiceHandler) UpdateSettings(context.Context, *v1.Updat
 
 func (UnimplementedEvacServiceHandler) ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListEvents is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.CreateToken is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListTokens is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListKeys is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RotateKeys(context.Context, *v1.RotateKeysRequest) (*v1.RotateKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RotateKeys is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RetireKeys(context.Context, *v1.RetireKeysRequest) (*v1.RetireKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RetireKeys is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RemoveHost(context.Context, *v1.RemoveHostRequest) (*v1.RemoveHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RemoveHost is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) SetFailpoint(context.Context, *v1.SetFailpointRequest) (*v1.SetFailpointResponse, error) {

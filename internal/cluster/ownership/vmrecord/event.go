@@ -40,6 +40,7 @@ const (
 	EventHostRecovered    EventType = "host_recovered"
 	EventConflict         EventType = "conflict"
 	EventCatalogRecovered EventType = "catalog_recovered"
+	EventAPIChange        EventType = "api_change"
 )
 
 // EventTypes lists every EventType.
@@ -47,6 +48,7 @@ var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
+	EventAPIChange,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.

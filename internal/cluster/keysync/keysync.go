@@ -1,0 +1,217 @@
+// Package keysync keeps the pki.Authority of a running node in step with the cluster.
+//
+// Every syncInterval a node exchanges a pki.Message with its hub: the first node that answers, in an
+// order that all nodes share and that begins with the stable signing nodes. An entry thus reaches every
+// node in two exchanges, without consensus and whether or not a signing node runs. A node that reaches no
+// hub, perhaps because it has missed the retirement of a key, falls back to pki.JoinProtocol.
+//
+// Nothing else waits for this package: a connection uses the identity and the keys that the node has.
+package keysync
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/linksched"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
+)
+
+const (
+	syncInterval    = time.Second
+	exchangeTimeout = time.Second
+	// hubAttemptCount bounds the nodes that one round tries.
+	hubAttemptCount = 4
+	// failureRetention is how long a node that has not answered comes last in the order of hubs.
+	failureRetention = 15 * time.Second
+	// resumeInterval is the time without an exchange after which Config.Resume is called.
+	resumeInterval = 10 * time.Second
+	// maxReferralCount bounds the signing nodes that a joining node is told of.
+	maxReferralCount = 8
+)
+
+var exchangeMethod = transport.Method[pki.Message, pki.Message]{Name: "keys.exchange", Class: linksched.ClassControl}
+
+// Config configures a Service. The functions are optional.
+type Config struct {
+	Transport *transport.Transport
+	Members   membership.Directory
+	// Save stores the authority if it has changed.
+	Save func() error
+	// ReadToken returns the node's join token, with which a stable node obtains the signing keys.
+	ReadToken func() string
+	// Resume calls pki.Authority.Resume.
+	Resume func(ctx context.Context, local ids.HostID) error
+	Logger *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	Config
+	authority              *pki.Authority
+	local                  pki.Node
+	syncSignal, saveSignal workqueue.Signal
+
+	mu           sync.Mutex
+	cursors      map[ids.HostID]pki.Cursor
+	failureTimes map[ids.HostID]time.Time
+}
+
+// New returns a service that answers other nodes. It sends nothing by itself until Run.
+func New(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	member, _ := config.Members.GetMember(config.Transport.GetHost())
+	s := &Service{
+		Config: config, authority: config.Transport.GetAuthority(), local: pki.Node{Host: config.Transport.GetHost(), IsStable: member.OnDemand},
+		syncSignal: workqueue.NewSignal(), saveSignal: workqueue.NewSignal(), cursors: map[ids.HostID]pki.Cursor{}, failureTimes: map[ids.HostID]time.Time{},
+	}
+	exchangeMethod.Handle(s.Transport, func(_ context.Context, from ids.HostID, request pki.Message) (pki.Message, error) {
+		return s.authority.ServeRequest(s.local, from, request)
+	})
+	s.serveOperations()
+	return s
+}
+
+// Run returns when ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { s.saveChanges(ctx) }) // A slow disk must not delay a revocation.
+	exchangeTime := time.Now()
+	for round := 0; ctx.Err() == nil; round++ {
+		s.authority.AdvanceTime()
+		if s.syncWithHub(ctx) {
+			exchangeTime = time.Now()
+		} else if time.Since(exchangeTime) >= resumeInterval && s.Resume != nil {
+			if err := s.Resume(ctx, s.local.Host); err != nil {
+				s.Logger.Debug("cannot exchange keys with any node", "error", err)
+			}
+			exchangeTime = time.Now()
+		}
+		// The hub may lack a signing key that another node has.
+		if signers := s.listSigners(); len(signers) > 0 && round%3 == 2 && !s.authority.IsCurrent(s.local) {
+			_ = s.exchangeWith(ctx, signers[rand.N(len(signers))].ID)
+		}
+		s.publishSigners()
+		s.saveSignal.Notify()
+		s.syncSignal.Wait(ctx, workqueue.AlignDelay(syncInterval))
+	}
+}
+
+func (s *Service) saveChanges(ctx context.Context) {
+	var savedRevision, failedRevision uint64
+	for s.saveSignal.Wait(ctx, 0) {
+		revision := s.authority.GetRevision()
+		if revision == savedRevision {
+			continue
+		}
+		if err := s.saveAuthority(); err == nil {
+			savedRevision = revision
+		} else if revision != failedRevision {
+			failedRevision = revision
+			s.Logger.Error("the node's keys and revocations are not stored", "error", err)
+		}
+	}
+}
+
+func (s *Service) saveAuthority() error {
+	if s.Save == nil {
+		return nil
+	}
+	return s.Save()
+}
+
+// listSigners returns the other signing nodes that gossip reports alive, stable ones first.
+func (s *Service) listSigners() []membership.Member {
+	return slices.DeleteFunc(s.listHubs(), func(member membership.Member) bool { return member.LacksSigningKeys })
+}
+
+// listHubs returns the other alive nodes in the order in which they are asked.
+func (s *Service) listHubs() []membership.Member {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var ranks [4][]membership.Member
+	for _, member := range s.Members.ListMembers() {
+		rank := 0
+		switch {
+		case member.ID == s.local.Host:
+			continue
+		case time.Since(s.failureTimes[member.ID]) < failureRetention:
+			rank = 3
+		case member.LacksSigningKeys:
+			rank = 2
+		case !member.OnDemand:
+			rank = 1
+		}
+		ranks[rank] = append(ranks[rank], member)
+	}
+	return slices.Concat(ranks[:]...)
+}
+
+// syncWithHub reports whether a node has answered.
+func (s *Service) syncWithHub(ctx context.Context) bool {
+	hubs := s.listHubs()
+	return slices.ContainsFunc(hubs[:min(len(hubs), hubAttemptCount)], func(hub membership.Member) bool { return s.exchangeWith(ctx, hub.ID) == nil })
+}
+
+func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	local := s.local
+	if local.IsStable && s.ReadToken != nil && !s.authority.IsSigner() {
+		local.Token = s.ReadToken()
+	}
+	s.mu.Lock()
+	cursor := s.cursors[peer]
+	s.mu.Unlock()
+	request := s.authority.BuildRequest(local, cursor)
+	response, err := exchangeMethod.Call(ctx, s.Transport, peer, request)
+	if err == nil {
+		cursor = s.authority.ApplyResponse(local, request, response)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cursors[peer] = cursor; err == nil {
+		delete(s.failureTimes, peer)
+		return nil
+	}
+	s.failureTimes[peer] = time.Now()
+	for host := range s.cursors {
+		if _, isKnown := s.Members.GetMember(host); !isKnown {
+			delete(s.cursors, host)
+			delete(s.failureTimes, host)
+		}
+	}
+	return err
+}
+
+// publishSigners tells gossip whether the local node signs, and the authority which others do.
+func (s *Service) publishSigners() {
+	lacksKeys := !s.authority.IsSigner()
+	if member, _ := s.Members.GetMember(s.local.Host); member.LacksSigningKeys != lacksKeys {
+		s.Logger.Info("the node's role has changed", "has_signing_keys", !lacksKeys)
+		s.Members.UpdateLocal(func(member *membership.Member) { member.LacksSigningKeys = lacksKeys })
+	}
+	signers := s.listSigners()
+	var addresses []string
+	for _, signer := range signers[:min(len(signers), maxReferralCount)] {
+		addresses = append(addresses, signer.Address.String())
+	}
+	s.authority.SetSigners(addresses, s.local.IsStable || slices.ContainsFunc(signers, func(signer membership.Member) bool { return signer.OnDemand }))
+}
+
+// SetDiscarded calls pki.Authority.SetDiscarded. It does not block: Run stores and spreads the change.
+func (s *Service) SetDiscarded(isDiscarded bool) {
+	if s.authority.SetDiscarded(s.local.Host, isDiscarded) {
+		s.saveSignal.Notify()
+		s.syncSignal.Notify()
+	}
+}
