@@ -53,11 +53,13 @@ const (
 // Config holds the settings of an agent process.
 type Config struct {
 	// Member describes the host. Its ID comes from the data directory.
-	Member           membership.Member
-	DataDirectory    string
-	Seeds            []string
-	TokenFile        string
-	GuestPath        string
+	Member        membership.Member
+	DataDirectory string
+	Seeds         []string
+	TokenFile     string
+	GuestPath     string
+	// GuestUser, which replaces QEMU.User, is nil if guests run as the agent's user.
+	GuestUser        *driver.User
 	QEMU             qemu.Settings
 	ReserveFraction  float64
 	ExpectedNotice   time.Duration
@@ -169,11 +171,12 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		return err
 	}
 
+	config.QEMU.User = config.GuestUser
 	var endpoint *overlay.Endpoint
 	var listener net.Listener
 	nodeConfig := NodeConfig{
 		FS: files, DataDirectory: config.DataDirectory, Authority: authority, Transport: t, Members: gossip,
-		Drivers: map[string]driver.Driver{"process": process.New(config.GuestPath), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
+		Drivers: map[string]driver.Driver{"process": process.NewWithUser(config.GuestPath, config.GuestUser), "qemu": qemu.New(config.QEMU)}, NewRegion: memory.NewRegion,
 		StartNetwork: func(groups *multiraft.Node) (_ Network, err error) {
 			endpoint, err = overlay.Start(overlay.Config{Address: member.Address, Authority: authority, Transport: t, Groups: groups, Members: gossip, Logger: logger})
 			return overlayNetwork{endpoint}, err

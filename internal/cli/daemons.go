@@ -27,6 +27,7 @@ import (
 	"evac/internal/network/pki"
 	"evac/internal/operator/metrics"
 	"evac/internal/route/gateway"
+	"evac/internal/vm/driver"
 	"evac/internal/vm/driver/qemu"
 )
 
@@ -126,7 +127,7 @@ func (f *nodeFlags) validateFlags() error {
 func newAgentCommand() *cobra.Command {
 	var node nodeFlags
 	var config agent.Config
-	var lifecycle string
+	var lifecycle, guestUser string
 	var notices noticeFlags
 	var receiver webhookFlags
 	command := &cobra.Command{
@@ -158,6 +159,11 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			if config.Notices == nil && !config.Member.OnDemand {
 				config.Logger.Warn("this spot host has no --notice-source, so a revocation restarts its VMs unless evac host revoke announces it")
 			}
+			if err := driver.CheckUserPrivileges(); err != nil && !command.Flags().Changed("guest-user") {
+				config.Logger.Warn("guests run as the agent's user, and can read its files", "cause", err)
+			} else if config.GuestUser, err = lookupGuestUser(guestUser, err); err != nil {
+				return exitError{err, exitUsage}
+			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			config.Drain = handleStopSignals(cancel)
@@ -183,6 +189,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that sets the standby refresh, limits the size of disks, and against which the host reports its slack (default: that of --notice-source, or 2m)")
 	flags.Lookup("expected-notice").DefValue = ""
 	flags.StringVar(&config.GuestPath, "guest-path", "", "path of evac-guest (default: beside this binary)")
+	flags.StringVar(&guestUser, "guest-user", "nobody", "`name` of the user as which guests run; it needs no access to any file")
 	addQEMUFlags(command, &config.QEMU)
 	flags.StringVar(&config.QEMU.ImageDirectory, "qemu-image-dir", "/usr/local/share/evac/images", "`directory` of the kernels and initramfs archives that VMs may name")
 	addDurationFlag(command, &config.DrainTimeout, "drain-timeout", 10*time.Minute, "longest time between SIGTERM and the exit")
@@ -236,6 +243,15 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 	config.Member.Release = getVersion().Version
 	config.Member.Name, config.Member.Address, config.Member.OnDemand = node.name, node.address, lifecycle == "on-demand"
 	return nil
+}
+
+// lookupGuestUser takes the result of driver.CheckUserPrivileges.
+func lookupGuestUser(name string, privilegeErr error) (*driver.User, error) {
+	user, err := driver.LookupUser(name)
+	if err = errors.Join(err, privilegeErr); err != nil {
+		return nil, fmt.Errorf("--guest-user %q: %w", name, err)
+	}
+	return user, nil
 }
 
 // resolveGuestPath returns path, or the evac-guest beside this binary if path is empty.

@@ -51,19 +51,22 @@ func BenchmarkMigration(b *testing.B) {
 			"evac-stream":  func(b *testing.B) subject { return startEvac(b, false, "--option=migration=qemu") },
 			"evac-standby": func(b *testing.B) subject { return startEvac(b, true) },
 		} {
-			b.Run(loadName+"/"+systemName, func(b *testing.B) {
-				b.ReportMetric(0, "ns/op")
-				if sandboxtest.IsInSandbox() {
-					measureMigration(b, start(b), load)
-					return
-				}
-				output := sandboxtest.RunBenchmark(b)
-				for _, match := range regexp.MustCompile(`\t *([\d.]+) (\S+)`).FindAllStringSubmatch(output, -1) {
-					value, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only numbers.
-					b.ReportMetric(value, match[2])
-				}
-			})
+			b.Run(loadName+"/"+systemName, func(b *testing.B) { measureInSandbox(b, func() { measureMigration(b, start(b), load) }) })
 		}
+	}
+}
+
+// measureInSandbox reports the metrics of measure.
+func measureInSandbox(b *testing.B, measure func()) {
+	b.ReportMetric(0, "ns/op")
+	if sandboxtest.IsInSandbox() {
+		measure()
+		return
+	}
+	output := sandboxtest.RunBenchmark(b)
+	for _, match := range regexp.MustCompile(`\t *([\d.]+) (\S+)`).FindAllStringSubmatch(output, -1) {
+		value, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only numbers.
+		b.ReportMetric(value, match[2])
 	}
 }
 

@@ -27,7 +27,7 @@ func (e *Engine) ResumeSender(key Key, target ids.HostID, region *memory.Region)
 func (e *Engine) ResumeReceiver(key Key, region *memory.Region) *Receiver {
 	r := e.createReceiver(key, region)
 	pageCount := region.GetPageCount()
-	r.arrived, r.untrusted, r.required = memory.NewBitmap(pageCount), memory.NewBitmap(pageCount), memory.NewBitmap(pageCount)
+	r.arrived, r.untrusted = memory.NewBitmap(pageCount), memory.NewBitmap(pageCount)
 	r.handoff.Postcopy, r.progress.Postcopy = true, true
 	r.session = &receiveSession{}
 	r.session.ctx, r.session.cancel = context.WithCancel(r.ctx)

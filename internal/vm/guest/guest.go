@@ -63,6 +63,9 @@ func Run(config Config) error {
 	if config.MemoryBytes < protocol.MinimumMemoryBytes || config.MemoryBytes%arena.PageSize != 0 {
 		return fmt.Errorf("memory size %d is not a multiple of %d from %d on", config.MemoryBytes, arena.PageSize, protocol.MinimumMemoryBytes)
 	}
+	if err := switchUser(); err != nil {
+		return err
+	}
 	memory, err := mapMemory(config.MemoryBytes)
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@
 //	dirty BYTES BYTES_PER_SEC   sets the size of the working set and the write rate; "ok"
 //	verify                      "ok", or the first page with a wrong content
 //	status                      the kernel's boot ID and the bytes rewritten so far
+//	uptime                      the nanoseconds on the monotonic clock since this program started
+//	close-others                closes all other connections that have sent nothing; their number
 //	any other line              the same line
 //
 // It also echoes datagrams on UDP port 7000.
@@ -20,14 +22,16 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
 const (
 	pageBytes = 4096
 	// maxBacklog bounds the writes that are made up for after a stall.
-	maxBacklog = 50 * time.Millisecond
-	batchPages = 16
+	maxBacklog   = 50 * time.Millisecond
+	batchPages   = 16
+	maxFileCount = 1 << 16
 )
 
 type page [pageBytes / 8]uint64
@@ -128,12 +132,31 @@ func (w *workload) executeCommand(line, bootID string) string {
 		return "ok"
 	case "verify":
 		return w.verifyPages()
+	case "uptime":
+		return fmt.Sprint(time.Since(startTime).Nanoseconds())
+	case "close-others":
+		return fmt.Sprint(closeSilentConnections())
 	case "status":
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		return fmt.Sprint(bootID, " ", w.writeCount*pageBytes)
 	}
 	return line
+}
+
+var (
+	startTime = time.Now()
+	// silentConnections has the net.Conn of each client that has sent no line.
+	silentConnections sync.Map
+)
+
+func closeSilentConnections() (count int) {
+	for connection := range silentConnections.Range {
+		silentConnections.Delete(connection)
+		connection.(net.Conn).Close()
+		count++
+	}
+	return count
 }
 
 func echoDatagrams() error {
@@ -157,6 +180,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: maxFileCount, Max: maxFileCount}); err != nil {
+		log.Fatal(err)
+	}
 	w := &workload{}
 	go w.rewritePages()
 	go func() { log.Fatal(echoDatagrams()) }()
@@ -165,9 +191,11 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
+		silentConnections.Store(connection, nil)
 		go func() {
 			defer connection.Close()
 			for lines := bufio.NewScanner(connection); lines.Scan(); {
+				silentConnections.Delete(connection)
 				fmt.Fprintln(connection, w.executeCommand(lines.Text(), strings.TrimSpace(string(bootID))))
 			}
 		}()

@@ -48,9 +48,9 @@ type Process struct {
 	output outputBuffer
 }
 
-// Start starts command below the caller's priority. prepare, unless it is nil, runs on the parent thread, from
+// Start starts command below the caller's priority. user is nil unless the process will switch to it. prepare, unless it is nil, runs on the parent thread, from
 // which alone the kernel accepts ptrace requests.
-func Start(command *exec.Cmd, prepare func(pid int) error) (*Process, error) {
+func Start(command *exec.Cmd, user *driver.User, prepare func(pid int) error) (*Process, error) {
 	p := &Process{Exited: make(chan struct{}), files: driver.Files{}}
 	stderrReader, stderrWriter, stderrErr := os.Pipe()
 	defer stderrWriter.Close()
@@ -70,7 +70,9 @@ func Start(command *exec.Cmd, prepare func(pid int) error) (*Process, error) {
 	pidfd, err := unix.PidfdOpen(p.PID, unix.PIDFD_NONBLOCK)
 	if err == nil {
 		p.files[pidfdName] = os.NewFile(uintptr(pidfd), pidfdName)
-		err = errors.Join(requestKillSignal(killReader, p.PID), requestKillSignal(killWriter, p.PID))
+		err = runWithRealUser(user, func() error {
+			return errors.Join(requestKillSignal(killReader, p.PID), requestKillSignal(killWriter, p.PID))
+		})
 	}
 	_ = driver.LowerPriority(p.PID) // The guest also works at the agent's priority.
 	if err == nil && prepare != nil {
@@ -86,6 +88,28 @@ func Start(command *exec.Cmd, prepare func(pid int) error) (*Process, error) {
 		return command.ProcessState.String()
 	})
 	return p, nil
+}
+
+// runWithRealUser changes the real user ID of a thread that ends after run. The kernel delivers the signal of a file only
+// if its requester was root or had the receiver's user ID.
+func runWithRealUser(user *driver.User, run func() error) error {
+	if user == nil || os.Geteuid() == 0 {
+		return run()
+	}
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		const unchanged = ^uintptr(0)
+		if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, uintptr(user.UID), unchanged, unchanged); errno != 0 {
+			result <- os.NewSyscallError("setresuid", errno)
+			return
+		}
+		err := run()
+		// The main thread outlives its goroutine.
+		_, _, _ = unix.RawSyscall(unix.SYS_SETRESUID, uintptr(os.Geteuid()), unchanged, unchanged)
+		result <- err
+	}()
+	return <-result
 }
 
 func requestKillSignal(pipe *os.File, pid int) error {

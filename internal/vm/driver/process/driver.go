@@ -18,6 +18,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,10 +49,18 @@ const (
 // which would repeat a pending page fault.
 var guestEnvironment = []string{"GOMAXPROCS=2", "GOGC=off", "GOMEMLIMIT=64MiB", "GODEBUG=asyncpreemptoff=1"}
 
-type processDriver struct{ binaryPath string }
+type processDriver struct {
+	binaryPath string
+	user       *driver.User
+}
 
 // New returns a driver that starts the evac-guest binary at guestBinaryPath.
-func New(guestBinaryPath string) driver.Driver { return processDriver{binaryPath: guestBinaryPath} }
+func New(guestBinaryPath string) driver.Driver { return NewWithUser(guestBinaryPath, nil) }
+
+// NewWithUser is New for guests that run as user, unless that is nil.
+func NewWithUser(guestBinaryPath string, user *driver.User) driver.Driver {
+	return processDriver{binaryPath: guestBinaryPath, user: user}
+}
 
 func (processDriver) ValidateOptions(memoryBytes int64, options map[string]string) error {
 	_, err := parseOptions(memoryBytes, options)
@@ -97,7 +106,7 @@ func (d processDriver) startInstance(ctx context.Context, config driver.Config) 
 	command.Env = guestEnvironment
 	command.ExtraFiles = []*os.File{guestSocket, config.Memory, guestAdoptionSocket}
 	if err = errors.Join(socketErr, adoptionErr); err == nil {
-		i.child, err = child.Start(command, nil)
+		i.child, err = child.Start(command, d.user, nil)
 	}
 	guestSocket.Close()
 	guestAdoptionSocket.Close()
@@ -105,6 +114,8 @@ func (d processDriver) startInstance(ctx context.Context, config driver.Config) 
 		i.closeResources()
 		return nil, err
 	}
+	// A guest that has ended sends no hello either.
+	_ = binary.Write(adoptionSocket, binary.LittleEndian, cmp.Or(d.user, &driver.User{}))
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	i.mapping, err = receiveHello(socket)
 	if !stop() {

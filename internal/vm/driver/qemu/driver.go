@@ -38,6 +38,8 @@ const (
 	// machineType is fixed, so that hosts with different QEMU versions exchange device state.
 	machineType = "pc-q35-10.0"
 
+	kvmPath = "/dev/kvm"
+
 	minMemoryBytes  = 64 << 20
 	memoryAlignment = 1 << 20
 	maxCPUCount     = 64
@@ -65,6 +67,8 @@ type Settings struct {
 	// ImageDirectory holds the kernels and initramfs archives that options may name.
 	ImageDirectory string
 	Accelerator    string
+	// User is nil if QEMU runs as the agent's user.
+	User *driver.User
 }
 
 type qemuDriver struct {
@@ -95,7 +99,7 @@ func (d *qemuDriver) CheckHost() error {
 		return err
 	}
 	if d.Accelerator == AcceleratorKVM {
-		device, err := os.OpenFile("/dev/kvm", os.O_RDWR, 0)
+		device, err := os.OpenFile(kvmPath, os.O_RDWR, 0)
 		if err != nil {
 			return err
 		}
@@ -184,6 +188,9 @@ const (
 	monitorDescriptor
 	networkDescriptor
 	consoleDescriptor
+	// The guest's user may be unable to enter the image directory.
+	kernelDescriptor
+	initramfsDescriptor
 )
 
 func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSocketName string) []string {
@@ -219,10 +226,10 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
 	}
 	if parsed.kernelPath != "" {
-		arguments = append(arguments, "-kernel", parsed.kernelPath, "-append", parsed.commandLine)
+		arguments = append(arguments, "-kernel", fmt.Sprint("/proc/self/fd/", kernelDescriptor), "-append", parsed.commandLine)
 	}
 	if parsed.initramfsPath != "" {
-		arguments = append(arguments, "-initrd", parsed.initramfsPath)
+		arguments = append(arguments, "-initrd", fmt.Sprint("/proc/self/fd/", initramfsDescriptor))
 	}
 	if config.IsMigrationTarget {
 		arguments = append(arguments, "-incoming", "defer")
@@ -240,9 +247,7 @@ func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.In
 	}
 	var started *instance
 	if err == nil {
-		started, err = startInstance(ctx, config, parsed.isStreamed, func(diskSocketName string) *exec.Cmd {
-			return exec.Command(d.BinaryPath, d.buildArguments(config, parsed, diskSocketName)...)
-		})
+		started, err = d.startInstance(ctx, config, parsed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start guest %s: %w", config.Name, err)

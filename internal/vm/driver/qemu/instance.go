@@ -30,6 +30,8 @@ type instance struct {
 	*console
 	config     driver.Config
 	isStreamed bool
+	// isEmulated is set only in an instance that may Load.
+	isEmulated bool
 	mapping    driver.Mapping
 	process    *child.Process
 	// diskListener accepts QEMU's NBD connections, and linkRemote is its end of the link.
@@ -55,6 +57,7 @@ type instance struct {
 	state        runState
 	pausedState  []byte
 	loadedFrames [][]byte
+	clockOrigin  time.Time
 }
 
 func newInstance(config driver.Config, isStreamed bool) *instance {
@@ -65,10 +68,10 @@ func newInstance(config driver.Config, isStreamed bool) *instance {
 	}
 }
 
-// startInstance passes buildCommand the name of the NBD socket in the abstract namespace.
-func startInstance(ctx context.Context, config driver.Config, isStreamed bool, buildCommand func(diskSocketName string) *exec.Cmd) (*instance, error) {
-	i := newInstance(config, isStreamed)
-	if err := i.launchProcess(buildCommand); err != nil {
+func (d *qemuDriver) startInstance(ctx context.Context, config driver.Config, parsed options) (*instance, error) {
+	i := newInstance(config, parsed.isStreamed)
+	i.isEmulated = d.Accelerator == AcceleratorTCG
+	if err := i.launchProcess(d, parsed); err != nil {
 		i.closeResources()
 		return nil, err
 	}
@@ -117,13 +120,13 @@ func (i *instance) serveDisk() error {
 	}
 }
 
-func (i *instance) launchProcess(buildCommand func(diskSocketName string) *exec.Cmd) (err error) {
+func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 	diskSocketName := "evac-nbd-" + rand.Text()
 	if i.diskListener, err = net.ListenUnix("unix", &net.UnixAddr{Name: "@" + diskSocketName}); err != nil {
 		return err
 	}
 	i.resources = append(i.resources, i.diskListener)
-	qemu, connections := buildCommand(diskSocketName), map[int]*net.UnixConn{}
+	qemu, connections := exec.Command(d.BinaryPath, d.buildArguments(i.config, parsed, diskSocketName)...), map[int]*net.UnixConn{}
 	qemu.ExtraFiles = []*os.File{i.config.Memory}
 	for descriptor := monitorDescriptor; descriptor <= consoleDescriptor; descriptor++ {
 		socketType := unix.SOCK_STREAM
@@ -142,8 +145,18 @@ func (i *instance) launchProcess(buildCommand func(diskSocketName string) *exec.
 		}
 		connections[descriptor], qemu.ExtraFiles, i.resources = connection, append(qemu.ExtraFiles, remote), append(i.resources, connection)
 	}
+	for _, path := range []string{parsed.kernelPath, parsed.initramfsPath} {
+		if path != "" {
+			image, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer image.Close()
+			qemu.ExtraFiles = append(qemu.ExtraFiles, image)
+		}
+	}
 	if err = i.openDevices(connections); err == nil {
-		i.process, i.mapping.Userfaultfd, err = startProcess(qemu)
+		i.process, i.mapping.Userfaultfd, err = d.startProcess(qemu)
 	}
 	return err
 }

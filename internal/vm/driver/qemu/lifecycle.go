@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/format/wire"
@@ -40,6 +41,8 @@ type deviceState struct {
 	Console consoleLog `cbor:"4,keyasint"`
 
 	WatchdogExpiryCount int64 `cbor:"5,keyasint,omitempty"`
+	// ClockOrigin is when the machine would have booted had it never stopped, or zero; see clock.go.
+	ClockOrigin time.Time `cbor:"6,keyasint,omitzero"`
 }
 
 func decodeDeviceState(data []byte) (deviceState, error) {
@@ -136,9 +139,14 @@ func (i *instance) saveState(ctx context.Context) (state deviceState, err error)
 	i.link.closeInput()
 	// QEMU's stop waits for all disk requests, so they are failed in the way that makes it save them.
 	i.disk.Suspend()
+	stopTime := time.Now()
 	if state.Machine, err = i.saveMachine(ctx); err != nil {
 		return state, err
 	}
+	if i.clockOrigin.IsZero() && !i.isStreamed {
+		i.clockOrigin = stopTime.Add(-readClock(state.Machine))
+	}
+	state.ClockOrigin = i.clockOrigin
 	state.Version, state.Console, state.WatchdogExpiryCount = deviceStateVersion, i.saveLog(), i.monitor.watchdogExpiryCount.Load()
 	state.Frames, err = i.link.collectFrames(ctx)
 	return state, err
@@ -179,6 +187,9 @@ func (i *instance) Load(ctx context.Context, encoded []byte) error {
 	}
 	// A streamed guest has loaded its machine by IncomingStream.WaitUntilLoaded.
 	if !i.isStreamed {
+		if i.clockOrigin = state.ClockOrigin; i.isEmulated && !i.clockOrigin.IsZero() {
+			advanceClock(state.Machine, time.Since(i.clockOrigin))
+		}
 		if err := i.loadMachine(ctx, state.Machine); err != nil {
 			return i.wrapError("load", i.failOperation(ctx, err))
 		}

@@ -16,26 +16,38 @@ import (
 const processName = "QEMU"
 
 // startProcess returns QEMU with a userfaultfd that belongs to its address space.
-func startProcess(command *exec.Cmd) (process *child.Process, userfaultfd *os.File, err error) {
+func (d *qemuDriver) startProcess(command *exec.Cmd) (process *child.Process, userfaultfd *os.File, err error) {
 	command.Env = []string{}
 	// In its own session, QEMU gets neither the terminal's SIGINT, on which the agent drains, nor the SIGHUP that the
 	// kernel sends to a stopped process group when its parent in the same session ends.
 	command.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Setsid: true}
-	process, err = child.Start(command, func(pid int) (err error) {
-		userfaultfd, err = createUserfaultfd(pid)
+	var groups []uint32
+	if device := new(unix.Stat_t); d.Accelerator == AcceleratorKVM && unix.Stat(kvmPath, device) == nil && device.Gid != 0 {
+		groups = append(groups, device.Gid)
+	}
+	process, err = child.Start(command, d.User, func(pid int) (err error) {
+		if userfaultfd, err = createUserfaultfd(pid); err == nil && d.User != nil {
+			err = switchUser(pid, *d.User, groups)
+		}
+		if err == nil {
+			err = os.NewSyscallError("PTRACE_DETACH", unix.PtraceDetach(pid))
+		}
 		return err
 	})
+	if err != nil {
+		userfaultfd.Close()
+	}
 	return process, userfaultfd, err
 }
 
-// createUserfaultfd makes a tracee that has just executed its program create a userfaultfd, takes
-// a copy of it and detaches. The descriptor also handles faults in system calls, which QEMU makes
+// createUserfaultfd makes a tracee that has just executed its program create a userfaultfd, and takes
+// a copy of it. The descriptor also handles faults in system calls, which QEMU makes
 // on guest memory.
 func createUserfaultfd(pid int) (*os.File, error) {
 	if err := waitForTrap(pid); err != nil {
 		return nil, err
 	}
-	descriptor, err := injectSyscall(pid, unix.SYS_USERFAULTFD, unix.O_CLOEXEC)
+	descriptor, err := injectSyscall(pid, unix.SYS_USERFAULTFD, uint64(unix.O_CLOEXEC))
 	if err != nil {
 		return nil, fmt.Errorf("create a userfaultfd in QEMU, which needs CAP_SYS_PTRACE or vm.unprivileged_userfaultfd=1: %w", err)
 	}
@@ -48,11 +60,7 @@ func createUserfaultfd(pid int) (*os.File, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("pidfd_getfd", err)
 	}
-	userfaultfd := os.NewFile(uintptr(duplicate), "userfaultfd")
-	if err := unix.PtraceDetach(pid); err != nil {
-		return nil, errors.Join(os.NewSyscallError("PTRACE_DETACH", err), userfaultfd.Close())
-	}
-	return userfaultfd, nil
+	return os.NewFile(uintptr(duplicate), "userfaultfd"), nil
 }
 
 func waitForTrap(pid int) error {

@@ -7,6 +7,6 @@ import (
 	"runtime"
 )
 
-func injectSyscall(int, uint64, uint64) (int, error) {
+func injectSyscall(int, uint64, ...any) (int, error) {
 	return 0, fmt.Errorf("the qemu driver needs an amd64 host, not %s", runtime.GOARCH)
 }

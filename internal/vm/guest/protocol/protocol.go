@@ -1,6 +1,7 @@
 // Package protocol defines the messages between the process driver and evac-guest.
 //
-// The guest inherits a Unix stream socket as descriptor 3 and its memfd as descriptor 4. It first
+// The guest inherits a Unix stream socket as descriptor 3 and its memfd as descriptor 4. It reads from
+// descriptor 5 the user and group ID to switch to (4 bytes each, little-endian, or zeros), and
 // sends a Hello with its userfaultfd attached. All later data in both directions is frames:
 //
 //	| kind (1 byte) | payload size (3 bytes, little-endian) | payload |

@@ -1,0 +1,70 @@
+//go:build cluster
+
+package qemu
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// closedConnectionCount leaves the test a few descriptors below a limit of 20,000.
+const closedConnectionCount = 19_900
+
+// BenchmarkMassClose measures how long a session stalls while its guest closes all other connections at once.
+func BenchmarkMassClose(b *testing.B) {
+	for systemName, start := range map[string]func(*testing.B) subject{
+		"qemu": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{}) },
+		"evac": func(b *testing.B) subject { return startEvac(b, false) },
+	} {
+		b.Run(systemName, func(b *testing.B) { measureInSandbox(b, func() { measureMassClose(b, start(b).address) }) })
+	}
+}
+
+func measureMassClose(b *testing.B, address string) {
+	controller, session := connectClient(b, address, dirtierPort), connectClient(b, address, dirtierPort)
+	controller.requireReply("ping", "ping")
+	session.requireReply("ping", "ping")
+	var dials errgroup.Group
+	var clients sync.WaitGroup
+	dials.SetLimit(32)
+	for range closedConnectionCount {
+		dials.Go(func() error {
+			connection, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", net.JoinHostPort(address, dirtierPort))
+			if err == nil {
+				clients.Go(func() {
+					defer connection.Close()
+					_, _ = io.CopyN(io.Discard, connection, 1)
+				})
+			}
+			return err
+		})
+	}
+	requireNoError(b, dials.Wait())
+	// The guest accepts connections in order.
+	connectClient(b, address, dirtierPort).requireReply("ping", "ping")
+	time.Sleep(settleTime)
+
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	var gap time.Duration
+	var probe errgroup.Group
+	probe.Go(func() (err error) {
+		gap, err = measureGap(ctx, session)
+		return err
+	})
+	start := time.Now()
+	controller.requireReply(fmt.Sprint(closedConnectionCount), "close-others")
+	clients.Wait()
+	b.ReportMetric(time.Since(start).Seconds(), "close-s")
+	time.Sleep(5 * settleTime)
+	cancel()
+	requireNoError(b, probe.Wait())
+	b.ReportMetric(float64(gap.Milliseconds()), "gap-ms")
+}
