@@ -24,7 +24,7 @@ import (
 
 // runWithPlantedFault runs a drill whose agents start through a shell wrapper, which executes
 // agentPrologue and can change the arguments. The drill and the binaries are unmodified. It returns
-// the report of `evac drill check`, which must fail only the promise expectedPromise.
+// the report of `evac drill check`, which must fail only the promise expectedPromise, or pass if that is empty.
 func runWithPlantedFault(t *testing.T, directory, scenarioName, agentPrologue, expectedPromise string) *checker.Result {
 	wrapperPath := filepath.Join(directory, "evac")
 	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = agent ]; then\n%s\nfi\nexec '%s' \"$@\"\n", agentPrologue, sandboxtest.GetBinaryPath("evac"))
@@ -38,7 +38,7 @@ func runWithPlantedFault(t *testing.T, directory, scenarioName, agentPrologue, e
 		Plan: plan, OutputDirectory: directory, DataDirectory: filepath.Join(directory, "data"),
 		Executable: wrapperPath, WorkerCommand: []string{sandboxtest.GetBinaryPath("evac"), "drill", "worker"}, Progress: t.Output(),
 	}))
-	t.Log(runCommand(t, 1, exec.Command(sandboxtest.GetBinaryPath("evac"), "drill", "check", directory, "--output-dir", directory)))
+	t.Log(runCommand(t, min(len(expectedPromise), 1), exec.Command(sandboxtest.GetBinaryPath("evac"), "drill", "check", directory, "--output-dir", directory)))
 	result := readReport(t, directory)
 	for _, promise := range result.Promises {
 		if expected := promise.Name != expectedPromise; promise.Passed != expected {
