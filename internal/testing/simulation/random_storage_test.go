@@ -56,11 +56,11 @@ func (e *episode) recoverAmbiguousDisks() {
 				return fmt.Errorf("disk %s is ambiguous, but not reported lost: %+v", id, disk)
 			}
 			e.oracle.mu.Lock()
-			name := e.oracle.retained[id]
+			name := e.oracle.vms[id].name
 			e.oracle.mu.Unlock()
 			e.t.Logf("an operator recovers the disk of %s", name)
 			e.AllowRestart(name)
-			if _, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name}); err != nil {
+			if _, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}); err != nil {
 				return err
 			}
 		}

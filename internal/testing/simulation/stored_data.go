@@ -226,7 +226,7 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 // listAmbiguousDisks returns the disks whose last batch is stored only as corrupt blocks, and whose preceding batch is on
 // one other whole copy. The files would be the same if that copy had acknowledged the batch and had been rolled back.
 func (c *Cluster) listAmbiguousDisks() (ambiguous []ids.VMID) {
-	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return c.oracle.retained[id] != "" })
+	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return !c.oracle.vms[id].isDiskDeleted })
 	for id, copies := range listStoredCopies(c.ListHosts(), disks) {
 		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
 		slices.SortFunc(copies, func(a, b storedCopy) int { return b.progress.Compare(a.progress) })
