@@ -82,12 +82,12 @@ type NodeConfig struct {
 	ExpectedNotice  time.Duration
 	// DowngradeWindow overrides the default of clusterversion.Coordinator if it is not zero.
 	DowngradeWindow time.Duration
-	// JournalSegmentBytes and ScrubInterval override the defaults of blockstore.Config if they are not zero.
-	JournalSegmentBytes int64
-	ScrubInterval       time.Duration
-	MigrationOptions    migration.Options
-	StandbyOptions      standby.Options
-	Failpoints          *failpoint.Set
+	// JournalSegmentBytes and the intervals override the defaults of blockstore.Config if they are not zero.
+	JournalSegmentBytes               int64
+	ScrubInterval, CheckpointInterval time.Duration
+	MigrationOptions                  migration.Options
+	StandbyOptions                    standby.Options
+	Failpoints                        *failpoint.Set
 	// OpenBucket replaces the S3 client unless it is nil.
 	OpenBucket objectstore.OpenBucketFunc
 	// Removals authorizes every removal of a disk replica or a Raft replica.
@@ -212,7 +212,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		WitnessPath: config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.DiskProgressFile),
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
-		GetObjectStore: n.Objects.GetStore, RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
+		GetObjectStore: n.Objects.GetStore, CheckpointInterval: config.CheckpointInterval,
+		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {
 		return err

@@ -1275,8 +1275,12 @@ type HostDetail struct {
 	// Wire bytes to and from the object store. The uploads are also part of the totals above.
 	ObjectStoreSentBytes     int64 `protobuf:"varint,180,opt,name=object_store_sent_bytes,json=objectStoreSentBytes,proto3" json:"object_store_sent_bytes,omitempty"`
 	ObjectStoreReceivedBytes int64 `protobuf:"varint,181,opt,name=object_store_received_bytes,json=objectStoreReceivedBytes,proto3" json:"object_store_received_bytes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// An estimate of what the host's disk replicas have beyond their checkpoints. Zero without an object store.
+	CheckpointTailBytes int64 `protobuf:"varint,185,opt,name=checkpoint_tail_bytes,json=checkpointTailBytes,proto3" json:"checkpoint_tail_bytes,omitempty"`
+	// Disk replicas that are still fetching from the object store.
+	BackedReplicaCount int32 `protobuf:"varint,186,opt,name=backed_replica_count,json=backedReplicaCount,proto3" json:"backed_replica_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HostDetail) Reset() {
@@ -1431,6 +1435,20 @@ func (x *HostDetail) GetObjectStoreSentBytes() int64 {
 func (x *HostDetail) GetObjectStoreReceivedBytes() int64 {
 	if x != nil {
 		return x.ObjectStoreReceivedBytes
+	}
+	return 0
+}
+
+func (x *HostDetail) GetCheckpointTailBytes() int64 {
+	if x != nil {
+		return x.CheckpointTailBytes
+	}
+	return 0
+}
+
+func (x *HostDetail) GetBackedReplicaCount() int32 {
+	if x != nil {
+		return x.BackedReplicaCount
 	}
 	return 0
 }
@@ -6050,7 +6068,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x03R\tsentBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\a \x01(\x03R\x0eremainingBytes\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\xe5\x06\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\xcd\a\n" +
 	"\n" +
 	"HostDetail\x12/\n" +
 	"\tinstances\x18\x01 \x03(\v2\x11.evac.v1.InstanceR\tinstances\x12#\n" +
@@ -6071,7 +6089,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\x127\n" +
 	"\x18standby_cross_zone_bytes\x18\x1e \x01(\x03R\x15standbyCrossZoneBytes\x126\n" +
 	"\x17object_store_sent_bytes\x18\xb4\x01 \x01(\x03R\x14objectStoreSentBytes\x12>\n" +
-	"\x1bobject_store_received_bytes\x18\xb5\x01 \x01(\x03R\x18objectStoreReceivedBytes\"\x7f\n" +
+	"\x1bobject_store_received_bytes\x18\xb5\x01 \x01(\x03R\x18objectStoreReceivedBytes\x123\n" +
+	"\x15checkpoint_tail_bytes\x18\xb9\x01 \x01(\x03R\x13checkpointTailBytes\x121\n" +
+	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\"\x7f\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +

@@ -20,6 +20,8 @@ const (
 	Cutover       Name = "cutover"
 	Postcopy      Name = "postcopy"
 	StaleInstance Name = "stale-instance"
+	// Seeding holds nothing. It lifts the pacing of checkpoint uploads while a drill has lifted its link caps.
+	Seeding Name = "seeding"
 )
 
 const defaultMaxHold = 10 * time.Second
@@ -45,7 +47,7 @@ type Set struct {
 
 // Configure releases what the point holds, and arms it again if rule is not nil.
 func (s *Set) Configure(name Name, rule *Rule) error {
-	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance}; !slices.Contains(names, name) {
+	if names := []Name{Precopy, Cutover, Postcopy, StaleInstance, Seeding}; !slices.Contains(names, name) {
 		return fmt.Errorf("failpoint %.40q is not one of %v", name, names)
 	}
 	s.mu.Lock()

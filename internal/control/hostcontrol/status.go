@@ -54,8 +54,9 @@ type Status struct {
 	ReplicaWriteFailure string `cbor:"90,keyasint,omitempty"`
 	// VMsAtExpectedRisk holds the VMs that would not leave within the expected notice, unless the host is leaving.
 	// It disregards the VMs whose first standby copy is being filled.
-	VMsAtExpectedRisk []string `cbor:"95,keyasint,omitempty"`
-	AnnouncedMoves    []string `cbor:"96,keyasint,omitempty"`
+	VMsAtExpectedRisk []string                   `cbor:"95,keyasint,omitempty"`
+	AnnouncedMoves    []string                   `cbor:"96,keyasint,omitempty"`
+	Checkpoints       blockstore.CheckpointUsage `cbor:"185,keyasint,omitzero"`
 	// VMsAtRisk is set if the host or the request has a notice. Slack is not positive while there are any.
 	VMsAtRisk []string `cbor:",omitempty"`
 	Detail    *Detail  `cbor:",omitempty"`
@@ -96,7 +97,9 @@ type Detail struct {
 	ElectionCount         int64
 	StandbyCrossZoneBytes int64 `cbor:"1,keyasint,omitempty"`
 	// ObjectStoreBytes is indexed by linksched.Direction.
-	ObjectStoreBytes [2]int64 `cbor:"18,keyasint,omitzero"`
+	ObjectStoreBytes    [2]int64 `cbor:"18,keyasint,omitzero"`
+	CheckpointTailBytes int64    `cbor:"185,keyasint,omitempty"`
+	BackedReplicaCount  int      `cbor:"186,keyasint,omitempty"`
 }
 
 // GetLoad returns what placement needs to know about the host.
@@ -148,6 +151,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 		status.VMsAtExpectedRisk = c.Evacuator.ForecastExpectedNotice(instances).VMsAtRisk
 	}
 	status.DamagedExtentCount, status.Admissions = usage.DamagedExtents, c.Transport.ListAdmissions()
+	status.Checkpoints = c.Disks.GetCheckpointUsage()
 	stalls := c.Disks.ListStalls()
 	for _, instance := range instances {
 		name := instance.Record.Spec.Name
@@ -189,6 +193,8 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 	for class := range linksched.Class(linksched.ClassCount) {
 		detail.SentBytes[class] = link.GetSentBytes(class)
 	}
+	checkpoints := c.Disks.GetCheckpointUsage()
+	detail.CheckpointTailBytes, detail.BackedReplicaCount = checkpoints.TailBytes, checkpoints.BackedReplicaCount
 	detail.ObjectStoreBytes = c.Objects.GetStatistics().SumWireBytes()
 	local, _ := c.Members.GetMember(c.Transport.GetHost())
 	for host, byteCount := range link.GetSentBytesByPeer() {

@@ -33,7 +33,7 @@ func (p *Provisioner) SetDiskRiskAcceptance(ctx context.Context, isAccepted bool
 // validateDiskRisk refuses a disk that a simultaneous revocation of hosts would destroy once it is full.
 func (p *Provisioner) validateDiskRisk(ctx context.Context, hosts []ids.HostID, sizeBytes int64) error {
 	budget, isAtRisk := placement.AssessDiskRisk(p.Placer.Members, hosts, sizeBytes)
-	if !isAtRisk {
+	if !isAtRisk || p.Disks.HasObjectStore() {
 		return nil
 	}
 	// An acceptance needs no majority of the settings' shard. A refusal is confirmed by a read.
@@ -44,7 +44,7 @@ func (p *Provisioner) validateDiskRisk(ctx context.Context, hosts []ids.HostID, 
 		return err
 	}
 	return fmt.Errorf("%w: disk: all copies of %s would be on spot hosts, whose link of %s/s carries only %s within the expected notice of %v; "+
-		"choose a smaller disk, add a host with --lifecycle on-demand, correct the agents' --link or --expected-notice, "+
+		"choose a smaller disk, add an object store with evac cluster set --object-store, add a host with --lifecycle on-demand, correct the agents' --link or --expected-notice, "+
 		"or accept the risk with evac cluster set --accept-disk-risk",
 		placement.ErrNoCapacity, units.FormatBytes(sizeBytes), units.FormatBytes(budget.LinkBytesPerSecond), units.FormatBytes(budget.GetBytes()), budget.Notice)
 }

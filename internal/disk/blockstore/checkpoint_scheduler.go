@@ -65,6 +65,9 @@ func (s *Store) getObjectStore() *objectstore.Store {
 	return s.config.GetObjectStore()
 }
 
+// HasObjectStore reports whether this host knows that the cluster has an object store.
+func (s *Store) HasObjectStore() bool { return s.getObjectStore() != nil }
+
 func (s *Store) listLocalMembers() (members []localMember) {
 	for _, worker := range s.listWorkers() {
 		local := localMember{worker: worker, record: worker.getRecord()}
@@ -186,10 +189,10 @@ type CheckpointUsage struct {
 	// AbsentBytes is the size of the extents that its backed replicas have yet to fetch.
 	BackedReplicaCount int   `cbor:"3,keyasint,omitempty"`
 	AbsentBytes        int64 `cbor:"4,keyasint,omitempty"`
-	// FailingDisks have had uploads or fetches fail since FailureTime, for one of them with Failure.
-	FailingDisks []ids.VMID `cbor:"5,keyasint,omitempty"`
-	FailureTime  time.Time  `cbor:"6,keyasint,omitzero"`
-	Failure      string     `cbor:"7,keyasint,omitempty"`
+	// FailingDisks have uploads or fetches that fail. Failure has lasted longest, for FailureDuration.
+	FailingDisks    []ids.VMID    `cbor:"5,keyasint,omitempty"`
+	FailureDuration time.Duration `cbor:"6,keyasint,omitempty"`
+	Failure         string        `cbor:"7,keyasint,omitempty"`
 }
 
 // GetCheckpointUsage returns the zero value without an object store.
@@ -209,8 +212,8 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 			failure = cmp.Or(failure, local.worker.backing.fill.failure.Load())
 		}
 		if failure != nil {
-			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); usage.Failure == "" || failure.since.Before(usage.FailureTime) {
-				usage.FailureTime, usage.Failure = failure.since, failure.err.Error()
+			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); time.Since(failure.since) >= usage.FailureDuration {
+				usage.FailureDuration, usage.Failure = time.Since(failure.since), failure.err.Error()
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/multiraft"
@@ -267,6 +268,9 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 // the disk has a replica that outlives the notices: the uploader's.
 func (a *upload) getPriority() (linksched.Class, int) {
 	c := &a.worker.store.checkpoints
+	if a.worker.store.config.Failpoints.IsArmed(failpoint.Seeding, "", "") {
+		return linksched.ClassGuestIO, 0
+	}
 	if tailBytes := a.tailBytes.Load(); (tailBytes == 0 || tailBytes >= urgentTailFactor*c.tailShareBytes.Load()) && !c.isMigrating.Load() {
 		return linksched.ClassUrgentRepair, uploadOrder
 	}

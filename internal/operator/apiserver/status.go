@@ -81,6 +81,11 @@ func addHost(status *evacv1.GetStatusResponse, host clusterstate.Host) {
 	status.DiskUsedBytes += load.DiskUsedBytes
 }
 
+func (s *Server) hasWorkingCheckpoints(snapshot *clusterstate.Snapshot, disk ids.VMID) bool {
+	return s.Provisioner.Disks.HasObjectStore() &&
+		!slices.ContainsFunc(snapshot.Hosts, func(host clusterstate.Host) bool { return slices.Contains(host.Status.Checkpoints.FailingDisks, disk) })
+}
+
 func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm *catalog.Summary) {
 	name, completeHosts := vm.Record.Spec.Name, vm.ListCompleteHosts()
 	status.VmCounts[formatState(clusterstate.GetVMState(vm, snapshot.Outages[vm.Record.ID]).String(), "VM_STATE_")]++
@@ -99,7 +104,7 @@ func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.
 			member, _ := s.Members.GetMember(host)
 			return member.OnDemand // It is leaving or does not answer.
 		})
-		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, vm.Record.Spec.DiskBytes); isAtRisk {
+		if _, isAtRisk := placement.AssessDiskRisk(s.Members, spotHosts, vm.Record.Spec.DiskBytes); isAtRisk && !s.hasWorkingCheckpoints(snapshot, vm.Record.ID) {
 			status.AtRiskDisks = append(status.AtRiskDisks, name)
 		}
 	}

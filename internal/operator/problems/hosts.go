@@ -12,6 +12,9 @@ import (
 	"evac/internal/operator/clusterstate"
 )
 
+// minCheckpointFailureDuration spans several attempts, and the failure of a host, which delays a checkpoint too.
+const minCheckpointFailureDuration = 10 * time.Second
+
 // checkFleet finds the problems that concern the number of hosts.
 func (f *finder) checkFleet() {
 	var agentCount, answerCount, gatewayCount int
@@ -87,6 +90,10 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	}
 	if status.DamagedExtentCount > 0 {
 		f.addProblem(KindDiskDamaged, SubjectHost, name, "%d extents of its disk replicas are damaged", status.DamagedExtentCount)
+	}
+	if checkpoints := status.Checkpoints; checkpoints.FailureDuration >= minCheckpointFailureDuration {
+		f.addProblem(KindCheckpointsFailing, SubjectHost, name, "uploads or fetches of %d disks have failed for up to %v: %s",
+			len(checkpoints.FailingDisks), checkpoints.FailureDuration.Round(time.Second), checkpoints.Failure)
 	}
 	if failure := host.Gateway.ForwardingFailure; failure != "" {
 		f.addProblem(KindGatewayNotForwarding, SubjectHost, name, "%s", failure)

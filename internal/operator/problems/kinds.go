@@ -35,6 +35,7 @@ const (
 	KindVMConflict           Kind = "vm_conflict"
 	KindDiskDamaged          Kind = "disk_damaged"
 	KindDisksReadOnly        Kind = "disks_read_only"
+	KindCheckpointsFailing   Kind = "checkpoints_failing"
 	KindDiskShortOfCopies    Kind = "disk_short_of_copies"
 	KindDiskInOneZone        Kind = "disk_in_one_zone"
 	KindGroupShortOfVoters   Kind = "group_short_of_voters"
@@ -119,6 +120,7 @@ var Definitions = []Definition{
 	{KindVMConflict, SeverityWarning, "start or delete the VM; its disk is kept until then"},
 	{KindDisksReadOnly, SeverityWarning, "free space on the volume of the disk replicas, or repair it; other hosts take over its copies"},
 	{KindDiskDamaged, SeverityWarning, "other replicas repair the damage; if it stays or returns, drain the host"},
+	{KindCheckpointsFailing, SeverityWarning, "restore the hosts' access to the object store; until then, do not drain the hosts with full disk replicas"},
 	{KindDiskShortOfCopies, SeverityWarning, "the disk is repaired as soon as a host has room"},
 	{KindDiskInOneZone, SeverityWarning, "add or uncordon hosts in another zone"},
 	{KindGroupShortOfVoters, SeverityWarning, "the group is repaired while it has a majority"},

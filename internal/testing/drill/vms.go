@@ -69,7 +69,7 @@ func (r *runner) createInitialVMs(ctx context.Context) error {
 		}
 		r.progress.printLine("filling memory, seeding disks and opening connections")
 		r.progress.setPhase("seeding", time.Time{})
-		return r.startLoads(ctx, accepted, timeout)
+		return r.seedObjectStore(ctx, timeout, func() error { return r.startLoads(ctx, accepted, timeout) })
 	})
 }
 
