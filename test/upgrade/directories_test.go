@@ -20,8 +20,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/network/pki"
 	"evac/test/sandboxtest"
 )
 
@@ -238,11 +241,39 @@ func (c *cluster) checkUpgrade(expected *contents) {
 	c.runEvac("vm", "delete", "deleted", "--yes")
 	c.waitUntilHealthy()
 
+	c.checkKeyMigration()
+
 	// The data directories now hold a mixture of both versions' encodings.
 	c.killNodes()
 	c.startNodes(recordedAgentCount + 1)
 	c.checkContents(expected, "after-restart")
 	c.checkExports(expected)
+}
+
+// checkKeyMigration follows the upgrade step that makes the keys on the old release's volumes worthless.
+func (c *cluster) checkKeyMigration() {
+	c.waitUntilSuccess(func() error {
+		for index := range recordedAgentCount + 1 {
+			if authority, err := pki.LoadAuthority(vfs.Default, filepath.Join(c.directory, fmt.Sprint("host-", index+1))); err != nil || authority.IsSigner() {
+				return errors.Join(err, fmt.Errorf("spot host %d stores a signing key", index+1))
+			}
+		}
+		return nil
+	})
+	if list := c.runEvac("token", "list"); !bytes.Contains(list, []byte("valid")) {
+		c.Fatalf("the old join token is not listed after its use:\n%s", list)
+	}
+	c.runEvac("keys", "rotate")
+	c.runEvac("token", "create")
+	requireNoError(c.T, os.WriteFile(filepath.Join(c.directory, "new-credentials.json"), c.runEvac("credentials", "create", "--role", "admin"), 0o600))
+	c.Setenv("EVAC_CREDENTIALS", "new-credentials.json")
+	c.runEvac("keys", "retire")
+	c.waitUntilSuccess(func() error {
+		if _, err := c.tryProgram(nil, "evac", "vm", "list", "--credentials", "expected/credentials.json"); err == nil {
+			return errors.New("the old credentials are still accepted")
+		}
+		return nil
+	})
 }
 
 func TestStoppedClusterOfVersion1OpensWithAllContents(t *testing.T) {

@@ -97,10 +97,11 @@ func (s *Service) Run(ctx context.Context) {
 			exchangeTime = time.Now()
 		}
 		// The hub may lack a signing key that another node has.
-		if signers := s.listSigners(); len(signers) > 0 && round%3 == 2 && !s.authority.IsCurrent(s.local) {
+		signers := s.listSigners()
+		if len(signers) > 0 && round%3 == 2 && !s.authority.IsCurrent(s.local) {
 			_ = s.exchangeWith(ctx, signers[rand.N(len(signers))].ID)
 		}
-		s.publishSigners()
+		s.publishSigners(signers)
 		s.saveSignal.Notify()
 		s.syncSignal.Wait(ctx, workqueue.AlignDelay(syncInterval))
 	}
@@ -130,17 +131,18 @@ func (s *Service) saveAuthority() error {
 }
 
 // listSigners returns the other signing nodes that gossip reports alive, stable ones first.
-func (s *Service) listSigners() []membership.Member {
-	return slices.DeleteFunc(s.listHubs(), func(member membership.Member) bool { return member.LacksSigningKeys })
+func (s *Service) listSigners() []*membership.Member {
+	return slices.DeleteFunc(s.listHubs(), func(member *membership.Member) bool { return member.LacksSigningKeys })
 }
 
 // listHubs returns the other alive nodes in the order in which they are asked.
-func (s *Service) listHubs() []membership.Member {
+func (s *Service) listHubs() []*membership.Member {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var ranks [4][]membership.Member
-	for _, member := range s.Members.ListMembers() {
-		rank := 0
+	var ranks [4][]*membership.Member
+	members := s.Members.ListMembers()
+	for index := range members {
+		member, rank := &members[index], 0
 		switch {
 		case member.ID == s.local.Host:
 			continue
@@ -159,7 +161,7 @@ func (s *Service) listHubs() []membership.Member {
 // syncWithHub reports whether a node has answered.
 func (s *Service) syncWithHub(ctx context.Context) bool {
 	hubs := s.listHubs()
-	return slices.ContainsFunc(hubs[:min(len(hubs), hubAttemptCount)], func(hub membership.Member) bool { return s.exchangeWith(ctx, hub.ID) == nil })
+	return slices.ContainsFunc(hubs[:min(len(hubs), hubAttemptCount)], func(hub *membership.Member) bool { return s.exchangeWith(ctx, hub.ID) == nil })
 }
 
 func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {
@@ -194,18 +196,17 @@ func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {
 }
 
 // publishSigners tells gossip whether the local node signs, and the authority which others do.
-func (s *Service) publishSigners() {
+func (s *Service) publishSigners(signers []*membership.Member) {
 	lacksKeys := !s.authority.IsSigner()
 	if member, _ := s.Members.GetMember(s.local.Host); member.LacksSigningKeys != lacksKeys {
 		s.Logger.Info("the node's role has changed", "has_signing_keys", !lacksKeys)
 		s.Members.UpdateLocal(func(member *membership.Member) { member.LacksSigningKeys = lacksKeys })
 	}
-	signers := s.listSigners()
 	var addresses []string
 	for _, signer := range signers[:min(len(signers), maxReferralCount)] {
 		addresses = append(addresses, signer.Address.String())
 	}
-	s.authority.SetSigners(addresses, s.local.IsStable || slices.ContainsFunc(signers, func(signer membership.Member) bool { return signer.OnDemand }))
+	s.authority.SetSigners(addresses, s.local.IsStable || slices.ContainsFunc(signers, func(signer *membership.Member) bool { return signer.OnDemand }))
 }
 
 // SetDiscarded calls pki.Authority.SetDiscarded. It does not block: Run stores and spreads the change.

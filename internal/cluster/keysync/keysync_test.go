@@ -1,0 +1,200 @@
+package keysync
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/pki"
+	"evac/internal/network/transport"
+)
+
+// testCluster runs services on loopback sockets, because pki.JoinProtocol needs real ones.
+type testCluster struct {
+	*testing.T
+	members *membership.Static
+	token   string
+
+	mu    sync.Mutex
+	nodes map[ids.HostID]*testNode
+}
+
+type testNode struct {
+	*Service
+	stop func()
+}
+
+func (c *testCluster) requireNoError(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *testCluster) waitUntil(description string, isTrue func(*testNode) bool, hosts ...ids.HostID) {
+	c.Helper()
+	start := time.Now()
+	for ; slices.ContainsFunc(hosts, func(host ids.HostID) bool { return !isTrue(c.getNode(host)) }); time.Sleep(20 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			c.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func (c *testCluster) getNode(host ids.HostID) *testNode {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[host]
+}
+
+func (c *testCluster) listAddresses(hosts ...ids.HostID) (addresses []string) {
+	for _, host := range hosts {
+		addresses = append(addresses, c.getNode(host).Transport.GetAddress().String())
+	}
+	return addresses
+}
+
+func (c *testCluster) startNode(local pki.Node, authority *pki.Authority) error {
+	authority.SetSigners(nil, local.IsStable)
+	peers, err := transport.New(transport.Config{
+		Host: local.Host, Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 9, byte(local.Host >> 8), byte(local.Host)}), 0), Authority: authority,
+		Resolve: func(host ids.HostID) (netip.AddrPort, bool) {
+			if node := c.getNode(host); node != nil {
+				return node.Transport.GetAddress(), true
+			}
+			return netip.AddrPort{}, false
+		},
+	})
+	if err != nil {
+		return err
+	}
+	files, member := vfs.NewMem(), membership.Member{ID: local.Host, Address: peers.GetAddress(), OnDemand: local.IsStable, LacksSigningKeys: !authority.IsSigner()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	service := New(Config{
+		Transport: peers, Members: c.members.Join(member), Save: func() error { return authority.SaveChanges(files, pki.AgentFile) },
+		Resume: func(ctx context.Context, _ ids.HostID) error {
+			return authority.Resume(ctx, netip.Addr{}, pki.Node{Host: local.Host, IsStable: local.IsStable}, c.listAddresses(1))
+		},
+	})
+	c.nodes[local.Host] = &testNode{Service: service}
+	c.nodes[local.Host].startRounds()
+	c.Cleanup(func() {
+		c.getNode(local.Host).stop()
+		peers.Close()
+	})
+	return nil
+}
+
+func (n *testNode) startRounds() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() { n.Run(ctx) })
+	n.stop = func() {
+		cancel()
+		worker.Wait()
+	}
+}
+
+// joinNode retries like an agent.
+func (c *testCluster) joinNode(local pki.Node, seed ids.HostID) error {
+	local.Token = c.token
+	for start := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+		authority, err := pki.Join(c.Context(), netip.Addr{}, pki.Node{IsStable: local.IsStable, Token: c.token}, c.listAddresses(seed))
+		if err == nil && !authority.IsSigner() {
+			err = authority.Resume(c.Context(), netip.Addr{}, local, c.listAddresses(seed))
+		}
+		if err == nil {
+			return c.startNode(local, authority)
+		} else if errors.Is(err, pki.ErrRejected) || time.Since(start) > time.Minute {
+			return err
+		}
+	}
+}
+
+// startCluster starts the signing nodes 1 and 2, and the spot host 3.
+func startCluster(t *testing.T) *testCluster {
+	c := &testCluster{T: t, members: membership.NewStatic(), nodes: map[ids.HostID]*testNode{}}
+	authority, err := pki.CreateAuthority(pki.Settings{})
+	c.requireNoError(err)
+	c.token, err = authority.CreateJoinToken(time.Hour)
+	c.requireNoError(errors.Join(err, c.startNode(pki.Node{Host: 1, IsStable: true}, authority)))
+	c.requireNoError(errors.Join(c.joinNode(pki.Node{Host: 2, IsStable: true}, 1), c.joinNode(pki.Node{Host: 3}, 1)))
+	return c
+}
+
+func (c *testCluster) issueAdminToken() pki.IssuedToken {
+	issued, err := c.getNode(1).authority.IssueToken(pki.TokenRequest{Role: pki.RoleAdmin, TTL: time.Hour})
+	c.requireNoError(err)
+	return issued
+}
+
+func TestFleetJoinsAtOnceAndLearnsRevocationsWithAndWithoutSigningNodes(t *testing.T) {
+	t.Parallel()
+	c, hosts, start := startCluster(t), []ids.HostID{}, time.Now()
+	for host := range ids.HostID(400) {
+		hosts = append(hosts, 4+host)
+	}
+	// The seed is a spot host, which must refer each node to a signing one.
+	c.requireNoError(workqueue.RunForEach(hosts, func(host ids.HostID) error { return c.joinNode(pki.Node{Host: host}, 3) }))
+	t.Logf("%d hosts joined in %v", len(hosts), time.Since(start))
+	tokens := []pki.IssuedToken{c.issueAdminToken(), c.issueAdminToken()}
+	c.waitUntil("all hosts list the tokens", func(node *testNode) bool { return len(node.authority.ListTokens()) == 3 && !node.authority.IsSigner() }, hosts...)
+	for index, token := range tokens {
+		start := time.Now()
+		c.requireNoError(c.getNode(200).RevokeToken(t.Context(), token.ID, "caller"))
+		c.waitUntil("all hosts refuse the token", func(node *testNode) bool {
+			state, _ := node.authority.GetToken(token.ID)
+			return errors.Is(state.Validate(), pki.ErrRevokedToken)
+		}, hosts...)
+		t.Logf("a revocation reached all hosts in %v with %d signing nodes", time.Since(start), 2-2*index)
+		for _, signer := range []ids.HostID{1, 2} {
+			c.getNode(signer).stop()
+			c.getNode(signer).Transport.Close()
+		}
+	}
+}
+
+func TestHostThatMissedRetirementRecovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	host, oldToken := c.getNode(3), c.issueAdminToken()
+	c.requireNoError(host.RotateKeys(t.Context(), oldToken.Text))
+	issued, err := host.IssueToken(t.Context(), oldToken.Text, pki.TokenRequest{Role: pki.RoleAdmin, TTL: time.Hour})
+	c.requireNoError(err)
+	caller, err := host.authority.VerifyBearerToken(issued.Text)
+	c.requireNoError(err)
+	c.waitUntil("the host has the new key", func(node *testNode) bool { return node.authority.IsCurrent(node.local) }, 3)
+
+	host.stop()
+	c.requireNoError(c.getNode(1).RetireKeys(t.Context(), caller))
+	// New connections need the new key once the grace period has ended.
+	c.waitUntil("the old identity is refused", func(node *testNode) bool {
+		_, _, err := node.authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0])
+		return errors.Is(err, pki.ErrInvalidIdentity)
+	}, 1, 2)
+	c.requireNoError(host.Resume(t.Context(), 3))
+	if _, _, err := c.getNode(2).authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0]); err != nil {
+		t.Errorf("the host's identity is refused after Resume: %v", err)
+	}
+}
+
+func TestSigningNodeDemandsAdminToken(t *testing.T) {
+	c := startCluster(t)
+	readOnly, err := c.getNode(1).authority.CreateCredentials(pki.RoleReadOnly, time.Hour)
+	c.requireNoError(err)
+	for _, token := range []string{"", c.token, readOnly.Token} {
+		if _, err := c.getNode(3).IssueToken(t.Context(), token, pki.TokenRequest{Role: pki.RoleJoinAny, TTL: time.Hour}); !errors.Is(err, pki.ErrInvalidToken) {
+			t.Errorf("error is %v for the token %.11q, expected ErrInvalidToken", err, token)
+		}
+	}
+}
