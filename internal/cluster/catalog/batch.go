@@ -15,6 +15,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
@@ -38,18 +39,27 @@ var publishMethod = transport.Method[Summary, *wire.Error]{Name: "catalog.publis
 // publishBatched is publishSummary for a caller that can wait batchInterval longer. If the collecting
 // replica fails, it proposes summary itself.
 func (c *Client) publishBatched(ctx context.Context, summary Summary) error {
-	hosts := listShardHosts(c.Members, GetShard(summary.Record.Spec.Name))
-	if index := slices.IndexFunc(hosts, func(host ids.HostID) bool {
-		member, _ := c.Members.GetMember(host)
-		return !member.Leaving
-	}); index >= 0 {
+	if collector, ok := chooseCollector(c.Members, GetShard(summary.Record.Spec.Name)); ok {
 		callCtx, cancel := context.WithTimeout(ctx, batchCallTimeout)
 		defer cancel()
-		if rejection, err := publishMethod.Call(callCtx, c.Transport, hosts[index], summary); err == nil {
+		if rejection, err := publishMethod.Call(callCtx, c.Transport, collector, summary); err == nil {
 			return rejection.ToError()
 		}
 	}
 	return c.publishSummary(ctx, summary)
+}
+
+// chooseCollector starts at a position that depends on shard, because the same few on-demand hosts may
+// hold all shards.
+func chooseCollector(members membership.Directory, shard Shard) (ids.HostID, bool) {
+	hosts := slices.DeleteFunc(listShardHosts(members, shard), func(host ids.HostID) bool {
+		member, _ := members.GetMember(host)
+		return member.Leaving
+	})
+	if len(hosts) == 0 {
+		return 0, false
+	}
+	return hosts[int(shard)%len(hosts)], true
 }
 
 // ServeBatches collects the summaries of PublishVM.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 )
@@ -98,5 +99,20 @@ func TestTrimmedRecordHasTheSameEffect(t *testing.T) {
 	third.Record = trimmed.trimRecord(third.Record)
 	if err := newTestShard().publishSummary(third); !errors.Is(err, errUnconfirmed) {
 		t.Errorf("an emptied record without an entry returned %v, expected errUnconfirmed", err)
+	}
+}
+
+func TestCollectorsSpreadOverHostsThatHoldAllShards(t *testing.T) {
+	fleet, shardCounts := membership.NewStatic(), map[ids.HostID]int{}
+	members := fleet.Join(membership.Member{ID: 1, CatalogShards: 1<<ShardCount - 1, Leaving: true})
+	for host := range ids.HostID(4) {
+		fleet.Join(membership.Member{ID: 2 + host, CatalogShards: 1<<ShardCount - 1})
+	}
+	for shard := range Shard(ShardCount) {
+		collector, _ := chooseCollector(members, shard)
+		shardCounts[collector]++
+	}
+	if expected := map[ids.HostID]int{2: 4, 3: 4, 4: 4, 5: 4}; !maps.Equal(shardCounts, expected) {
+		t.Errorf("hosts collect for %v shards, expected %v", shardCounts, expected)
 	}
 }

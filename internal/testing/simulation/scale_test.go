@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +24,6 @@ import (
 )
 
 const (
-	vmsPerHost = 15
 	// apiHostCount hosts serve the creations. Each comes to have a connection to every other host.
 	apiHostCount = 5
 	// touchedMemoryBytes is the part of its memory that a guest uses.
@@ -52,10 +50,14 @@ type waveResult struct {
 }
 
 // TestWaveCostIsIndependentOfFleetSize revokes a tenth of the hosts, all in one zone, for each size
-// in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000". 1,000 hosts need GOMEMLIMIT=27GiB
-// and 10 minutes, and their busiest host exceeds maxScaleRatio (journal/simulated-scale.md).
+// in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000", with 15 VMs per host (journal/simulated-scale.md).
+// Without the variable it compares two small fleets. They have so few VMs that a host's peers are mostly distinct, as in a large one.
 func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
-	hostCounts := cmp.Or(os.Getenv("EVAC_SIMULATION_HOST_COUNTS"), "6")
+	hostCounts, vmsPerHost := os.Getenv("EVAC_SIMULATION_HOST_COUNTS"), 15
+	if hostCounts == "" {
+		hostCounts, vmsPerHost = "50,100", 3
+	}
+	vmsPerHost = getSetting(t, "EVAC_SIMULATION_VMS_PER_HOST", vmsPerHost)
 	var results []waveResult
 	for text := range strings.SplitSeq(hostCounts, ",") {
 		hostCount, err := strconv.Atoi(text)
@@ -64,7 +66,7 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 		}
 		t.Run(text, func(t *testing.T) {
 			RunCluster(t, buildScaleOptions(t, hostCount), func(t *testing.T, c *Cluster) {
-				results = append(results, measureWave(c))
+				results = append(results, measureWave(c, vmsPerHost))
 			})
 		})
 	}
@@ -114,7 +116,7 @@ func (d smallGuestDriver) Start(ctx context.Context, config driver.Config) (driv
 	return d.Driver.Start(ctx, config)
 }
 
-func measureWave(c *Cluster) waveResult {
+func measureWave(c *Cluster, vmsPerHost int) waveResult {
 	// With one latency, many events share an instant and so run in parallel.
 	c.network.SetLatency(250*time.Microsecond, 250*time.Microsecond)
 	hosts, start := c.ListHosts(), time.Now()
