@@ -19,6 +19,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/route/overlay"
+	"evac/internal/vm/driver"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	// smallPayloadSize gives IP packets of 64 bytes.
 	smallPayloadSize = 36
 	clientBatchSize  = 64
+	// bulkBurstLength imitates the windows of a bulk transfer.
+	bulkBurstLength = 32
 	// clientWindow is the number of packets that one client has in flight.
 	clientWindow = 1024
 )
@@ -55,8 +58,8 @@ func newMessages(size int) []ipv4.Message {
 	return messages
 }
 
-// runEchoClient sends to all VMs in turn until ctx ends, and counts the correct echoes.
-func (c *testCluster) runEchoClient(ctx context.Context, size int, echoCount *atomic.Int64) {
+// runEchoClient sends burstLength packets to each VM in turn until ctx ends, and counts the correct echoes.
+func (c *testCluster) runEchoClient(ctx context.Context, size, burstLength int, echoCount *atomic.Int64) {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: clientAddress.AsSlice()})
 	c.requireSuccess(err)
 	defer socket.Close()
@@ -73,7 +76,9 @@ func (c *testCluster) runEchoClient(ctx context.Context, size int, echoCount *at
 	for next, pendingCount := 0, 0; ctx.Err() == nil; {
 		for ; pendingCount < clientWindow; pendingCount += clientBatchSize {
 			for index := range requests {
-				next = (next + 1) % benchmarkVMCount
+				if index%burstLength == 0 {
+					next = (next + 1) % benchmarkVMCount
+				}
 				requests[index].Addr = &addresses[next]
 				binary.LittleEndian.PutUint16(requests[index].Buffers[0], uint16(next))
 			}
@@ -95,13 +100,14 @@ func (c *testCluster) runEchoClient(ctx context.Context, size int, echoCount *at
 }
 
 // measureEchoRate returns the packets per second in both directions together.
-func (c *testCluster) measureEchoRate(clientCount, size int) float64 {
+func (c *testCluster) measureEchoRate(clientCount, size, burstLength int) float64 {
 	ctx, cancel := context.WithCancel(c.Context())
 	var clients sync.WaitGroup
 	var echoCount atomic.Int64
 	for range clientCount {
-		clients.Go(func() { c.runEchoClient(ctx, size, &echoCount) })
+		clients.Go(func() { c.runEchoClient(ctx, size, burstLength, &echoCount) })
 	}
+	defer time.Sleep(loadDuration / 4) // The packets in flight must not reach the next measurement.
 	defer clients.Wait()
 	defer cancel()
 	time.Sleep(loadDuration / 4)
@@ -112,9 +118,11 @@ func (c *testCluster) measureEchoRate(clientCount, size int) float64 {
 
 // reportEchoRates returns the rate of small packets.
 func (c *testCluster) reportEchoRates(b *testing.B, coreCount int) float64 {
-	smallRate := c.measureEchoRate(1+coreCount, smallPayloadSize)
+	smallRate := c.measureEchoRate(1+coreCount, smallPayloadSize, 1)
 	b.ReportMetric(smallRate, "small-packets/s")
-	b.ReportMetric(c.measureEchoRate(1+coreCount, maxUDPPayloadSize)*(maxUDPPayloadSize+28)*8/1e9, "full-size-Gbit/s")
+	for unit, burstLength := range map[string]int{"full-size-Gbit/s": 1, "full-size-bursts-Gbit/s": bulkBurstLength} {
+		b.ReportMetric(c.measureEchoRate(1+coreCount, maxUDPPayloadSize, burstLength)*driver.MTU*8/1e9, unit)
+	}
 	b.ReportMetric(0, "ns/op")
 	return smallRate
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	// roundMessageCount is the number of messages that a shard handles between two reads of its socket.
-	roundMessageCount = 256
+	roundMessageCount = 128
 	// maxReadDuration limits the reading in one round, so that a shard also forwards under any load.
 	maxReadDuration = time.Millisecond
 	// spareThreadCount is the number of threads for heartbeats and gossip. A busy shard does not yield its own.
