@@ -12,10 +12,11 @@ type Saturation struct {
 
 // The values of Saturation.Symptom.
 const (
-	SymptomNoIdleTime   = "had no idle processor time"
-	SymptomStolenTime   = "lost over 20% of its processor time to the hypervisor"
-	SymptomLateMessages = "answered the drill over 50 ms later than the other machines"
-	SymptomLateTimer    = "ran over 50 ms late"
+	SymptomNoIdleTime     = "had no idle processor time"
+	SymptomStolenTime     = "lost over 20% of its processor time to the hypervisor"
+	SymptomDroppedPackets = "dropped packets at its network interface"
+	SymptomLateMessages   = "answered the drill over 50 ms later than the other machines"
+	SymptomLateTimer      = "ran over 50 ms late"
 )
 
 func (Saturation) getType() string    { return "saturation" }

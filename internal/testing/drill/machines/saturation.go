@@ -12,7 +12,7 @@ import (
 // maxExcessRoundTrip is the limit of history.SymptomLateMessages.
 const maxExcessRoundTrip = 50 * time.Millisecond
 
-// FindSaturations returns the saturations of this machine's processors since the previous call.
+// FindSaturations returns the saturations of this machine since the previous call.
 func (s *Service) FindSaturations(_ Empty, saturations *[]history.Saturation) (err error) {
 	*saturations, err = s.local.FindSaturations()
 	return err

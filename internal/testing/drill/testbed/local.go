@@ -52,7 +52,7 @@ type Local struct {
 	fabricMTU int
 	// touchedMemory is the mapping of TouchMemory, or nil.
 	touchedMemory []byte
-	processors    processorMonitor
+	monitor       machineMonitor
 
 	// mu guards the fields below and the mutable fields of nodes and process trees.
 	mu                 sync.Mutex

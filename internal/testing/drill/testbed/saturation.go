@@ -13,24 +13,28 @@ const (
 	maxStolenFraction = 0.2
 )
 
-// processorMonitor compares successive readings of /proc/stat. Its methods are safe for concurrent use.
-type processorMonitor struct {
-	mu           sync.Mutex
-	previous     procfs.CPUStat
-	previousTime history.Time
+// machineMonitor compares successive readings of the machine's counters. Its methods are safe for concurrent use.
+type machineMonitor struct {
+	mu                sync.Mutex
+	previous          procfs.CPUStat
+	previousTime      history.Time
+	previousDropCount uint64
 }
 
-func (m *processorMonitor) recordReading(current procfs.CPUStat, now history.Time) []history.Saturation {
+func (m *machineMonitor) recordReading(current procfs.CPUStat, dropCount uint64, now history.Time) []history.Saturation {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sumTimes := func(s procfs.CPUStat) float64 {
 		return s.User + s.Nice + s.System + s.Idle + s.Iowait + s.IRQ + s.SoftIRQ + s.Steal
 	}
 	previous, saturation := m.previous, history.Saturation{Start: m.previousTime, End: now, Component: "the machine"}
-	m.previous, m.previousTime = current, now
+	hasDrops := dropCount > m.previousDropCount
+	m.previous, m.previousDropCount, m.previousTime = current, dropCount, now
 	switch total := sumTimes(current) - sumTimes(previous); {
 	case saturation.Start == 0:
 		return nil
+	case hasDrops:
+		saturation.Symptom = history.SymptomDroppedPackets
 	case current.Steal-previous.Steal > maxStolenFraction*total:
 		saturation.Symptom = history.SymptomStolenTime
 	case current.Idle+current.Iowait-previous.Idle-previous.Iowait < minIdleFraction*total:
@@ -48,8 +52,12 @@ func (l *Local) FindSaturations() ([]history.Saturation, error) {
 		return nil, err
 	}
 	statistics, err := filesystem.Stat()
+	var dropCount uint64
+	if err == nil && l.tunnels != nil {
+		dropCount, err = l.tunnels.countDroppedPackets()
+	}
 	if err != nil {
 		return nil, err
 	}
-	return l.processors.recordReading(statistics.CPUTotal, history.Now()), nil
+	return l.monitor.recordReading(statistics.CPUTotal, dropCount, history.Now()), nil
 }

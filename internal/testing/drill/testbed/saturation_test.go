@@ -8,19 +8,21 @@ import (
 	"evac/internal/testing/drill/history"
 )
 
-func TestProcessorMonitorJudgesEachInterval(t *testing.T) {
-	var monitor processorMonitor
+func TestMachineMonitorJudgesEachInterval(t *testing.T) {
+	var monitor machineMonitor
 	for index, step := range []struct {
-		reading  procfs.CPUStat
-		expected string
+		reading   procfs.CPUStat
+		dropCount uint64
+		expected  string
 	}{
-		{procfs.CPUStat{User: 100}, ""},
-		{procfs.CPUStat{User: 107, Idle: 1}, ""},
-		{procfs.CPUStat{User: 111, SoftIRQ: 3.9, Idle: 1.1}, history.SymptomNoIdleTime},
-		{procfs.CPUStat{User: 112, SoftIRQ: 3.9, Idle: 6.1, Steal: 2}, history.SymptomStolenTime},
+		{procfs.CPUStat{User: 100}, 5, ""},
+		{procfs.CPUStat{User: 107, Idle: 1}, 5, ""},
+		{procfs.CPUStat{User: 111, SoftIRQ: 3.9, Idle: 1.1}, 5, history.SymptomNoIdleTime},
+		{procfs.CPUStat{User: 112, SoftIRQ: 3.9, Idle: 6.1, Steal: 2}, 5, history.SymptomStolenTime},
+		{procfs.CPUStat{User: 112, SoftIRQ: 3.9, Idle: 9, Steal: 2}, 6, history.SymptomDroppedPackets},
 	} {
 		var symptom string
-		for _, saturation := range monitor.recordReading(step.reading, history.Time(1+index)) {
+		for _, saturation := range monitor.recordReading(step.reading, step.dropCount, history.Time(1+index)) {
 			symptom += saturation.Symptom
 		}
 		if symptom != step.expected {

@@ -65,6 +65,8 @@ type spanTunnels struct {
 	fabric                 *namespace
 	fabricLink, clientLink netlink.Link
 	mtu                    int
+	// machineLinkIndex is the interface of the machine that carries the tunnels.
+	machineLinkIndex int
 	// nextGatewayMachine is nil if Span.NextGatewayMachine is this machine.
 	nextGatewayMachine *netlink.NexthopInfo
 }
@@ -77,9 +79,12 @@ func createTunnels(span *Span, fabric *namespace) (*spanTunnels, error) {
 	defer clients.close()
 	t := &spanTunnels{span: span, fabric: fabric}
 	err = (&namespace{file: span.Network}).runInside(func() (err error) {
-		if t.mtu, err = computeNodeMTU(span.Addresses[(span.Index+1)%len(span.Addresses)]); err != nil {
+		link, err := findLinkTo(span.Addresses[(span.Index+1)%len(span.Addresses)])
+		if err != nil {
 			return err
 		}
+		// If the link allows less than minNodeMTU inside a tunnel, the kernel fragments the tunnel's datagrams.
+		t.machineLinkIndex, t.mtu = link.Attrs().Index, min(max(link.Attrs().MTU-tunnelOverheadBytes, minNodeMTU), maxNodeMTU)
 		return errors.Join(t.createDevice(fabricTunnelID, fabric), t.createDevice(clientTunnelID, clients))
 	})
 	if err == nil {
@@ -108,18 +113,24 @@ func createTunnels(span *Span, fabric *namespace) (*spanTunnels, error) {
 	return t, nil
 }
 
-// computeNodeMTU returns the MTU that the path to peer allows inside a tunnel. If that is below
-// minNodeMTU, the kernel fragments the tunnel's datagrams.
-func computeNodeMTU(peer netip.Addr) (int, error) {
+func findLinkTo(peer netip.Addr) (netlink.Link, error) {
 	routes, err := netlink.RouteGet(peer.AsSlice())
 	if err != nil {
-		return 0, fmt.Errorf("find the route to %s: %w", peer, err)
+		return nil, fmt.Errorf("find the route to %s: %w", peer, err)
 	}
-	link, err := netlink.LinkByIndex(routes[0].LinkIndex)
-	if err != nil {
-		return 0, err
-	}
-	return min(max(link.Attrs().MTU-tunnelOverheadBytes, minNodeMTU), maxNodeMTU), nil
+	return netlink.LinkByIndex(routes[0].LinkIndex)
+}
+
+// countDroppedPackets returns the packets for which the machine's interface had no room.
+func (t *spanTunnels) countDroppedPackets() (count uint64, err error) {
+	err = (&namespace{file: t.span.Network}).runInside(func() error {
+		link, err := netlink.LinkByIndex(t.machineLinkIndex)
+		if err == nil {
+			count = link.Attrs().Statistics.TxDropped + link.Attrs().Statistics.RxMissedErrors
+		}
+		return err
+	})
+	return count, err
 }
 
 // createDevice creates a device in destination whose socket is in the calling thread's namespace.
