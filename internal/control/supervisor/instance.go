@@ -48,6 +48,7 @@ type instance struct {
 	prober          *guestcheck.Prober
 	requests        guestcheck.RequestTracker
 	sentPacketCount atomic.Int64
+	throttles       throttles
 
 	// createGuest sets these before the guest runs.
 	guestMemory *standby.GuestMemory

@@ -68,15 +68,6 @@ func (i *instance) newOutgoingMigrationLocked(request MigrationRequest) *outgoin
 	return o
 }
 
-func (i *instance) setThrottle(fraction float64) {
-	i.guest.SetThrottle(fraction)
-	if fraction > 0 {
-		i.dispatchEvent(lifecycle.Event{Kind: lifecycle.ThrottleStarted})
-	} else {
-		i.dispatchEvent(lifecycle.Event{Kind: lifecycle.ThrottleEnded})
-	}
-}
-
 func (o *outgoingMigration) cancelMigration(reason error) {
 	o.dispatchEvent(lifecycle.Event{Kind: lifecycle.Canceled, Epoch: o.targetKey.Epoch, Err: reason})
 }

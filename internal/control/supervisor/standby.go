@@ -8,14 +8,6 @@ import (
 	"evac/internal/memory/standby"
 )
 
-// holdThrottle is the highest throttle that drivers accept.
-const holdThrottle = 0.99
-
-func (i *instance) holdGuest() (release func()) {
-	i.setThrottle(holdThrottle)
-	return func() { i.setThrottle(0) }
-}
-
 // startStandby follows Boot or Resume. load is nil for a guest that has booted.
 func (i *instance) startStandby(load *standby.Load) {
 	if i.isStreamed() {
