@@ -127,8 +127,11 @@ type observation struct {
 	isDrained bool
 	// timeLeft is zero without a deadline.
 	timeLeft time.Duration
-	strategy Strategy
-	throttle float64
+	// lateDuration is how long isLate has held while the sender had the first claim on the link. A post-copy
+	// cannot be undone, so a throttled guest waits out a dip of the rate, which costs it little time.
+	lateDuration time.Duration
+	strategy     Strategy
+	throttle     float64
 }
 
 type action uint8
@@ -154,7 +157,7 @@ func decideAction(o observation) action {
 	// A post-copy that ends within a few pauses cannot stall requests for longer.
 	isPostcopyBrief := o.timeLeft != 0 && o.remainingCount <= 4*pausePages
 	switch {
-	case o.isLate() && o.isInWorkingSet():
+	case o.isLate() && o.isInWorkingSet() && (o.strategy == StrategyPostcopy || o.lateDuration.Seconds() >= maxWasteFraction*o.timeLeft.Seconds()):
 		return actionPostcopy
 	case o.strategy == StrategyThrottle && o.throttle < maxThrottle && (isStalled && !isPostcopyBrief || !isStalled && isWasteful && o.getDirtyFraction() > convergentDirtyFraction):
 		return actionThrottle

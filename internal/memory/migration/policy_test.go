@@ -17,6 +17,8 @@ func TestDecideAction(t *testing.T) {
 		"working set of a hot guest":     {observation{remainingCount: 40_000, dirtyRate: 2e5, invalidationRate: 2e4, wastedCount: 1500}, actionPostcopy},
 		"converging":                     {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500}, actionContinue},
 		"converging too late":            {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second}, actionPostcopy},
+		"throttled and briefly late":     {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second, strategy: StrategyThrottle}, actionContinue},
+		"throttled and late for long":    {observation{remainingCount: 40_000, dirtyRate: 3e4, invalidationRate: 2e4, wastedCount: 1500, timeLeft: time.Second, strategy: StrategyThrottle, lateDuration: time.Second / 10}, actionPostcopy},
 		"too much waste":                 {observation{remainingCount: 40_000, wastedCount: 9000}, actionPostcopy},
 		"much waste, nearly converged":   {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 9000}, actionContinue},
 		"nearly converged, but late":     {observation{remainingCount: 8000, dirtyRate: 2e4, wastedCount: 9000, timeLeft: time.Second}, actionPostcopy},

@@ -37,6 +37,7 @@ type precopyState struct {
 	recent           *memory.Bitmap
 	lastScanTime     time.Time
 	lastThrottleTime time.Time
+	lateStartTime    time.Time
 	// sendRateDeficit is the share of the link rate that the sender did not achieve while it had
 	// pages queued, for example because the target is short of CPU time.
 	sendRateDeficit       float64
@@ -198,11 +199,15 @@ func (s *Sender) advanceRounds() action {
 			s.isNearDeadline.Store(true)
 		}
 	}
+	if !state.isLate() || s.options.Rank > 1 || s.precopy.lateStartTime.IsZero() {
+		s.precopy.lateStartTime = time.Now()
+	}
+	state.lateDuration = time.Since(s.precopy.lateStartTime)
 	next := decideAction(*state)
 	// The rates count a page at every scan, so a few pages can exceed a slow link. A round is finished
 	// while what it leaves behind may fit the pause as patches, and a second round measures those.
 	smallRoundPages := 2 * computePausePages(state.linkRate)
-	if s.pages.deferred.GetCount() <= max(smallRoundPages, minPausePages/minPatchRatio) && next != actionPause && (!state.isDrained || state.roundIndex < 2) {
+	if s.pages.deferred.GetCount() <= max(smallRoundPages, min(minPausePages/minPatchRatio, int(maxWasteFraction*float64(state.nonZeroCount)))) && next != actionPause && (!state.isDrained || state.roundIndex < 2) {
 		next = actionContinue
 	}
 	isLast := next == actionPause || next == actionPostcopy
