@@ -74,19 +74,25 @@ func (r *Reconciler) reconcileMembers(ctx context.Context, vm ids.VMID) error {
 	return errors.Join(errs[0], errs[1], err, shortage)
 }
 
-// getReplacementDelay is positive only for a group whose one problem is a single voter under notice,
-// and only while migrations run early in that notice. Every other group is repaired at once.
-func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) (delay time.Duration) {
-	if len(info.Voters) != request.Count || !hasVoters(info, info.Voters) || len(request.Current) != request.Count-1 {
+// getReplacementDelay is positive only for a group whose one problem is a minority of voters under notice,
+// and only while migrations run early in each of those notices. Every other group is repaired at once.
+func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterRequest, info multiraft.GroupInfo) time.Duration {
+	if len(info.Voters) != request.Count || !hasVoters(info, info.Voters) || 2*len(request.Current) <= request.Count {
 		return 0
 	}
+	var delays []time.Duration
 	for _, host := range info.Voters {
 		if r.Liveness.GetStatus(host).Suspect {
 			return 0
 		}
-		delay = max(delay, r.Liveness.GetReplacementDelay(host, uint64(vm)))
+		if !slices.Contains(request.Current, host) {
+			delays = append(delays, r.Liveness.GetReplacementDelay(host, uint64(vm)))
+		}
 	}
-	return delay
+	if len(delays) == 0 {
+		return 0
+	}
+	return slices.Min(delays)
 }
 
 // buildVoterRequest returns a zero GroupInfo if there is nothing for this host to do.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,34 @@ func TestNewLeaderPostponesSummaryWhileVoterIsUnderNotice(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestMinorityOfVotersUnderNoticeYieldsToMigrations(t *testing.T) {
+	for revokedCount, isDelayExpected := range map[int]bool{2: true, 3: false} {
+		t.Run(fmt.Sprint("revoked=", revokedCount), func(t *testing.T) {
+			runParallelCluster(t, Options{GroupSize: 5, HostCount: 9}, func(t *testing.T, c *Cluster) {
+				name := createVMs(c, 1)[0]
+				c.WaitUntilConverged()
+				for _, host := range c.ListHosts() {
+					host.GetNode().Liveness.SetMigrating(true)
+				}
+				hosts := getVMHosts(c, name)
+				revoked := slices.DeleteFunc(hosts.voters, func(host *Host) bool { return host == hosts.owner })[:revokedCount]
+				hasRevokedVoter := func() bool {
+					return slices.ContainsFunc(getVMHosts(c, name).voters, func(host *Host) bool { return slices.Contains(revoked, host) })
+				}
+				for _, host := range revoked {
+					c.RequireNoError(host.Revoke(2 * time.Minute))
+				}
+				if time.Sleep(10 * time.Second); hasRevokedVoter() != isDelayExpected {
+					t.Errorf("a revoked host votes 10 s after its notice: %t, expected %t", !isDelayExpected, isDelayExpected)
+				}
+				if time.Sleep(time.Minute); hasRevokedVoter() {
+					t.Error("a revoked host votes after most of its notice")
+				}
+			})
+		})
+	}
 }
 
 // The successor answers calls while its heartbeats are still missing, as just after a partition.
