@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -152,6 +153,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		return err
 	}
 	link := linksched.New(member.LinkBytesPerSecond)
+	link.SetIdleMeter(new(runtimetune.IdleMeter).GetIdleFraction)
 	cleanup.pushCloser(link.Close)
 	gossip, err := membership.New(membership.Config{
 		Local: member, Seeds: config.Seeds, Authority: authority, FS: files, DataDirectory: config.DataDirectory, Scheduler: link, Logger: logger,

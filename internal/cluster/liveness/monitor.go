@@ -81,8 +81,9 @@ type effects struct {
 
 // Monitor tracks the status of watched hosts. Its methods are safe for concurrent use.
 type Monitor struct {
-	transport *transport.Transport
-	host      ids.HostID
+	transport    *transport.Transport
+	host         ids.HostID
+	isShortOfCPU func() bool
 
 	// mu guards the fields below.
 	mu             sync.Mutex
@@ -112,13 +113,14 @@ func New(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 // heartbeat and suspects no host. The caller must call Close.
 func NewStopped(t *transport.Transport, incarnation ids.Incarnation) *Monitor {
 	m := &Monitor{
-		closed:      true,
-		transport:   t,
-		host:        t.GetHost(),
-		clock:       activeClock{lastReading: time.Now()},
-		local:       Status{Incarnation: incarnation},
-		peers:       make(map[ids.HostID]*peer),
-		subscribers: make(map[*func(ids.HostID)]struct{}),
+		closed:       true,
+		transport:    t,
+		host:         t.GetHost(),
+		isShortOfCPU: t.GetScheduler().IsShortOfCPU,
+		clock:        activeClock{lastReading: time.Now()},
+		local:        Status{Incarnation: incarnation},
+		peers:        make(map[ids.HostID]*peer),
+		subscribers:  make(map[*func(ids.HostID)]struct{}),
 	}
 	t.HandleDatagram(m.handleDatagram)
 	return m

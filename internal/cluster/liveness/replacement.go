@@ -6,8 +6,8 @@ import (
 	"evac/internal/base/ids"
 )
 
-// The replacement of a leaving host's replicas would take processors and disks from running migrations, and
-// yields to them until a point of the notice between these fractions. The rest is left for the replacement.
+// The replacement of a leaving host's replicas would take processors and disks from running migrations, and from the
+// guests of a busy host. It yields to both until a point of the notice between these fractions. The rest is left for the replacement.
 const (
 	minYieldFraction = 0.25
 	maxYieldFraction = 0.4
@@ -37,7 +37,7 @@ func (m *Monitor) IsAnyHostMigrating() bool {
 // positive if the replacement is due.
 func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration {
 	s := m.GetStatus(host)
-	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() {
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && !m.isShortOfCPU() {
 		return 0
 	}
 	const stepCount = 1000

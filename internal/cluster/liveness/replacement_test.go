@@ -12,7 +12,8 @@ func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leaving := &peer{watchCount: 1, status: Status{Leaving: true}}
 		migrating := &peer{watchCount: 1, latest: heartbeat{flags: flagMigrating}}
-		m := &Monitor{closed: true, peers: map[ids.HostID]*peer{1: leaving, 2: migrating}}
+		isShortOfCPU := false
+		m := &Monitor{closed: true, isShortOfCPU: func() bool { return isShortOfCPU }, peers: map[ids.HostID]*peer{1: leaving, 2: migrating}}
 		expectYield := func(key uint64, expected bool) {
 			t.Helper()
 			if delay := m.GetReplacementDelay(1, key); (delay > 0) != expected {
@@ -26,6 +27,12 @@ func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
 		leaving.status.setDeadline(time.Now().Add(14*time.Second), time.Now())
 		expectYield(0, false)
 		expectYield(999, true)
+		migrating.latest.flags = 0
+		expectYield(999, false)
+		isShortOfCPU = true
+		expectYield(0, false)
+		expectYield(999, true)
+		migrating.latest.flags, isShortOfCPU = flagMigrating, false
 		for _, suspect := range m.peers {
 			suspect.status.Suspect = true
 			expectYield(999, false)

@@ -134,7 +134,7 @@ type Manager struct {
 	regions        regionSet
 	crossZoneBytes atomic.Int64
 
-	sendThrottle, memoryThrottle, storeThrottle throttle
+	sendThrottle, fillThrottle, memoryThrottle, storeThrottle throttle
 
 	mu        sync.Mutex
 	isLeaving bool
@@ -168,7 +168,7 @@ func Start(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
-		sendThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
+		sendThrottle: newThrottle(), fillThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -38,3 +38,10 @@ func (t throttle) delayBlock(ctx context.Context, computeDelay func() time.Durat
 func (m *Manager) computeSendDelay() time.Duration {
 	return schedulingDelayWeight * (m.config.Transport.GetScheduler().GetSchedulingDelay() - toleratedSchedulingDelay)
 }
+
+// delayFill makes a first fill leave idle CPU time. Unlike a refresh, it would otherwise take all that the link allows.
+func (m *Manager) delayFill(ctx context.Context, pages selection) error {
+	return m.fillThrottle.delayBlock(ctx, func() time.Duration {
+		return m.config.Transport.GetScheduler().GetYieldInterval(pages.getSizeBytes())
+	})
+}

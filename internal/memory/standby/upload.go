@@ -115,6 +115,9 @@ func (u *uploader) visitBlocks(ctx context.Context, set *memory.Bitmap, firstPag
 // fillPages makes one pass over the unsent pages, which need no grant.
 func (u *uploader) fillPages(ctx context.Context) error {
 	_, err := u.visitBlocks(ctx, u.unsent, 0, u.getPatchEstimate().getMaxScore(), func(pages selection) (bool, error) {
+		if err := u.manager.delayFill(ctx, pages); err != nil {
+			return false, err
+		}
 		if err := u.claimPages(ctx, u.unsent, pages); err != nil {
 			return false, err
 		}

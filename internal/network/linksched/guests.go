@@ -15,7 +15,8 @@ const (
 	MinBulkFraction = 0.25
 	// minGuestFraction is the part of the link that no deadline takes from the guests.
 	minGuestFraction = 0.05
-	// Every guest flow may use minGuestFlowRate, in bytes per second, which is a full segment every 10 ms.
+	// Every guest flow may use minGuestFlowRate, in bytes per second, which is a full segment every 10 ms,
+	// but at most maxFloorFraction of the link.
 	minGuestFlowRate = 100 * segmentBytes
 	// minGuestBurstBytes is how far a flow may be ahead of its share on a slow link.
 	minGuestBurstBytes = 64 << 10
@@ -39,13 +40,14 @@ type guestQueue struct {
 	// finishBytes holds the virtual time at which each backlogged flow becomes idle.
 	finishBytes map[guestFlow]float64
 
+	minFlowRate float64
 	// limit is the rate of the last LimitGuests.
 	limit                   float64
 	limitExpiry, bulkExpiry time.Time
 }
 
 func (q *guestQueue) getFlowRate(totalRate float64) float64 {
-	return max(totalRate/float64(max(len(q.finishBytes), 1)), minGuestFlowRate)
+	return max(totalRate/float64(max(len(q.finishBytes), 1)), q.minFlowRate)
 }
 
 func (q *guestQueue) advanceTime(now time.Time, totalRate float64) {

@@ -59,6 +59,26 @@ func TestGuestsShareWhatIsLeftFairlyAtEveryRate(t *testing.T) {
 	}
 }
 
+func TestFloodsLeaveMostOfASlowLinkToADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, floodCount, packetBytes, duration = 2_000_000, 3, 1500, 20 * time.Second
+		s, admittedBytes := New(linkRate), 0
+		defer s.Close()
+		for range duration / time.Millisecond {
+			s.LimitGuests(Egress, linkRate)
+			for vm := range ids.VMID(floodCount) {
+				if _, isAdmitted := s.AdmitPackets(vm, packetBytes); isAdmitted {
+					admittedBytes += packetBytes
+				}
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if share := float64(admittedBytes) / duration.Seconds() / linkRate; math.Abs(share-minGuestFraction) > 0.01 {
+			t.Errorf("the guests got %.3f of the link, expected %g", share, minGuestFraction)
+		}
+	})
+}
+
 func TestPacketFloodLeavesPartOfLinkOnlyWhileMigrationRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(testRate)

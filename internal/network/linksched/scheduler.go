@@ -23,6 +23,7 @@ const (
 type Scheduler struct {
 	probeRequests   chan ids.HostID
 	listLocalLeases atomic.Pointer[func() []Lease]
+	getIdleFraction func() float64
 
 	// mu guards the fields below and all flows.
 	mu              sync.Mutex
@@ -52,6 +53,7 @@ type Scheduler struct {
 func New(linkBytesPerSecond int64) *Scheduler {
 	s := &Scheduler{
 		probeRequests:    make(chan ids.HostID, 64),
+		getIdleFraction:  func() float64 { return 1 },
 		isPacing:         linkBytesPerSecond > 0,
 		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
 		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
@@ -63,7 +65,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 	s.latencyDetector.initialRate = s.estimator.rate
 	for direction := range s.buckets {
 		s.buckets[direction] = bucket{mu: &s.mu, rate: s.estimator.rate * targetUtilization, refillTime: time.Now()}
-		s.guests[direction].finishBytes = map[guestFlow]float64{}
+		s.guests[direction] = guestQueue{finishBytes: map[guestFlow]float64{}, minFlowRate: min(minGuestFlowRate, maxFloorFraction*s.estimator.rate)}
 	}
 	return s
 }
