@@ -20,9 +20,9 @@ func (e *Evacuator) ListAnnouncedMoves() []string {
 	return slices.Clone(e.announcedMoves)
 }
 
-// announceAndMove reports whether instance has left. If the host starts leaving during announcementPeriod,
-// the evacuation plans the VM instead, and the reservation on target expires.
-func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target vmrecord.Owner) bool {
+// announceAndMove reports whether instance has left. It gives up the move and its reservation on target
+// unless isAllowed after announcementPeriod.
+func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target vmrecord.Owner, isAllowed func() bool) bool {
 	name := instance.Record.Spec.Name
 	e.mu.Lock()
 	e.announcedMoves = append(e.announcedMoves, name)
@@ -33,7 +33,14 @@ func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target v
 		index := slices.Index(e.announcedMoves, name)
 		e.announcedMoves = slices.Delete(e.announcedMoves, index, index+1)
 	}()
-	return workqueue.Sleep(e.ctx, announcementPeriod) == nil && !e.isLeaving() && e.moveQuietly(instance.Key, target)
+	if workqueue.Sleep(e.ctx, announcementPeriod) == nil && isAllowed() {
+		return e.moveQuietly(instance.Key, target)
+	}
+	// An evacuation may have reserved the same target meanwhile.
+	if !e.isLeaving() {
+		e.Placer.CancelReservation(e.ctx, target.Host, instance.Key.VM)
+	}
+	return false
 }
 
 func (e *Evacuator) isLeaving() bool {

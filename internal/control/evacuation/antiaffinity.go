@@ -61,5 +61,5 @@ func (e *Evacuator) moveForGroup(instance supervisor.InstanceStatus, demand plac
 		return false
 	}
 	e.Logger.Info("moving VM to restore anti-affinity", "vm", record.Spec.Name, "group", record.Spec.AntiAffinityGroup, "target", target.Name)
-	return e.announceAndMove(instance, target)
+	return e.announceAndMove(instance, target, func() bool { return !e.isLeaving() })
 }

@@ -80,11 +80,11 @@ func Decide(snapshot *Snapshot) Decision {
 	return d.Decision
 }
 
-// computeReservedRate returns the rate that meets the goal. Guests are not slowed for VMs that have no target.
+// computeReservedRate returns the rate that meets the goal. Guests are not slowed for VMs that have found no room.
 func (d *decider) computeReservedRate() float64 {
 	var placedBytes int64
 	for _, transfer := range slices.Concat(d.Plan.Saved, d.Plan.AtRisk) {
-		if vm := transfer.state; vm.IsManaged || vm.Target.Host != 0 {
+		if vm := transfer.state; !vm.IsUnplaced {
 			placedBytes += transfer.Bytes
 		}
 	}
@@ -94,9 +94,15 @@ func (d *decider) computeReservedRate() float64 {
 	return min(max(float64(placedBytes)/max(d.TimeToGoal, planInterval).Seconds(), linksched.MinBulkFraction*d.Capacity), d.PeakCapacity)
 }
 
-// orderTransfers follows the plan, except that critical transfers lead their priority, longest first.
+// orderTransfers follows the plan, except that critical transfers lead their priority, longest first. One that
+// would miss the goal even so leads all but those past their cutover, for as long as every VM fits.
 func (d *decider) orderTransfers() {
 	d.order = slices.Concat(d.Plan.Saved, d.Plan.AtRisk)
+	for index, transfer := range d.Plan.Saved {
+		if duration := d.getCriticalTime(transfer); duration > 0 && len(d.Plan.AtRisk) == 0 && duration > d.TimeToGoal {
+			d.order[index].Priority = max(transfer.Priority, math.MaxInt32-1)
+		}
+	}
 	slices.SortStableFunc(d.order[:len(d.Plan.Saved)], func(a, b Transfer) int {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(d.getCriticalTime(b), d.getCriticalTime(a)))
 	})
@@ -108,7 +114,7 @@ func (d *decider) orderTransfers() {
 func (d *decider) getCriticalTime(transfer Transfer) time.Duration {
 	target, rate := transfer.state.Target, d.rate
 	duration := computeLinkTime(transfer.Bytes, target.Rate)
-	if target.Rate == 0 || target.Rate >= sufficientFraction*rate || duration < computeLinkTime(d.Plan.Bytes, rate/sufficientFraction) {
+	if target.Rate == 0 || target.Rate >= sufficientFraction*rate || duration < computeLinkTime(d.Plan.Bytes, rate) {
 		return 0
 	}
 	elsewhereCount := d.countVMs(func(other *VM) bool { return other.Target.Host != 0 && other.Target.Host != target.Host })
@@ -166,10 +172,12 @@ func (d *decider) startTransfer() (isLinkUnclaimed bool) {
 	}
 	// A VM that is not expected to fit gets only the link time that no other VM can use.
 	index := slices.IndexFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.canStart() })
-	if index >= 0 && d.countVMs((*VM).isTransferring) == 0 && !d.isSavedVMWaiting() {
-		d.Actions = append(d.Actions, Action{Kind: ActionStart, VM: d.Plan.AtRisk[index].state})
+	isLinkUnclaimed = d.hasSpareLink(nil)
+	isAtRiskRunning := slices.ContainsFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.isTransferring() })
+	if index >= 0 && isLinkUnclaimed && !isAtRiskRunning && !d.isSavedVMWaiting() {
+		d.Actions = append(d.Actions, Action{Kind: ActionStart, VM: d.Plan.AtRisk[index].state, IsEarly: true, BusyTargets: d.listBusyTargets()})
 	}
-	return d.hasSpareLink(nil)
+	return isLinkUnclaimed
 }
 
 func (d *decider) listBusyTargets() (hosts []ids.HostID) {

@@ -62,6 +62,7 @@ func setRetargeted(vm *VM) { vm.RetargetCount = maxRetargetCount }
 
 func TestDecideActions(t *testing.T) {
 	setArriving := func(vm *VM) { vm.Incoming = &supervisor.MigrationStatus{} }
+	setImportant := func(vm *VM) { vm.Record.Spec.Priority = 1 }
 	setEarly := func(vm *VM) { vm.IsEarly = true }
 	setDegraded := func(vm *VM) { vm.Target.IsDegraded = true }
 	setStarved := func(vm *VM) { vm.Target.Rate, vm.Target.StarvedCount = testRate/10, safetyFactor+1 }
@@ -81,7 +82,7 @@ func TestDecideActions(t *testing.T) {
 		"smallest first":               {[]*VM{newVM(1, 7), next}, nil, "start 2"},
 		"no target":                    {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
 		"the link is full":             {[]*VM{running, newVM(2, 1)}, nil, ""},
-		"a higher priority":            {[]*VM{running, newVM(2, 6, func(vm *VM) { vm.Record.Spec.Priority = 1 })}, nil, "start 2"},
+		"a higher priority":            {[]*VM{running, newVM(2, 6, setImportant)}, nil, "start 2"},
 		"ends within the setup":        {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
 		"ends after the setup":         {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
 		"setup over a long path":       {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
@@ -100,30 +101,34 @@ func TestDecideActions(t *testing.T) {
 		"critical with time":           {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
 		"critical on the same host":    {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
 		"critical beside a VM at risk": {[]*VM{running, newVM(2, 20, setTarget(2, 0.4)), newVM(3, 21)}, setNotice(40), ""},
+		"critical in a lower priority": {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, nil, ""},
+		"late in a lower priority":     {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
 		"no longer critical":           {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
 
-		"at risk on an idle link":  {[]*VM{next}, setNotice(3), "start 2"},
-		"at risk beside another":   {[]*VM{newVM(1, 0.1, setStarted), next}, setNotice(3), ""},
-		"at risk and in the way":   {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
-		"at risk but only queued":  {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
-		"at risk behind a load":    {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
-		"at risk and alone":        {[]*VM{running}, setNotice(3), ""},
-		"past the cutover":         {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
-		"a leaving target":         {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
-		"an urgent copy":           {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
-		"a restart takes longer":   {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
-		"an operator's target":     {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
-		"a third urgent copy":      {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
-		"starved a third time":     {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
-		"degraded":                 {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
-		"degraded without time":    {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
-		"starved":                  {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
-		"starved on the holder":    {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
-		"starved while patching":   {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
-		"patching within the goal": {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
-		"patching without time":    {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
-		"starved briefly":          {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
-		"starved but not the last": {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
+		"at risk on an idle link":   {[]*VM{next}, setNotice(3), "start 2 early"},
+		"at risk beside another":    {[]*VM{newVM(1, 1, setStarted), next}, setNotice(3), ""},
+		"at risk beside a slow one": {[]*VM{newVM(1, 1, setStarted, setTarget(1, 0.6)), next}, setNotice(3), "start 2 early"},
+		"two at risk":               {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, setNotice(3), ""},
+		"at risk and in the way":    {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
+		"at risk but only queued":   {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
+		"at risk behind a load":     {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
+		"at risk and alone":         {[]*VM{running}, setNotice(3), ""},
+		"past the cutover":          {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
+		"a leaving target":          {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
+		"an urgent copy":            {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
+		"a restart takes longer":    {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
+		"an operator's target":      {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
+		"a third urgent copy":       {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
+		"starved a third time":      {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
+		"degraded":                  {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
+		"degraded without time":     {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
+		"starved":                   {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
+		"starved on the holder":     {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
+		"starved while patching":    {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
+		"patching within the goal":  {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
+		"patching without time":     {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
+		"starved briefly":           {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
+		"starved but not the last":  {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
 
 		"load on an idle link":      {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
 		"resident on the target":    {[]*VM{newVM(2, 1, addCopy(2, 1), setResident)}, nil, "start 2"},
@@ -162,8 +167,20 @@ func TestCriticalTransferLeadsUntilItsRateEndangersTheOthers(t *testing.T) {
 	}
 }
 
+func TestEarlyStartGivesNoClaimOnTheLinkAfterTheCutover(t *testing.T) {
+	for isEarly, expectedRank := range map[bool]int{false: 1, true: 2} {
+		postcopy := newVM(2, 2, setStarted, func(vm *VM) { vm.Outgoing.Phase, vm.IsEarly = supervisor.PhasePostcopy, isEarly })
+		if rank := Decide(newSnapshot(3*time.Second, newVM(1, 1, setStarted), postcopy)).Assignments[postcopy.Key].Rank; rank != expectedRank {
+			t.Errorf("early %t: the rank is %d, expected %d", isEarly, rank, expectedRank)
+		}
+	}
+}
+
 func TestGuestsLeaveWhatTheDeadlineNeeds(t *testing.T) {
-	vm, unplaced := newVM(1, 15), newVM(2, 100, setTarget(0, 0))
+	vm, unplaced := newVM(1, 15), newVM(2, 100, setTarget(0, 0), func(vm *VM) { vm.IsUnplaced = true })
+	if Decide(newSnapshot(time.Minute, newVM(3, 15, setTarget(0, 0)))).ReservedRate == 0 {
+		t.Error("the guests keep the link during the first search for a target")
+	}
 	if rate := Decide(newSnapshot(time.Minute, unplaced)).ReservedRate; rate != 0 {
 		t.Errorf("%g bytes per second are reserved for a VM without a target", rate)
 	}

@@ -60,9 +60,7 @@ type Evacuator struct {
 	stoppedVMs   []string
 	// announcedMoves holds VM names.
 	announcedMoves []string
-	// retargetCounts counts the changes of target that slow transfers have caused.
-	retargetCounts map[migration.Key]int
-	preemptedBytes map[migration.Key]int64
+	attempts       map[migration.Key]Attempts
 
 	// Only the run goroutine uses the rest.
 	lastLoadTime, lastStartTime time.Time
@@ -71,8 +69,7 @@ type Evacuator struct {
 
 // Start returns an idle evacuator.
 func Start(config Config) *Evacuator {
-	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, retargetCounts: map[migration.Key]int{}}
-	e.preemptedBytes = map[migration.Key]int64{}
+	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
@@ -114,8 +111,7 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 		e.goalTime = time.Now().Add(computeTimeToGoal(time.Until(deadline)))
 	}
 	e.leaving, e.deadline = leaving, deadline
-	clear(e.retargetCounts)
-	clear(e.preemptedBytes)
+	clear(e.attempts)
 	if !leaving {
 		e.stoppedVMs = nil
 		for key := range e.shortages {
@@ -182,7 +178,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	snapshot := e.takeSnapshot(e.Supervisor.ListInstances(), timeToDeadline)
 	e.measureLink(snapshot)
 	e.executeDecision(snapshot, Decide(snapshot), deadline)
-	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !e.isUnplaced(vm.Key) }))
+	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
 	return len(snapshot.VMs) > 0
 }
 

@@ -64,9 +64,7 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 	case ActionCancel:
 		if errors.Is(action.Reason, errPreempted) {
 			totalBytes := vm.estimateTotalBytes(e.Link.GetAverageRate())
-			e.mu.Lock()
-			e.preemptedBytes[vm.Key] = max(totalBytes, vm.PreemptedBytes)
-			e.mu.Unlock()
+			e.updateAttempts(vm, func(a *Attempts) { a.PreemptedBytes = max(a.PreemptedBytes, totalBytes) })
 		}
 		_ = e.Supervisor.CancelMigration(vm.Key, action.Reason)
 	case ActionRetarget:
@@ -77,6 +75,14 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 			e.group.Go(func() { e.replaceTarget(vm, action.Reason) })
 		}
 	}
+}
+
+func (e *Evacuator) updateAttempts(vm *VM, update func(*Attempts)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	attempts := e.attempts[vm.Key]
+	update(&attempts)
+	e.attempts[vm.Key] = attempts
 }
 
 // listUnreserved omits queued VMs, whose targets have allocated their memory.
@@ -149,9 +155,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 		return
 	}
 	if !errors.Is(reason, errUrgentCopy) {
-		e.mu.Lock()
-		e.retargetCounts[vm.Key]++
-		e.mu.Unlock()
+		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount++ })
 	}
 	if status, err := e.Supervisor.GetInstanceStatus(vm.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == vm.Outgoing.Epoch {
 		_ = e.Supervisor.CancelMigration(vm.Key, reason)

@@ -45,7 +45,7 @@ func (e *Evacuator) ForecastEvacuation(instances []supervisor.InstanceStatus, ti
 		member, _ := e.Placer.Members.GetMember(target)
 		duration := EstimateDuration(byteCount, linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, snapshot.LinkRate)))
 		forecast.Duration = max(forecast.Duration, duration)
-		spec, isUnplaced := instance.Record.Spec, e.isUnplaced(instance.Key)
+		spec, isUnplaced := instance.Record.Spec, transfer.state.IsUnplaced
 		if isUnplaced {
 			forecast.UnplacedVMs[spec.Name] = spec.MemoryBytes
 		}

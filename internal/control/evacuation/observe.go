@@ -31,7 +31,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress),
 	}
 	for _, instance := range instances {
-		s.VMs = append(s.VMs, &VM{InstanceStatus: instance, Target: e.describeTarget(instance)})
+		s.VMs = append(s.VMs, &VM{InstanceStatus: instance, Target: e.describeTarget(instance), IsUnplaced: e.isUnplaced(instance.Key)})
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -39,7 +39,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
 	}
 	for _, vm := range s.VMs {
-		vm.PreemptedBytes, vm.RetargetCount = e.preemptedBytes[vm.Key], e.retargetCounts[vm.Key]
+		vm.Attempts = e.attempts[vm.Key]
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue

@@ -21,10 +21,12 @@ const rebalanceInterval = 30 * time.Second
 func (e *Evacuator) rebalanceVMs() {
 	for wasQuiet := false; workqueue.Sleep(e.ctx, rebalanceInterval+rand.N(rebalanceInterval)) == nil; wasQuiet = e.isQuiet() {
 		for hasMoved := wasQuiet; hasMoved; {
-			hasMoved = !e.IsRebalancingPaused() && e.isQuiet() && (e.relieveHost() || e.moveBusyWriter())
+			hasMoved = e.canRebalance() && (e.relieveHost() || e.moveBusyWriter())
 		}
 	}
 }
+
+func (e *Evacuator) canRebalance() bool { return !e.IsRebalancingPaused() && e.isQuiet() }
 
 func (e *Evacuator) isQuiet() bool {
 	return !e.isLeaving() && !e.Liveness.IsAnyHostMigrating() && !e.Supervisor.Ledger.IsExpectingDisplacedVM() &&
@@ -57,7 +59,7 @@ func (e *Evacuator) relieveHost() bool {
 		return false
 	}
 	e.Logger.Info("moving VM to rebalance the fleet", "vm", record.Spec.Name, "target", target.Name, "uses_reserve", usesReserve)
-	return e.announceAndMove(instance, target)
+	return e.announceAndMove(instance, target, e.canRebalance)
 }
 
 // reserveForRebalancing reserves memory on a host whose load, the VM included, satisfies isSuitable. That host

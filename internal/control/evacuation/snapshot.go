@@ -33,10 +33,17 @@ type VM struct {
 	IsManaged bool
 	// IsEarly repeats that of the ActionStart.
 	IsEarly bool
+	// IsUnplaced is set once a search has found no room.
+	IsUnplaced bool
 	// Target is zero for a VM with neither a migration nor a reservation.
 	Target Target
 	// PacketRate is the guest's output in packets per second.
 	PacketRate float64
+	Attempts
+}
+
+// Attempts summarizes the aborted migrations of a VM under the current notice.
+type Attempts struct {
 	// PreemptedBytes is the highest estimateTotalBytes with which a transfer of the VM was preempted, or zero.
 	PreemptedBytes int64
 	// RetargetCount omits the changes of target for an urgent disk copy, whose cause cannot be local.

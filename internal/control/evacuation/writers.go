@@ -47,5 +47,5 @@ func (e *Evacuator) moveBusyWriter() bool {
 		return false
 	}
 	e.Logger.Info("moving VM to spread busy writers", "vm", record.Spec.Name, "target", target.Name)
-	return e.announceAndMove(instance, target)
+	return e.announceAndMove(instance, target, e.canRebalance)
 }

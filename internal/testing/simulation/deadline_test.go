@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,9 +17,10 @@ import (
 )
 
 // EVAC_SIMULATION_DEADLINE_COUNT is the number of fleets. They differ in links, latency, standby memory, sizes,
-// priorities, dirty rates and guest traffic.
+// priorities, dirty rates and guest traffic. Links have 1 to 2.5 times EVAC_SIMULATION_MIN_LINK_RATE bytes per second.
 func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 	t.Parallel()
+	minLinkRate := float64(getSetting(t, "EVAC_SIMULATION_MIN_LINK_RATE", 8_000_000))
 	for index := range getSetting(t, "EVAC_SIMULATION_DEADLINE_COUNT", 3) {
 		seed := getFirstSeed(t) + uint64(index)
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -25,7 +28,7 @@ func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 			random, linkRates := rand.New(rand.NewPCG(seed, 0)), map[string]float64{}
 			options := Options{Seed: seed, GroupSize: 3, HostCount: 5 + random.IntN(3), MemoryBytes: 256 << 20, DiskBytes: 256 << 20}
 			options.ConfigureMember = func(member *membership.Member) {
-				linkRates[member.Name] = 8e6 * math.Pow(2.5, random.Float64())
+				linkRates[member.Name] = minLinkRate * math.Pow(2.5, random.Float64())
 				member.LinkBytesPerSecond = int64(linkRates[member.Name])
 			}
 			if random.IntN(3) > 0 {
@@ -123,6 +126,32 @@ func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {
 		}
 		if moveCount := epochSum - len(names); moveCount != 2 {
 			t.Errorf("VMs moved %d times, expected 2", moveCount)
+		}
+	})
+}
+
+func TestAnnouncedMoveIsGivenUpWhenAnotherHostEvacuates(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 2 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 4)
+		source := c.ListHosts()[3]
+		c.RequireNoError(source.Revoke(testNotice))
+		waitUntilReleased(c, testNotice, source)
+		source.Terminate()
+		replacement, hosts := c.AddHost(), c.ListHosts()[:3]
+		c.WaitUntil(5*time.Minute, func() error {
+			if !slices.ContainsFunc(hosts, func(host *Host) bool { return len(host.GetNode().Controller.Evacuator.ListAnnouncedMoves()) > 0 }) {
+				return errors.New("no host has announced a move")
+			}
+			return nil
+		})
+		for range 100 {
+			for _, host := range hosts {
+				host.GetNode().Liveness.SetMigrating(true)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if vmCount := len(replacement.GetNode().Supervisor.ListInstances()); vmCount != 0 {
+			t.Errorf("the replacement received %d VMs during an evacuation", vmCount)
 		}
 	})
 }
