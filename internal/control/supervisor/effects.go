@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"evac/internal/base/failpoint"
+	"evac/internal/base/workqueue"
 	"evac/internal/control/lifecycle"
 )
 
@@ -31,6 +32,9 @@ func (i *instance) dispatchEventLocked(event lifecycle.Event) {
 		i.executeInstanceEffectLocked(effect)
 		i.executeIncomingEffectLocked(effect)
 		i.executeOutgoingEffectLocked(effect)
+	}
+	if previous.IsInTransfer() != i.state.IsInTransfer() {
+		workqueue.Notify(i.transferChanged)
 	}
 	if previous.IsMovable() != i.state.IsMovable() || previous.Incoming.Step != "" && i.state.Incoming.Step == "" {
 		i.OnChange()
