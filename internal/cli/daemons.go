@@ -169,7 +169,6 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 			config.Drain = handleStopSignals(cancel)
 			agent.LimitProcessors(config.Member.LinkBytesPerSecond)
 			runtimetune.LimitHeapGrowth()
-			_ = runtimetune.SetTimeSlice(os.Getpid(), 100*time.Microsecond)
 			if err = agent.Run(ctx, config); errors.Is(err, agent.ErrInvalidSetup) {
 				return exitError{err, exitUsage}
 			}

@@ -119,11 +119,6 @@ func (s State) IsMovable() bool {
 	return s.Guest == GuestRunning && s.Outgoing.Step == "" && !s.IsSuperseded && (s.Incoming.Step == "" || s.Incoming.IsPostcopy)
 }
 
-// IsInTransfer reports whether the guest's memory is being sent or received, or the guest is being handed over.
-func (s State) IsInTransfer() bool {
-	return s.Incoming.Step != "" || s.Outgoing.Step != "" && !s.Outgoing.IsQueued && s.Guest != GuestMigrated
-}
-
 // Interference is a way in which a migration slows or stops a guest.
 type Interference string
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"evac/internal/base/failpoint"
-	"evac/internal/base/workqueue"
 	"evac/internal/control/lifecycle"
 )
 
@@ -32,9 +31,6 @@ func (i *instance) dispatchEventLocked(event lifecycle.Event) {
 		i.executeInstanceEffectLocked(effect)
 		i.executeIncomingEffectLocked(effect)
 		i.executeOutgoingEffectLocked(effect)
-	}
-	if previous.IsInTransfer() != i.state.IsInTransfer() {
-		workqueue.Notify(i.transferChanged)
 	}
 	if previous.IsMovable() != i.state.IsMovable() || previous.Incoming.Step != "" && i.state.Incoming.Step == "" {
 		i.OnChange()

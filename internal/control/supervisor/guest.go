@@ -90,9 +90,6 @@ func (i *instance) superviseGuest() {
 	if checker, ok := guest.(driver.HealthChecker); ok {
 		i.watchers.Go(func() { i.superviseProcess(checker) })
 	}
-	if expediter, ok := guest.(driver.Expediter); ok {
-		i.watchers.Go(func() { i.supervisePriority(expediter) })
-	}
 	i.watchers.Go(i.superviseProbe)
 }
 

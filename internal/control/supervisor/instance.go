@@ -43,8 +43,6 @@ type instance struct {
 	operations, watchers sync.WaitGroup
 	// intentChanged wakes superviseShutdown.
 	intentChanged workqueue.Signal
-	// transferChanged has a buffer of one, and wakes supervisePriority.
-	transferChanged chan struct{}
 	// incoming is the migration that created the instance, or nil for an instance that boots.
 	incoming        *incomingMigration
 	prober          *guestcheck.Prober
@@ -92,7 +90,6 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		intentChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
 	}
 	i.disk = newLazyDisk(&i.requests)
-	i.transferChanged = make(chan struct{}, 1)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if arrival != nil {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)

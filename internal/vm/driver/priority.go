@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"evac/internal/base/runtimetune"
 )
 
 const (
@@ -23,34 +22,25 @@ const (
 // LowerPriority ranks the guest process pid below the calling agent for CPU, I/O and memory. Busy guests
 // could otherwise delay the agent's heartbeats until they are restarted elsewhere. It needs no privilege.
 func LowerPriority(pid int) error {
-	return errors.Join(
-		os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte(guestOOMScore), 0),
-		SetCPUPriority(pid, false),
-		runtimetune.VisitThreads(pid, func(threadID int) error {
-			if _, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityThread, uintptr(threadID), guestIOPriority); errno != 0 {
-				return errno
-			}
-			return nil
-		}),
-	)
-}
-
-// SetCPUPriority gives the guest process pid the CPU priority of the calling agent if isExpedited is set, and
-// otherwise that of a guest. Raising it needs CAP_SYS_NICE or an RLIMIT_NICE that allows the agent's nice value.
-func SetCPUPriority(pid int, isExpedited bool) error {
-	agent, err := unix.SchedGetAttr(os.Getpid(), 0)
+	// The system call returns 20 minus the nice value.
+	agentPriority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	if err != nil {
 		return err
 	}
-	attributes := unix.SchedAttr{Nice: agent.Nice + GuestNiceOffset, Runtime: 500_000}
-	if isExpedited {
-		attributes = unix.SchedAttr{Nice: agent.Nice, Runtime: 100_000}
+	errs := []error{os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte(guestOOMScore), 0)}
+	// Both priorities belong to a thread, and a new thread inherits them.
+	for isLowered, hasNewThread := map[int]bool{}, true; hasNewThread; {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		errs, hasNewThread = append(errs, err), false
+		for _, entry := range threads {
+			if thread, err := strconv.Atoi(entry.Name()); err == nil && !isLowered[thread] {
+				isLowered[thread], hasNewThread = true, true
+				errs = append(errs, unix.Setpriority(unix.PRIO_PROCESS, thread, 20-agentPriority+GuestNiceOffset))
+				if _, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityThread, uintptr(thread), guestIOPriority); errno != 0 {
+					errs = append(errs, errno)
+				}
+			}
+		}
 	}
-	return runtimetune.VisitThreads(pid, func(threadID int) error { return unix.SchedSetAttr(threadID, &attributes, 0) })
-}
-
-// Expediter is implemented by an Instance whose guest is a process.
-type Expediter interface {
-	// SetExpedited calls SetCPUPriority for the guest.
-	SetExpedited(isExpedited bool) error
+	return errors.Join(errs...)
 }
