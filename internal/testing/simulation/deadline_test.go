@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -138,12 +137,12 @@ func TestAnnouncedMoveIsGivenUpWhenAnotherHostEvacuates(t *testing.T) {
 		waitUntilReleased(c, testNotice, source)
 		source.Terminate()
 		replacement, hosts := c.AddHost(), c.ListHosts()[:3]
-		c.WaitUntil(5*time.Minute, func() error {
-			if !slices.ContainsFunc(hosts, func(host *Host) bool { return len(host.GetNode().Controller.Evacuator.ListAnnouncedMoves()) > 0 }) {
-				return errors.New("no host has announced a move")
+		hasAnnouncedMove := func(host *Host) bool { return len(host.GetNode().Controller.Evacuator.ListAnnouncedMoves()) > 0 }
+		for startTime := time.Now(); !slices.ContainsFunc(hosts, hasAnnouncedMove); time.Sleep(time.Second) {
+			if time.Since(startTime) > 5*time.Minute {
+				t.Fatal("no host has announced a move")
 			}
-			return nil
-		})
+		}
 		for range 100 {
 			for _, host := range hosts {
 				host.GetNode().Liveness.SetMigrating(true)
