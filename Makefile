@@ -41,6 +41,7 @@ simulation-test: test-packages
 # test/cluster starts real clusters in network namespaces, and test/models runs the model checker.
 # One package runs at a time, because each of them uses all the cores of a small machine.
 cluster-test: test-packages
+	scripts/install-seaweedfs .tools/seaweedfs
 	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m ./test/...
 
 test-packages:

@@ -40,6 +40,12 @@ func getPreconditions(request any) preconditions {
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.ImportDiskRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.RestoreSnapshotRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.CreateSnapshotRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId}
+	case *evacv1.DeleteSnapshotRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId}
 	case *evacv1.MigrateVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, epoch: &r.Epoch}
 	case *evacv1.CancelMigrationRequest:

@@ -25,6 +25,10 @@ func TestEveryUnaryCallSendsItsPreconditions(t *testing.T) {
 			switch request.Any().(type) {
 			case *evacv1.ListVMsRequest:
 				return connect.NewResponse(&evacv1.ListVMsResponse{Vms: []*evacv1.VM{vm}}), nil
+			case *evacv1.ListSnapshotsRequest:
+				return connect.NewResponse(&evacv1.ListSnapshotsResponse{VmId: vm.Id, Snapshots: []*evacv1.Snapshot{{Version: 5}}}), nil
+			case *evacv1.ListImagesRequest:
+				return connect.NewResponse(&evacv1.ListImagesResponse{Images: []*evacv1.Image{{Id: "6", Name: vm.Spec.Name}}}), nil
 			case *evacv1.GetHostRequest:
 				return connect.NewResponse(&evacv1.GetHostResponse{Host: &evacv1.Host{Id: "4"}}), nil
 			}
@@ -47,7 +51,7 @@ func TestEveryUnaryCallSendsItsPreconditions(t *testing.T) {
 			}
 		}
 		call.Call([]reflect.Value{reflect.ValueOf(t.Context()), request})
-		for _, fieldName := range []protoreflect.Name{"vm_id", "host_id", "revision", "epoch"} {
+		for _, fieldName := range []protoreflect.Name{"vm_id", "host_id", "revision", "epoch", "version", "image_id"} {
 			if field := fields.ByName(fieldName); field != nil && !sent.Has(field) {
 				t.Errorf("%s was sent without %s", method.Name(), fieldName)
 			}

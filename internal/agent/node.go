@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/control/backup"
 	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/hostcontrol"
@@ -37,6 +38,7 @@ import (
 	"evac/internal/control/reconciler"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
@@ -45,6 +47,7 @@ import (
 	"evac/internal/network/transport"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/clusterstate"
+	"evac/internal/operator/cost"
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
@@ -258,7 +261,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		return records
 	})
 	provisioner := &provision.Provisioner{
-		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer,
+		Groups: n.Groups, Catalog: catalogClient, Disks: n.Disks, Placer: placer, Images: &image.Registry{Catalog: catalogClient, Objects: n.Objects},
 		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
 	}
 	evacuator := evacuation.Start(evacuation.Config{
@@ -295,11 +298,14 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		n.Metrics.Webhook = webhook.Start(*config.Webhook, config.Authority.GetClusterID(), catalogClient, logger)
 		n.cleanup.pushCloser(n.Metrics.Webhook.Close)
 	}
+	n.Metrics.Meter = cost.NewMeter(t, config.Members, n.Objects)
+	backups := backup.Start(backup.Config{Transport: t, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
+	n.cleanup.pushCloser(backups.Close)
 	apiserver.ServeClock(t)
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,
 		Provisioner: provisioner, Objects: n.Objects, Cluster: collector, Drivers: config.Drivers, Failpoints: config.Failpoints,
-		Keys: n.Keys, Logger: logger,
+		Backups: backups, Meter: n.Metrics.Meter, Keys: n.Keys, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.API.Close)
 	return nil

@@ -44,6 +44,8 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
     - name: lobby-1                # required
       memory: 4GiB                 # required
       disk: 100GiB                 # required
+      image: debian                # of evac image import
+      snapshot_schedule: {interval: 6h, keep: 7}
       priority: 5                  # default 0
       labels: {app: lobby}
       anti_affinity_group: lobby
@@ -52,7 +54,7 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
       probe: {port: 6379}          # also http_path, failure_timeout, start_timeout
       state: running               # default; or stopped
 
-A change of memory, disk, driver or options replaces the VM. The old VM is deleted only after the new
+A change of memory, disk, image, driver or options replaces the VM. The old VM is deleted only after the new
 one has been allocated, so the hosts need room for both disks.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
 	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })

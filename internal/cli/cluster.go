@@ -15,8 +15,8 @@ import (
 const acceptDiskRiskUsage = "admit disks that have no on-demand copy and cannot leave within the expected notice"
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster"}
-	command.AddCommand(newClusterShowCommand(), newClusterSetCommand())
+	command := &cobra.Command{Use: "cluster", Short: "Show and change the settings of the whole cluster, and restore a lost one"}
+	command.AddCommand(newClusterShowCommand(), newClusterSetCommand(), newClusterRestoreCommand())
 	return command
 }
 

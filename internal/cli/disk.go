@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ func newVMDiskCommand() *cobra.Command {
 		Use: "export NAME FILE", Short: "Write the disk of a stopped VM to a new raw image", Args: cobra.ExactArgs(2),
 		Long: "Write the disk of a stopped VM to a new, sparse raw image. Starting the VM ends the export.\nFILE appears only when it is complete, and never replaces another file.",
 	}, func(ctx context.Context, s *session, arguments []string) error {
-		if err := s.exportImage(ctx, arguments[0], arguments[1]); err != nil {
+		if err := s.exportImage(ctx, arguments[0], "", arguments[1]); err != nil {
 			return err
 		}
 		return s.printResult(&evacv1.ExportDiskResponse{}, func(table io.Writer) { printLine(table, "%s exported to %s", arguments[0], arguments[1]) })
@@ -81,28 +82,40 @@ func openImage(ctx context.Context, source diskimage.Source, diskBytes int64) (*
 }
 
 func (s *session) importImage(ctx context.Context, vm *evacv1.VM, image *diskimage.Image) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := s.ImportDisk(ctx)
-	if err != nil {
-		return err
-	}
-	sendErr := stream.Send(&evacv1.ImportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, SizeBytes: image.SizeBytes})
-	for chunk, err := range image.ReadChunks() {
-		if err != nil {
-			return err
-		}
-		if sendErr != nil {
-			break
-		}
-		sendErr = stream.Send(&evacv1.ImportDiskRequest{Data: chunk.Data, ZeroBytes: chunk.ZeroBytes})
-	}
-	// After a failed Send, this returns the server's reason.
-	_, err = stream.CloseAndReceive()
+	first := &evacv1.ImportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id, Revision: vm.Revision, SizeBytes: image.SizeBytes}
+	_, err := sendImage(ctx, s.ImportDisk, first, image, func(chunk diskimage.Chunk) *evacv1.ImportDiskRequest {
+		return &evacv1.ImportDiskRequest{Data: chunk.Data, ZeroBytes: chunk.ZeroBytes}
+	})
 	return err
 }
 
-func (s *session) exportImage(ctx context.Context, name, path string) error {
+// sendImage sends first, and then the chunks of image unless it is nil.
+func sendImage[Request, Response any](
+	ctx context.Context, openStream func(context.Context) (*connect.ClientStreamForClientSimple[Request, Response], error),
+	first *Request, image *diskimage.Image, convertChunk func(diskimage.Chunk) *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := openStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if stream.Send(first) == nil && image != nil {
+		for chunk, err := range image.ReadChunks() {
+			if err != nil {
+				return nil, err
+			}
+			if stream.Send(convertChunk(chunk)) != nil {
+				break
+			}
+		}
+	}
+	// After a failed Send, this returns the server's reason.
+	return stream.CloseAndReceive()
+}
+
+// exportImage exports the disk if snapshot is empty.
+func (s *session) exportImage(ctx context.Context, name, snapshot, path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return newExitError(exitUsage, "%s already exists", path)
 	}
@@ -116,7 +129,7 @@ func (s *session) exportImage(ctx context.Context, name, path string) error {
 	}
 	defer func() { _ = removal.TemporaryFiles.RemoveFile(vfs.Default, file.Name()) }()
 	defer file.Close()
-	if err := s.receiveImage(ctx, current.Vm, file); err != nil {
+	if err := s.receiveImage(ctx, current.Vm, snapshot, file); err != nil {
 		return err
 	}
 	if err = durable.RenameFileExclusive(file.Name(), path); errors.Is(err, fs.ErrExist) {
@@ -126,8 +139,8 @@ func (s *session) exportImage(ctx context.Context, name, path string) error {
 }
 
 // receiveImage returns nil when the whole disk is durable in file.
-func (s *session) receiveImage(ctx context.Context, vm *evacv1.VM, file *os.File) error {
-	stream, err := s.ExportDisk(ctx, &evacv1.ExportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id})
+func (s *session) receiveImage(ctx context.Context, vm *evacv1.VM, snapshot string, file *os.File) error {
+	stream, err := s.ExportDisk(ctx, &evacv1.ExportDiskRequest{Name: vm.Spec.Name, VmId: vm.Id, Snapshot: snapshot})
 	if err != nil {
 		return err
 	}

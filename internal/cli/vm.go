@@ -29,7 +29,7 @@ const (
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
 	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
 	return command
 }
 
@@ -50,7 +50,7 @@ func newVMCreateCommand() *cobra.Command {
 	spec := &evacv1.VMSpec{MemoryBytes: 64 << 20, DiskBytes: 1 << 30}
 	request := &evacv1.CreateVMRequest{Spec: spec}
 	var source diskimage.Source
-	var applyFailureFlags func(*evacv1.VMSpec)
+	var applyFailureFlags, applyScheduleFlags func(*evacv1.VMSpec)
 	command := newClientCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a VM and start it", Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		Long:    "Create a VM and wait until it runs. Repeating the command with the same settings changes nothing,\nbut redoes an import of --image that did not complete. evac vm disk import lists the image formats.",
@@ -58,6 +58,7 @@ func newVMCreateCommand() *cobra.Command {
 	}, func(ctx context.Context, s *session, arguments []string) (err error) {
 		spec.Name = arguments[0]
 		applyFailureFlags(spec)
+		applyScheduleFlags(spec)
 		var response *evacv1.CreateVMResponse
 		if source.Path == "" {
 			response, err = s.CreateVM(ctx, request)
@@ -92,7 +93,9 @@ func newVMCreateCommand() *cobra.Command {
 	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
 	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
-	applyFailureFlags = addFailureFlags(command)
+	flags.StringVar(&spec.Image, "from-image", "", "`name` of an image of evac image import, with which the disk starts at once")
+	command.MarkFlagsMutuallyExclusive("image", "from-image")
+	applyFailureFlags, applyScheduleFlags = addFailureFlags(command), addScheduleFlags(command)
 	return command
 }
 
@@ -173,6 +176,8 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Driver:", strings.TrimSpace(vm.Spec.Driver+" "+formatPairs(vm.Spec.DriverOptions)))
 	printRow(table, "Probe:", apiserver.ParseProbe(vm.Spec.Probe).String())
 	printRow(table, "Failover timeout:", vmrecord.Spec{FailoverTimeout: vm.Spec.FailoverTimeout.AsDuration()}.GetFailoverTimeout())
+	printRow(table, "Image:", vm.Spec.Image)
+	printRow(table, "Snapshots:", apiserver.ParseSnapshotSchedule(vm.Spec.SnapshotSchedule).String())
 	printRow(table, "Created:", vm.CreateTime.AsTime().Format(time.RFC3339))
 	printRow(table, "Epoch:", vm.Epoch)
 	printRow(table, "Boot ID:", vm.BootId)
@@ -200,14 +205,15 @@ func newVMUpdateCommand() *cobra.Command {
 	changes := &evacv1.VMSpec{}
 	var removedLabels []string
 	command := &cobra.Command{
-		Use: "update NAME", Short: "Change the labels, priority, anti-affinity group, probe or failover timeout of a VM",
+		Use: "update NAME", Short: "Change the labels, priority, anti-affinity group, probe, failover timeout or snapshot schedule of a VM",
 		Long: "Change the settings that the flags name. The VM keeps running. If its host then has two VMs of one\nanti-affinity group, one of them is moved.",
 	}
 	flags := command.Flags()
 	addPlacementFlags(command, changes)
-	applyFailureFlags := addFailureFlags(command)
+	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout")
+	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout",
+		"snapshot-interval", "snapshot-keep")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {
 			if flags.Changed("priority") {
@@ -217,6 +223,7 @@ func newVMUpdateCommand() *cobra.Command {
 				spec.AntiAffinityGroup = changes.AntiAffinityGroup
 			}
 			applyFailureFlags(spec)
+			applyScheduleFlags(spec)
 			if spec.Labels == nil {
 				spec.Labels = map[string]string{}
 			}
@@ -248,7 +255,7 @@ func newVMStartCommand() *cobra.Command {
 
 func newVMDeleteCommand() *cobra.Command {
 	var isConfirmed bool
-	command := newSingleVMCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk"},
+	command := newSingleVMCommand(&cobra.Command{Use: "delete NAME", Short: "Delete a VM with its disk and snapshots"},
 		func(ctx context.Context, s *session, name string) error {
 			// The confirmation applies to the VM as it is before the prompt.
 			vm, err := s.FindVM(ctx, name)
@@ -256,7 +263,7 @@ func newVMDeleteCommand() *cobra.Command {
 				return err
 			}
 			if !isConfirmed && getTerminalSize(s.input) != nil {
-				if err := s.askConfirmation(ctx, fmt.Sprintf("This deletes VM %q and every copy of its disk.", name)); err != nil {
+				if err := s.askConfirmation(ctx, fmt.Sprintf("This deletes VM %q, its snapshots and every copy of its disk.", name)); err != nil {
 					return err
 				}
 			}

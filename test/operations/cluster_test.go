@@ -85,18 +85,24 @@ func startCluster(t *testing.T, hostCount int, agentFlags ...string) *cluster {
 			}
 		}
 	})
-	c.Cluster, err = testbed.StartCluster(t.Context(), flagTestbed{c.local, agentFlags}, testbed.ClusterConfig{
+	c.launchNodes(directory, flagTestbed{c.local, agentFlags}, hosts, c.gateways)
+	return c
+}
+
+// launchNodes creates a cluster whose secrets are in directory, and makes it the one that commands use.
+func (c *cluster) launchNodes(directory string, nodes testbed.Testbed, hosts []scenario.Host, gateways []string) {
+	var err error
+	c.Cluster, err = testbed.StartCluster(c.Context(), nodes, testbed.ClusterConfig{
 		Executable: getEvacPath(), SecretDirectory: directory, GroupSize: 3, Standby: true,
-	}, hosts, c.gateways)
+	}, hosts, gateways)
 	c.requireNoError(err)
 	credentialsPath := filepath.Join(directory, testbed.CredentialsFileName)
-	t.Setenv("EVAC_SERVER", strings.Join(c.ListAPIAddresses(), ","))
-	t.Setenv("EVAC_CREDENTIALS", credentialsPath)
+	c.Setenv("EVAC_SERVER", strings.Join(c.ListAPIAddresses(), ","))
+	c.Setenv("EVAC_CREDENTIALS", credentialsPath)
 	credentials, err := client.LoadCredentials(credentialsPath)
 	c.requireNoError(err)
 	c.api, err = client.New(client.Config{Servers: c.ListAPIAddresses(), Credentials: credentials})
 	c.requireNoError(err)
-	return c
 }
 
 func getEvacPath() string { return sandboxtest.GetBinaryPath("evac") }

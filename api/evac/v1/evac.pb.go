@@ -298,8 +298,11 @@ type VMSpec struct {
 	Probe         *Probe            `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How long the VM's host may be silent before the VM restarts elsewhere: 4 s to 24 h. Zero selects 4 s.
 	FailoverTimeout *durationpb.Duration `protobuf:"bytes,260,opt,name=failover_timeout,json=failoverTimeout,proto3" json:"failover_timeout,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The image with which the disk starts. It cannot change. A VM that awaits an import only records the name.
+	Image            string            `protobuf:"bytes,180,opt,name=image,proto3" json:"image,omitempty"`
+	SnapshotSchedule *SnapshotSchedule `protobuf:"bytes,181,opt,name=snapshot_schedule,json=snapshotSchedule,proto3" json:"snapshot_schedule,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VMSpec) Reset() {
@@ -398,6 +401,20 @@ func (x *VMSpec) GetProbe() *Probe {
 func (x *VMSpec) GetFailoverTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.FailoverTimeout
+	}
+	return nil
+}
+
+func (x *VMSpec) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *VMSpec) GetSnapshotSchedule() *SnapshotSchedule {
+	if x != nil {
+		return x.SnapshotSchedule
 	}
 	return nil
 }
@@ -3866,9 +3883,11 @@ func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
 }
 
 type ExportDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	VmId          string                 `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exports this snapshot instead. The VM may then run.
+	Snapshot      string `protobuf:"bytes,180,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3901,6 +3920,13 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ExportDiskRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
 }
 
 func (x *ExportDiskRequest) GetName() string {
@@ -5958,11 +5984,1365 @@ func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
 	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
+// A running VM gets a snapshot named auto-TIME at each multiple of interval.
+type SnapshotSchedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 minute to 365 days.
+	Interval *durationpb.Duration `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	// How many of those snapshots are kept: 1 to 400. Zero selects 7.
+	KeepCount     int32 `protobuf:"varint,2,opt,name=keep_count,json=keepCount,proto3" json:"keep_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotSchedule) Reset() {
+	*x = SnapshotSchedule{}
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotSchedule) ProtoMessage() {}
+
+func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
+func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *SnapshotSchedule) GetKeepCount() int32 {
+	if x != nil {
+		return x.KeepCount
+	}
+	return 0
+}
+
+type Snapshot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Tells apart the snapshots that have had the name, unless their content is equal.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// When the disk had this content. For an idle disk it precedes the creation.
+	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The size of its objects, which it shares with other snapshots of the VM.
+	StoredBytes   int64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *Snapshot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Snapshot) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Snapshot) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Snapshot) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+type CreateSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The VM.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotRequest) Reset() {
+	*x = CreateSnapshotRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *CreateSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type CreateSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotResponse) Reset() {
+	*x = CreateSnapshotResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type ListSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsRequest) Reset() {
+	*x = ListSnapshotsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsRequest) ProtoMessage() {}
+
+func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *ListSnapshotsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListSnapshotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Snapshots     []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	VmId          string      `protobuf:"bytes,2,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ListSnapshotsResponse) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type RestoreSnapshotRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// A precondition: NOT_FOUND if the snapshot has another version.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision      uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSnapshotRequest) Reset() {
+	*x = RestoreSnapshotRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSnapshotRequest) ProtoMessage() {}
+
+func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *RestoreSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestoreSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *RestoreSnapshotRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RestoreSnapshotRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *RestoreSnapshotRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type RestoreSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSnapshotResponse) Reset() {
+	*x = RestoreSnapshotResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSnapshotResponse) ProtoMessage() {}
+
+func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *RestoreSnapshotResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+type DeleteSnapshotRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in RestoreSnapshotRequest.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	VmId          string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotRequest) Reset() {
+	*x = DeleteSnapshotRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotRequest) ProtoMessage() {}
+
+func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *DeleteSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *DeleteSnapshotRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+type DeleteSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotResponse) Reset() {
+	*x = DeleteSnapshotResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotResponse) ProtoMessage() {}
+
+func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+}
+
+type Image struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes  int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	CreateTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	// False while the import runs, and after the loss of its agent. Another import replaces such an image.
+	Complete      bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Image) Reset() {
+	*x = Image{}
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Image) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Image) ProtoMessage() {}
+
+func (x *Image) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Image.ProtoReflect.Descriptor instead.
+func (*Image) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+}
+
+func (x *Image) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Image) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Image) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Image) GetCreateTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CreateTime
+	}
+	return nil
+}
+
+func (x *Image) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type ImportImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// name, and either size_bytes or the snapshot, are read from the first message.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in ImportDiskRequest.
+	SizeBytes      int64  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Data           []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	ZeroBytes      int64  `protobuf:"varint,4,opt,name=zero_bytes,json=zeroBytes,proto3" json:"zero_bytes,omitempty"`
+	SourceVm       string `protobuf:"bytes,5,opt,name=source_vm,json=sourceVm,proto3" json:"source_vm,omitempty"`
+	SourceSnapshot string `protobuf:"bytes,6,opt,name=source_snapshot,json=sourceSnapshot,proto3" json:"source_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ImportImageRequest) Reset() {
+	*x = ImportImageRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportImageRequest) ProtoMessage() {}
+
+func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
+func (*ImportImageRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+}
+
+func (x *ImportImageRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportImageRequest) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ImportImageRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ImportImageRequest) GetZeroBytes() int64 {
+	if x != nil {
+		return x.ZeroBytes
+	}
+	return 0
+}
+
+func (x *ImportImageRequest) GetSourceVm() string {
+	if x != nil {
+		return x.SourceVm
+	}
+	return ""
+}
+
+func (x *ImportImageRequest) GetSourceSnapshot() string {
+	if x != nil {
+		return x.SourceSnapshot
+	}
+	return ""
+}
+
+type ImportImageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Image         *Image                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportImageResponse) Reset() {
+	*x = ImportImageResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportImageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportImageResponse) ProtoMessage() {}
+
+func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
+func (*ImportImageResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *ImportImageResponse) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+type ListImagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListImagesRequest) Reset() {
+	*x = ListImagesRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListImagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListImagesRequest) ProtoMessage() {}
+
+func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
+func (*ListImagesRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+}
+
+type ListImagesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Images        []*Image               `protobuf:"bytes,1,rep,name=images,proto3" json:"images,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListImagesResponse) Reset() {
+	*x = ListImagesResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListImagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListImagesResponse) ProtoMessage() {}
+
+func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
+func (*ListImagesResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *ListImagesResponse) GetImages() []*Image {
+	if x != nil {
+		return x.Images
+	}
+	return nil
+}
+
+type DeleteImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A precondition: NOT_FOUND if the name belongs to another ID.
+	ImageId       string `protobuf:"bytes,13,opt,name=image_id,json=imageId,proto3" json:"image_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteImageRequest) Reset() {
+	*x = DeleteImageRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteImageRequest) ProtoMessage() {}
+
+func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
+func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+}
+
+func (x *DeleteImageRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteImageRequest) GetImageId() string {
+	if x != nil {
+		return x.ImageId
+	}
+	return ""
+}
+
+type DeleteImageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteImageResponse) Reset() {
+	*x = DeleteImageResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteImageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteImageResponse) ProtoMessage() {}
+
+func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
+func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+}
+
+type ListBackupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *ObjectStoreAccess     `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsRequest) Reset() {
+	*x = ListBackupsRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsRequest) ProtoMessage() {}
+
+func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+}
+
+func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+type ListBackupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only its former id, spec and address, and the state RUNNING or STOPPED.
+	Vms           []*VM    `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	Images        []*Image `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsResponse) Reset() {
+	*x = ListBackupsResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsResponse) ProtoMessage() {}
+
+func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
+func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+}
+
+func (x *ListBackupsResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+func (x *ListBackupsResponse) GetImages() []*Image {
+	if x != nil {
+		return x.Images
+	}
+	return nil
+}
+
+type RestoreBackupRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source *ObjectStoreAccess     `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Exactly one of the two, from ListBackups.
+	SourceVmId    string `protobuf:"bytes,2,opt,name=source_vm_id,json=sourceVmId,proto3" json:"source_vm_id,omitempty"`
+	SourceImageId string `protobuf:"bytes,3,opt,name=source_image_id,json=sourceImageId,proto3" json:"source_image_id,omitempty"`
+	// Leaves the VM stopped, even if it was running.
+	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreBackupRequest) Reset() {
+	*x = RestoreBackupRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreBackupRequest) ProtoMessage() {}
+
+func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
+func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+}
+
+func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RestoreBackupRequest) GetSourceVmId() string {
+	if x != nil {
+		return x.SourceVmId
+	}
+	return ""
+}
+
+func (x *RestoreBackupRequest) GetSourceImageId() string {
+	if x != nil {
+		return x.SourceImageId
+	}
+	return ""
+}
+
+func (x *RestoreBackupRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+type RestoreBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set for a VM.
+	Vm *VM `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// False if the name was in use, and nothing was copied.
+	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	// When the store received the restored checkpoint. Later writes are lost. Unset for a disk that was never written.
+	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RestoreBackupResponse) Reset() {
+	*x = RestoreBackupResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreBackupResponse) ProtoMessage() {}
+
+func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
+func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+}
+
+func (x *RestoreBackupResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+func (x *RestoreBackupResponse) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *RestoreBackupResponse) GetCheckpointTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CheckpointTime
+	}
+	return nil
+}
+
+type GetUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageRequest) Reset() {
+	*x = GetUsageRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageRequest) ProtoMessage() {}
+
+func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetUsageRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+}
+
+type GetUsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agents that answered, and the mean time for which they have counted.
+	HostCount                int32                `protobuf:"varint,1,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	MeanUptime               *durationpb.Duration `protobuf:"bytes,2,opt,name=mean_uptime,json=meanUptime,proto3" json:"mean_uptime,omitempty"`
+	Traffic                  []*Traffic           `protobuf:"bytes,3,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	ObjectStoreSentBytes     int64                `protobuf:"varint,4,opt,name=object_store_sent_bytes,json=objectStoreSentBytes,proto3" json:"object_store_sent_bytes,omitempty"`
+	ObjectStoreReceivedBytes int64                `protobuf:"varint,5,opt,name=object_store_received_bytes,json=objectStoreReceivedBytes,proto3" json:"object_store_received_bytes,omitempty"`
+	// Keyed by "put", "get", "delete" and "list".
+	ObjectStoreRequestCounts map[string]int64 `protobuf:"bytes,6,rep,name=object_store_request_counts,json=objectStoreRequestCounts,proto3" json:"object_store_request_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The current size of the objects. Above 128 VMs it is extrapolated from a sample.
+	ObjectStoreBytes int64 `protobuf:"varint,7,opt,name=object_store_bytes,json=objectStoreBytes,proto3" json:"object_store_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GetUsageResponse) Reset() {
+	*x = GetUsageResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageResponse) ProtoMessage() {}
+
+func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
+func (*GetUsageResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+}
+
+func (x *GetUsageResponse) GetHostCount() int32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetMeanUptime() *durationpb.Duration {
+	if x != nil {
+		return x.MeanUptime
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetTraffic() []*Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetObjectStoreSentBytes() int64 {
+	if x != nil {
+		return x.ObjectStoreSentBytes
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetObjectStoreReceivedBytes() int64 {
+	if x != nil {
+		return x.ObjectStoreReceivedBytes
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetObjectStoreRequestCounts() map[string]int64 {
+	if x != nil {
+		return x.ObjectStoreRequestCounts
+	}
+	return nil
+}
+
+func (x *GetUsageResponse) GetObjectStoreBytes() int64 {
+	if x != nil {
+		return x.ObjectStoreBytes
+	}
+	return 0
+}
+
+// Wire bytes between nodes.
+type Traffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "repair", "standby", "migration", "control", "disk_io" or "gateway". Gateways without a zone are
+	// taken to be spread evenly over the hosts' zones.
+	Purpose        string `protobuf:"bytes,1,opt,name=purpose,proto3" json:"purpose,omitempty"`
+	SameZoneBytes  int64  `protobuf:"varint,2,opt,name=same_zone_bytes,json=sameZoneBytes,proto3" json:"same_zone_bytes,omitempty"`
+	CrossZoneBytes int64  `protobuf:"varint,3,opt,name=cross_zone_bytes,json=crossZoneBytes,proto3" json:"cross_zone_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+}
+
+func (x *Traffic) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
+}
+
+func (x *Traffic) GetSameZoneBytes() int64 {
+	if x != nil {
+		return x.SameZoneBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetCrossZoneBytes() int64 {
+	if x != nil {
+		return x.CrossZoneBytes
+	}
+	return 0
+}
+
 var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x04\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x05\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -5974,7 +7354,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x06driver\x18\a \x01(\tR\x06driver\x12I\n" +
 	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x12$\n" +
 	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x12E\n" +
-	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x1a9\n" +
+	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12\x15\n" +
+	"\x05image\x18\xb4\x01 \x01(\tR\x05image\x12G\n" +
+	"\x11snapshot_schedule\x18\xb5\x01 \x01(\v2\x19.evac.v1.SnapshotScheduleR\x10snapshotSchedule\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
@@ -6253,8 +7635,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"zero_bytes\x18\x04 \x01(\x03R\tzeroBytes\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"\x14\n" +
-	"\x12ImportDiskResponse\"<\n" +
-	"\x11ExportDiskRequest\x12\x12\n" +
+	"\x12ImportDiskResponse\"Y\n" +
+	"\x11ExportDiskRequest\x12\x1b\n" +
+	"\bsnapshot\x18\xb4\x01 \x01(\tR\bsnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\"G\n" +
 	"\x12ExportDiskResponse\x12\x12\n" +
@@ -6418,7 +7801,100 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x02vm\x18\x03 \x01(\tR\x02vm\x12!\n" +
 	"\ftarget_hosts\x18\x04 \x03(\tR\vtargetHosts\x124\n" +
 	"\bmax_hold\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\amaxHold\"\x16\n" +
-	"\x14SetFailpointResponse*\xda\x01\n" +
+	"\x14SetFailpointResponse\"h\n" +
+	"\x10SnapshotSchedule\x125\n" +
+	"\binterval\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1d\n" +
+	"\n" +
+	"keep_count\x18\x02 \x01(\x05R\tkeepCount\"\x8b\x01\n" +
+	"\bSnapshot\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\"\\\n" +
+	"\x15CreateSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\"G\n" +
+	"\x16CreateSnapshotResponse\x12-\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x11.evac.v1.SnapshotR\bsnapshot\"*\n" +
+	"\x14ListSnapshotsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
+	"\x15ListSnapshotsResponse\x12/\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x11.evac.v1.SnapshotR\tsnapshots\x12\x13\n" +
+	"\x05vm_id\x18\x02 \x01(\tR\x04vmId\"\x93\x01\n" +
+	"\x16RestoreSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"6\n" +
+	"\x17RestoreSnapshotResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"v\n" +
+	"\x15DeleteSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\"\x18\n" +
+	"\x16DeleteSnapshotResponse\"\xa3\x01\n" +
+	"\x05Image\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12;\n" +
+	"\vcreate_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"createTime\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"\xc0\x01\n" +
+	"\x12ImportImageRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"zero_bytes\x18\x04 \x01(\x03R\tzeroBytes\x12\x1b\n" +
+	"\tsource_vm\x18\x05 \x01(\tR\bsourceVm\x12'\n" +
+	"\x0fsource_snapshot\x18\x06 \x01(\tR\x0esourceSnapshot\";\n" +
+	"\x13ImportImageResponse\x12$\n" +
+	"\x05image\x18\x01 \x01(\v2\x0e.evac.v1.ImageR\x05image\"\x13\n" +
+	"\x11ListImagesRequest\"<\n" +
+	"\x12ListImagesResponse\x12&\n" +
+	"\x06images\x18\x01 \x03(\v2\x0e.evac.v1.ImageR\x06images\"C\n" +
+	"\x12DeleteImageRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bimage_id\x18\r \x01(\tR\aimageId\"\x15\n" +
+	"\x13DeleteImageResponse\"H\n" +
+	"\x12ListBackupsRequest\x122\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\\\n" +
+	"\x13ListBackupsResponse\x12\x1d\n" +
+	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12&\n" +
+	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\"\xae\x01\n" +
+	"\x14RestoreBackupRequest\x122\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\x12 \n" +
+	"\fsource_vm_id\x18\x02 \x01(\tR\n" +
+	"sourceVmId\x12&\n" +
+	"\x0fsource_image_id\x18\x03 \x01(\tR\rsourceImageId\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"\x95\x01\n" +
+	"\x15RestoreBackupResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\bR\brestored\x12C\n" +
+	"\x0fcheckpoint_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTime\"\x11\n" +
+	"\x0fGetUsageRequest\"\x82\x04\n" +
+	"\x10GetUsageResponse\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x01 \x01(\x05R\thostCount\x12:\n" +
+	"\vmean_uptime\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"meanUptime\x12*\n" +
+	"\atraffic\x18\x03 \x03(\v2\x10.evac.v1.TrafficR\atraffic\x125\n" +
+	"\x17object_store_sent_bytes\x18\x04 \x01(\x03R\x14objectStoreSentBytes\x12=\n" +
+	"\x1bobject_store_received_bytes\x18\x05 \x01(\x03R\x18objectStoreReceivedBytes\x12v\n" +
+	"\x1bobject_store_request_counts\x18\x06 \x03(\v27.evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntryR\x18objectStoreRequestCounts\x12,\n" +
+	"\x12object_store_bytes\x18\a \x01(\x03R\x10objectStoreBytes\x1aK\n" +
+	"\x1dObjectStoreRequestCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"u\n" +
+	"\aTraffic\x12\x18\n" +
+	"\apurpose\x18\x01 \x01(\tR\apurpose\x12&\n" +
+	"\x0fsame_zone_bytes\x18\x02 \x01(\x03R\rsameZoneBytes\x12(\n" +
+	"\x10cross_zone_bytes\x18\x03 \x01(\x03R\x0ecrossZoneBytes*\xda\x01\n" +
 	"\aVMState\x12\x18\n" +
 	"\x14VM_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VM_STATE_PENDING\x10\x01\x12\x15\n" +
@@ -6449,7 +7925,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xd5\x12\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xe8\x18\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -6467,7 +7943,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"ExportDisk\x12\x1a.evac.v1.ExportDiskRequest\x1a\x1b.evac.v1.ExportDiskResponse0\x01\x12H\n" +
 	"\vReadConsole\x12\x1b.evac.v1.ReadConsoleRequest\x1a\x1c.evac.v1.ReadConsoleResponse\x12K\n" +
-	"\fWriteConsole\x12\x1c.evac.v1.WriteConsoleRequest\x1a\x1d.evac.v1.WriteConsoleResponse\x12G\n" +
+	"\fWriteConsole\x12\x1c.evac.v1.WriteConsoleRequest\x1a\x1d.evac.v1.WriteConsoleResponse\x12Q\n" +
+	"\x0eCreateSnapshot\x12\x1e.evac.v1.CreateSnapshotRequest\x1a\x1f.evac.v1.CreateSnapshotResponse\x12S\n" +
+	"\rListSnapshots\x12\x1d.evac.v1.ListSnapshotsRequest\x1a\x1e.evac.v1.ListSnapshotsResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\x0fRestoreSnapshot\x12\x1f.evac.v1.RestoreSnapshotRequest\x1a .evac.v1.RestoreSnapshotResponse\x12Q\n" +
+	"\x0eDeleteSnapshot\x12\x1e.evac.v1.DeleteSnapshotRequest\x1a\x1f.evac.v1.DeleteSnapshotResponse\x12J\n" +
+	"\vImportImage\x12\x1b.evac.v1.ImportImageRequest\x1a\x1c.evac.v1.ImportImageResponse(\x01\x12J\n" +
+	"\n" +
+	"ListImages\x12\x1a.evac.v1.ListImagesRequest\x1a\x1b.evac.v1.ListImagesResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\vDeleteImage\x12\x1b.evac.v1.DeleteImageRequest\x1a\x1c.evac.v1.DeleteImageResponse\x12H\n" +
+	"\vListBackups\x12\x1b.evac.v1.ListBackupsRequest\x1a\x1c.evac.v1.ListBackupsResponse\x12N\n" +
+	"\rRestoreBackup\x12\x1d.evac.v1.RestoreBackupRequest\x1a\x1e.evac.v1.RestoreBackupResponse\x12G\n" +
 	"\tListHosts\x12\x19.evac.v1.ListHostsRequest\x1a\x1a.evac.v1.ListHostsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aGetHost\x12\x17.evac.v1.GetHostRequest\x1a\x18.evac.v1.GetHostResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\n" +
@@ -6476,7 +7962,8 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"CordonHost\x12\x1a.evac.v1.CordonHostRequest\x1a\x1b.evac.v1.CordonHostResponse\x12V\n" +
 	"\x0ePlanEvacuation\x12\x1e.evac.v1.PlanEvacuationRequest\x1a\x1f.evac.v1.PlanEvacuationResponse\"\x03\x90\x02\x01\x12G\n" +
-	"\tGetStatus\x12\x19.evac.v1.GetStatusRequest\x1a\x1a.evac.v1.GetStatusResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\tGetStatus\x12\x19.evac.v1.GetStatusRequest\x1a\x1a.evac.v1.GetStatusResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\bGetUsage\x12\x18.evac.v1.GetUsageRequest\x1a\x19.evac.v1.GetUsageResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\vGetSettings\x12\x1b.evac.v1.GetSettingsRequest\x1a\x1c.evac.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\x0eUpdateSettings\x12\x1e.evac.v1.UpdateSettingsRequest\x1a\x1f.evac.v1.UpdateSettingsResponse\x12J\n" +
 	"\n" +
@@ -6507,7 +7994,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -6597,161 +8084,224 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*ListEventsResponse)(nil),      // 85: evac.v1.ListEventsResponse
 	(*SetFailpointRequest)(nil),     // 86: evac.v1.SetFailpointRequest
 	(*SetFailpointResponse)(nil),    // 87: evac.v1.SetFailpointResponse
-	nil,                             // 88: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 89: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 90: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 91: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 92: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 93: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 94: evac.v1.GetStatusResponse.ProblemCountsEntry
-	(*durationpb.Duration)(nil),     // 95: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 96: google.protobuf.Timestamp
+	(*SnapshotSchedule)(nil),        // 88: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                // 89: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 90: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),  // 91: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),    // 92: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 93: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),  // 94: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil), // 95: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),   // 96: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),  // 97: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                   // 98: evac.v1.Image
+	(*ImportImageRequest)(nil),      // 99: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),     // 100: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),       // 101: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 102: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),      // 103: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),     // 104: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),      // 105: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),     // 106: evac.v1.ListBackupsResponse
+	(*RestoreBackupRequest)(nil),    // 107: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),   // 108: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),         // 109: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),        // 110: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                 // 111: evac.v1.Traffic
+	nil,                             // 112: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 113: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 114: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 115: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 116: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 117: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 118: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                             // 119: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 120: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 121: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	88,  // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	89,  // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	112, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	113, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	95,  // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	95,  // 4: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	95,  // 5: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
-	4,   // 6: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
-	0,   // 7: evac.v1.VM.state:type_name -> evac.v1.VMState
-	7,   // 8: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
-	8,   // 9: evac.v1.VM.groups:type_name -> evac.v1.Group
-	96,  // 10: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
-	1,   // 11: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	2,   // 12: evac.v1.Host.state:type_name -> evac.v1.HostState
-	95,  // 13: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	95,  // 14: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	95,  // 15: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	11,  // 16: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	96,  // 17: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	9,   // 18: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	3,   // 19: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	13,  // 20: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	95,  // 21: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	96,  // 22: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	96,  // 23: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	96,  // 24: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	96,  // 25: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	95,  // 26: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 27: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	15,  // 28: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	96,  // 29: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	22,  // 30: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 31: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 32: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	4,   // 33: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 34: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 35: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	90,  // 36: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 37: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,   // 38: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,   // 39: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 40: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 41: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 42: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 43: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	95,  // 44: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 45: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 46: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	95,  // 47: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	95,  // 48: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 49: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 50: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12,  // 51: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	95,  // 52: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 53: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 54: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 55: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	95,  // 56: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	73,  // 57: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	95,  // 58: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	95,  // 59: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	74,  // 60: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	75,  // 61: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	74,  // 62: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	91,  // 63: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	92,  // 64: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	93,  // 65: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	83,  // 66: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	82,  // 67: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	94,  // 68: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 69: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	96,  // 70: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14,  // 71: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	95,  // 72: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	31,  // 73: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	33,  // 74: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	35,  // 75: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	37,  // 76: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	39,  // 77: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	41,  // 78: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	43,  // 79: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	45,  // 80: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	47,  // 81: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	49,  // 82: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	51,  // 83: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	53,  // 84: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	55,  // 85: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	57,  // 86: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	59,  // 87: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	61,  // 88: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	63,  // 89: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	65,  // 90: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	67,  // 91: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	69,  // 92: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	71,  // 93: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	80,  // 94: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	76,  // 95: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	78,  // 96: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	84,  // 97: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	16,  // 98: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	18,  // 99: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	20,  // 100: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	23,  // 101: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	25,  // 102: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	27,  // 103: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	29,  // 104: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	86,  // 105: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	32,  // 106: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	34,  // 107: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	36,  // 108: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	38,  // 109: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	40,  // 110: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	42,  // 111: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	44,  // 112: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	46,  // 113: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	48,  // 114: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	50,  // 115: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	52,  // 116: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	54,  // 117: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	56,  // 118: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	58,  // 119: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	60,  // 120: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	62,  // 121: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	64,  // 122: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	66,  // 123: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	68,  // 124: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	70,  // 125: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	72,  // 126: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	81,  // 127: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	77,  // 128: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	79,  // 129: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	85,  // 130: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	17,  // 131: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	19,  // 132: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	21,  // 133: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	24,  // 134: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	26,  // 135: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	28,  // 136: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	30,  // 137: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	87,  // 138: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	106, // [106:139] is the sub-list for method output_type
-	73,  // [73:106] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	120, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	88,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	120, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	120, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
+	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
+	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
+	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
+	121, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
+	2,   // 13: evac.v1.Host.state:type_name -> evac.v1.HostState
+	120, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	120, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	120, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	11,  // 17: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	121, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	9,   // 19: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	3,   // 20: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	13,  // 21: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	120, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	121, // 23: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	121, // 24: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	121, // 25: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	121, // 26: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	120, // 27: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 28: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	15,  // 29: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	121, // 30: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	22,  // 31: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 32: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 33: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	4,   // 34: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 35: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 36: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	114, // 37: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 38: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,   // 39: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,   // 40: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 41: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,   // 42: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 43: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 44: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	120, // 45: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 46: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 47: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	120, // 48: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	120, // 49: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 50: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 51: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12,  // 52: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	120, // 53: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 54: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 55: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 56: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	120, // 57: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	73,  // 58: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	120, // 59: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	120, // 60: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	74,  // 61: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	75,  // 62: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	74,  // 63: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	115, // 64: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	116, // 65: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	117, // 66: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	83,  // 67: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	82,  // 68: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	118, // 69: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 70: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	121, // 71: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14,  // 72: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	120, // 73: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	120, // 74: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	121, // 75: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	89,  // 76: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	89,  // 77: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	6,   // 78: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	121, // 79: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	98,  // 80: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	98,  // 81: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	75,  // 82: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 83: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	98,  // 84: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	75,  // 85: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 86: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	121, // 87: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	120, // 88: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	111, // 89: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	119, // 90: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	31,  // 91: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	33,  // 92: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	35,  // 93: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	37,  // 94: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	39,  // 95: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	41,  // 96: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	43,  // 97: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	45,  // 98: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	47,  // 99: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	49,  // 100: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	51,  // 101: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	53,  // 102: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	55,  // 103: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	57,  // 104: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	59,  // 105: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	90,  // 106: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	92,  // 107: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	94,  // 108: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	96,  // 109: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	99,  // 110: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	101, // 111: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	103, // 112: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	105, // 113: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	107, // 114: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	61,  // 115: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	63,  // 116: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	65,  // 117: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	67,  // 118: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	69,  // 119: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	71,  // 120: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	80,  // 121: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	109, // 122: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	76,  // 123: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	78,  // 124: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	84,  // 125: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	16,  // 126: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	18,  // 127: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	20,  // 128: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	23,  // 129: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	25,  // 130: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	27,  // 131: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	29,  // 132: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	86,  // 133: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	32,  // 134: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	34,  // 135: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	36,  // 136: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	38,  // 137: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	40,  // 138: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	42,  // 139: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	44,  // 140: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	46,  // 141: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	48,  // 142: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	50,  // 143: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	52,  // 144: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	54,  // 145: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	56,  // 146: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	58,  // 147: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	60,  // 148: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	91,  // 149: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	93,  // 150: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	95,  // 151: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	97,  // 152: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	100, // 153: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	102, // 154: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	104, // 155: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	106, // 156: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	108, // 157: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	62,  // 158: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	64,  // 159: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	66,  // 160: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	68,  // 161: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	70,  // 162: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	72,  // 163: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	81,  // 164: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	110, // 165: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	77,  // 166: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	79,  // 167: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	85,  // 168: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	17,  // 169: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	19,  // 170: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	21,  // 171: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	24,  // 172: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	26,  // 173: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	28,  // 174: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	30,  // 175: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	87,  // 176: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	134, // [134:177] is the sub-list for method output_type
+	91,  // [91:134] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -6766,7 +8316,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   91,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

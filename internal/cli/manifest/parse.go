@@ -68,6 +68,8 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		"failover_timeout": func(v yamlfile.Value) {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(parser.ParseDuration(v))
 		},
+		"image":             func(v yamlfile.Value) { spec.Image = parseName(parser, v) },
+		"snapshot_schedule": func(v yamlfile.Value) { spec.SnapshotSchedule = parseSchedule(parser, v) },
 		"state": func(v yamlfile.Value) {
 			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
@@ -98,6 +100,18 @@ func parseProbe(parser *yamlfile.Parser, mapping yamlfile.Value) *evacv1.Probe {
 		parser.RecordError(mapping.Node.Line, "%v", err)
 	}
 	return apiserver.ConvertProbe(probe)
+}
+
+func parseSchedule(parser *yamlfile.Parser, mapping yamlfile.Value) *evacv1.SnapshotSchedule {
+	schedule := vmrecord.SnapshotSchedule{KeepCount: vmrecord.DefaultSnapshotKeepCount}
+	parser.ParseMapping(mapping, yamlfile.Setters{
+		"interval": func(v yamlfile.Value) { schedule.Interval = parser.ParseDuration(v) },
+		"keep":     func(v yamlfile.Value) { schedule.KeepCount = parser.ParseInteger(v, 1, vmrecord.MaxSnapshotKeepCount) },
+	}, "interval")
+	if err := schedule.Validate(); err != nil {
+		parser.RecordError(mapping.Node.Line, "%v", err)
+	}
+	return apiserver.ConvertSnapshotSchedule(schedule)
 }
 
 func parseName(parser *yamlfile.Parser, value yamlfile.Value) string {

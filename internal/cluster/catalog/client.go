@@ -73,6 +73,18 @@ func (c *Client) ListShardEntries(ctx context.Context, shard Shard) ([]Entry, er
 }
 
 func (c *Client) queryEntries(ctx context.Context, shard Shard, request query) ([]Entry, error) {
+	entries, err := c.queryEntriesInAnyState(ctx, shard, request)
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return entry.State != EntryActive }), err
+}
+
+// ListEntriesInAnyState is ListEntries with the VMs that are being created or abandoned.
+func (c *Client) ListEntriesInAnyState(ctx context.Context) ([]Entry, ShardErrors) {
+	return collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Entry, error) {
+		return c.queryEntriesInAnyState(ctx, shard, query{ListEntries: true})
+	})
+}
+
+func (c *Client) queryEntriesInAnyState(ctx context.Context, shard Shard, request query) ([]Entry, error) {
 	encodedEntries, err := runQuery[[][]byte](ctx, c, shard, request)
 	if err != nil {
 		return nil, fmt.Errorf("catalog shard %d: %w", shard, err)
@@ -83,9 +95,7 @@ func (c *Client) queryEntries(ctx context.Context, shard Shard, request query) (
 		if err != nil {
 			return nil, err
 		}
-		if entry.State == EntryActive {
-			entries = append(entries, entry)
-		}
+		entries = append(entries, entry)
 	}
 	return entries, nil
 }

@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/checkpoint"
 	"evac/internal/format/wire"
 )
 
@@ -47,6 +48,9 @@ type creation struct {
 	// allocateResources sets entry and owner. owner is zero unless memory is reserved on it.
 	entry catalog.Entry
 	owner vmrecord.Owner
+	// imageID is zero unless the disk is a clone of origin.
+	imageID vmrecord.ImageID
+	origin  checkpoint.Manifest
 }
 
 func (c *creation) getDemand() placement.Demand {
@@ -104,6 +108,9 @@ func (p *Provisioner) attemptCreation(ctx context.Context, c *creation) (catalog
 // allocateResources obtains everything that can be refused: the entry with its address, the memory
 // and the disk. After an error it holds nothing.
 func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error {
+	if err := p.loadOrigin(ctx, c); err != nil {
+		return err
+	}
 	// The probe keeps requests that cannot fit out of the catalog's log.
 	if c.needsOwner() && !c.replaced.HasOwner() {
 		if err := p.Placer.ProbeMemory(ctx, c.getDemand()); err != nil {
@@ -118,7 +125,7 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	if err != nil {
 		return err
 	}
-	summary := catalog.Summary{Record: vmrecord.Record{ID: c.vm, Spec: c.Spec}}
+	summary := catalog.Summary{Record: vmrecord.Record{ID: c.vm, Spec: c.Spec, ImageID: c.imageID}}
 	if summary.Voters, err = p.chooseVotersOfNewVM(ctx, c.vm, diskHosts); err != nil {
 		return err
 	}
@@ -138,7 +145,7 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	}
 	attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if err := p.createDiskAndAddress(attemptCtx, c.entry, diskHosts); err != nil {
+	if err := p.createDiskAndAddress(attemptCtx, c, diskHosts); err != nil {
 		p.cancelCreation(ctx, c, false)
 		return fmt.Errorf("%w: %w", errRetry, err)
 	}
@@ -170,7 +177,7 @@ func (p *Provisioner) reserveMemory(ctx context.Context, c *creation) (vmrecord.
 // completeCreation creates the VM group and activates the entry. After an error it holds nothing.
 func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalog.Entry, error) {
 	record := vmrecord.NewRecord(c.vm, c.Spec, c.entry.Record.Address, c.owner, time.Now())
-	record.Creator = p.Placer.Transport.GetHost()
+	record.Creator, record.ImageID = p.Placer.Transport.GetHost(), c.imageID
 	record.AddressGeneration, record.NameGeneration = c.entry.Record.AddressGeneration, c.entry.Record.NameGeneration
 	if !c.needsOwner() {
 		record.Intent = vmrecord.IntentStopped
@@ -202,12 +209,10 @@ func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bo
 }
 
 // createDiskAndAddress returns when ctx ends, although CreateDisk may then still be cleaning up.
-func (p *Provisioner) createDiskAndAddress(ctx context.Context, entry catalog.Entry, diskHosts []ids.HostID) error {
-	record := entry.Record
+func (p *Provisioner) createDiskAndAddress(ctx context.Context, c *creation, diskHosts []ids.HostID) error {
+	entry, record := c.entry, c.entry.Record
 	diskCreated := make(chan error, 1)
-	go func() {
-		diskCreated <- p.Disks.CreateDisk(ctx, record.ID, record.Spec.DiskBytes, diskHosts, entry.Voters...)
-	}()
+	go func() { diskCreated <- p.createDisk(ctx, c, diskHosts) }()
 	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration})
 	select {
 	case diskErr := <-diskCreated:

@@ -21,6 +21,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/image"
 )
 
 const (
@@ -46,6 +47,7 @@ type Provisioner struct {
 	Catalog *catalog.Client
 	Disks   *blockstore.Store
 	Placer  *placement.Placer
+	Images  *image.Registry
 	// InitialGroupSize is the one that the cluster was created with. See GetGroupSize.
 	InitialGroupSize int
 	// InitiallyAcceptsDiskRisk is the value that the cluster was created with. See ReadDiskRiskAcceptance.
@@ -183,6 +185,14 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 		err = nil
 	}
 	return record, err
+}
+
+// BeginImport returns the record of a stopped VM that precondition accepts, under an epoch for an import.
+func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, precondition Precondition) (vmrecord.Record, error) {
+	importID := ids.New[vmrecord.ImportID]()
+	return p.ChangeRecord(ctx, vm, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.BeginImport(record.Revision, importID), precondition(record)
+	})
 }
 
 // DeleteVM deletes a VM whose record precondition accepts, and returns when its name is free.

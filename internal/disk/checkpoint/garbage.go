@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -73,6 +74,9 @@ func ListNames(ctx context.Context, store *objectstore.Store, prefix string) (na
 	return names, err
 }
 
+// IsManifestName tells the manifests among the results of ListNames.
+func IsManifestName(name string) bool { return path.Ext(name) == manifestSuffix }
+
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
@@ -81,11 +85,16 @@ func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VM
 		return nil, err
 	}
 	for _, name := range slices.Backward(names) {
-		if path.Ext(name) != manifestSuffix {
+		if !IsManifestName(name) {
 			continue
 		}
-		if reader, err := Open(ctx, store, name, priority); err == nil && reader.Verify(ctx) == nil {
-			return reader, nil
+		reader, err := Open(ctx, store, name, priority)
+		if err == nil {
+			err = reader.Verify(ctx)
+		}
+		// An outage is no reason to go back to an older state.
+		if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrDamaged) {
+			return reader, err
 		}
 	}
 	return nil, fmt.Errorf("no checkpoint of disk %s is readable: %w", disk, objectstore.ErrUnavailable)

@@ -23,6 +23,9 @@ const secretsPurpose = "object store"
 // ErrInvalidChange is the class of the changes that Configure refuses.
 var ErrInvalidChange = wire.NewError("objectstore.invalid_change", "invalid object store setting")
 
+// ErrNotConfigured is returned by RequireStore.
+var ErrNotConfigured = wire.NewError("objectstore.not_configured", "the cluster has no object store; add one with evac cluster set --object-store URL")
+
 // storeSetting overrides pki.Settings.ObjectStore once an operator has changed it.
 var storeSetting = catalog.Setting[Setting]{Name: "object-store"}
 
@@ -118,6 +121,16 @@ func (f *Follower) GetStore() *Store {
 		return nil
 	}
 	return f.store
+}
+
+// RequireStore is GetStore, but reads the committed setting before it returns ErrNotConfigured.
+func (f *Follower) RequireStore(ctx context.Context) (*Store, error) {
+	if f.GetStore() == nil {
+		if setting, err := f.ReadSetting(ctx); err != nil || setting.URL == "" {
+			return nil, cmp.Or(err, ErrNotConfigured)
+		}
+	}
+	return f.store, nil
 }
 
 // ReadSetting returns the committed setting. GetStore is at least as recent afterwards.

@@ -31,9 +31,8 @@ func (o Operation) String() string { return [OperationCount]string{"put", "get",
 
 // Statistics describes the requests of a Store since its creation.
 type Statistics struct {
-	RequestCounts [OperationCount]int64
-	// WireBytes is indexed by linksched.Direction and linksched.Class.
-	WireBytes                                      [2][linksched.ClassCount]int64
+	RequestCounts                                  [OperationCount]int64
+	WireBytes                                      linksched.Counters
 	ThrottledCount, UnavailableCount, DamagedCount int64
 	// FailingSince is the start of the current series of ErrUnavailable and ErrThrottled, or zero.
 	FailingSince time.Time

@@ -1,7 +1,6 @@
 package linksched
 
 import (
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +34,9 @@ type Scheduler struct {
 	probeTimer      *time.Timer // non-nil while paced traffic is active
 	probeRound      int
 	probeDueTime    time.Time
-	counters        [2][ClassCount]int64
+	counters        Counters
 	rateMeters      [2][ClassCount]rateMeter
-	sentPerPeer     map[ids.HostID]int64
+	peerCounters    map[ids.HostID]*Counters
 	guests          [2]guestQueue
 	burst           burstEstimator
 	leases          map[leaseKey]grantedLease
@@ -57,7 +56,7 @@ func New(linkBytesPerSecond int64) *Scheduler {
 		isPacing:         linkBytesPerSecond > 0,
 		estimator:        newEstimator(float64(max(linkBytesPerSecond, 0))),
 		paths:            pathTable{byPeer: map[ids.HostID]*path{}},
-		sentPerPeer:      map[ids.HostID]int64{},
+		peerCounters:     map[ids.HostID]*Counters{},
 		leases:           map[leaseKey]grantedLease{},
 		slowedGuests:     map[ids.VMID]time.Time{},
 		preemptionCounts: map[ids.HostID]int{},
@@ -88,8 +87,13 @@ func (s *Scheduler) RecordReceived(class Class, wireBytes int) {
 // deducted yet. The counters and the rate meters show them under accountingClass.
 func (s *Scheduler) recordTransferLocked(direction Direction, class, accountingClass Class, peer ids.HostID, wireBytes, ungrantedBytes int) {
 	s.counters[direction][accountingClass] += int64(wireBytes)
-	if direction == Egress {
-		s.sentPerPeer[peer] += int64(wireBytes)
+	if peer != 0 {
+		counters := s.peerCounters[peer]
+		if counters == nil {
+			counters = &Counters{}
+			s.peerCounters[peer] = counters
+		}
+		counters[direction][accountingClass] += int64(wireBytes)
 	}
 	if !s.isPacing {
 		return
@@ -144,13 +148,6 @@ func (s *Scheduler) GetReceivedBytes(class Class) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.counters[Ingress][class]
-}
-
-// GetSentBytesByPeer returns the wire bytes sent to each peer.
-func (s *Scheduler) GetSentBytesByPeer() map[ids.HostID]int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.sentPerPeer)
 }
 
 // Close stops the timers and grants all pending and later requests at once.

@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
 	"evac/internal/operator/clusterstate"
@@ -22,6 +23,15 @@ func (s *Server) listHostNames(hosts []ids.HostID) []string {
 	return membership.ListNames(s.Members, hosts)
 }
 
+func convertSpec(spec vmrecord.Spec) *evacv1.VMSpec {
+	return &evacv1.VMSpec{
+		Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
+		Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
+		Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout),
+		Image: spec.Image, SnapshotSchedule: ConvertSnapshotSchedule(spec.SnapshotSchedule),
+	}
+}
+
 // convertVM describes a VM whose groups have just answered.
 func (s *Server) convertVM(summary catalog.Summary) *evacv1.VM {
 	return s.convertVMWithOutage(summary, clusterstate.Outage{})
@@ -31,14 +41,9 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	if slices.Contains(outage.LeaderlessGroups, ids.KindVM) {
 		summary.Leader = 0
 	}
-	record, spec := summary.Record, summary.Record.Spec
+	record := summary.Record
 	vm := &evacv1.VM{
-		Id: record.ID.String(),
-		Spec: &evacv1.VMSpec{
-			Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Priority: spec.Priority,
-			Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
-			Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout),
-		},
+		Id: record.ID.String(), Spec: convertSpec(record.Spec),
 		State: clusterstate.GetVMState(&summary, outage), StateReason: clusterstate.GetStateReason(&summary, outage),
 		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: ids.FormatOptional(record.BootID),
 		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),

@@ -24,6 +24,9 @@ type chunkRead struct {
 
 // ExportDisk implements the API call of the same name.
 func (s *Server) ExportDisk(ctx context.Context, request *evacv1.ExportDiskRequest, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
+	if request.Snapshot != "" {
+		return s.exportSnapshot(ctx, request, stream)
+	}
 	record, err := s.claimDisk(ctx, request)
 	if err != nil {
 		return err
@@ -57,9 +60,19 @@ func sendDisk(ctx context.Context, device *blockstore.Device, sizeBytes int64, s
 	if err != nil {
 		return err
 	}
+	return sendRanges(ctx, device, ranges, sizeBytes, stream)
+}
+
+// exportSource is a disk or a snapshot.
+type exportSource interface {
+	ReadAt(ctx context.Context, data []byte, offset int64) error
+}
+
+// sendRanges sends zeros for everything outside ranges.
+func sendRanges(ctx context.Context, device exportSource, ranges []blockstore.Range, sizeBytes int64, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	ctx, cancel = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reads := make(chan *chunkRead, maxPendingRequests)
 	readers.Go(func() { startReads(ctx, device, ranges, &readers, reads) })
@@ -92,7 +105,7 @@ func sendDisk(ctx context.Context, device *blockstore.Device, sizeBytes int64, s
 }
 
 // startReads sends the reads of ranges to reads in order, until ctx ends, and then closes it.
-func startReads(ctx context.Context, device *blockstore.Device, ranges []blockstore.Range, readers *sync.WaitGroup, reads chan<- *chunkRead) {
+func startReads(ctx context.Context, device exportSource, ranges []blockstore.Range, readers *sync.WaitGroup, reads chan<- *chunkRead) {
 	defer close(reads)
 	for _, allocated := range ranges {
 		for offset, end := allocated.Offset, allocated.Offset+allocated.Length; offset < end; offset += exportChunkBytes {

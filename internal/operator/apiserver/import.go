@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
 )
@@ -51,7 +50,7 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 		return nil, err
 	}
 	defer device.Close()
-	if err := writeImage(ctx, device, stream); err != nil {
+	if err := writeImage(ctx, device, maxPendingRequests, stream); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -77,21 +76,31 @@ func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequ
 	if err := s.Provisioner.ValidateFirstUse(ctx, entry); err != nil {
 		return entry.Record, err
 	}
-	importID, precondition := ids.New[vmrecord.ImportID](), requireRevision(ctx, request.Revision)
-	return s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.BeginImport(record.Revision, importID), precondition(record)
-	})
+	return s.Provisioner.BeginImport(ctx, entry.Record.ID, requireRevision(ctx, request.Revision))
+}
+
+// importDestination is a disk or an image.
+type importDestination interface {
+	WriteAt(ctx context.Context, data []byte, offset int64) error
+	DiscardRange(ctx context.Context, offset, length int64) error
+}
+
+type importMessage[Message any] interface {
+	*Message
+	GetSizeBytes() int64
+	GetData() []byte
+	GetZeroBytes() int64
 }
 
 // writeImage returns when the current message of stream and all later ones are durable.
-func writeImage(ctx context.Context, device *blockstore.Device, stream *connect.ClientStream[evacv1.ImportDiskRequest]) (err error) {
+func writeImage[Message any, Pointer importMessage[Message]](ctx context.Context, device importDestination, concurrency int, stream *connect.ClientStream[Message]) (err error) {
 	writer := &imageWriter{device: device}
 	writer.requests, writer.ctx = errgroup.WithContext(ctx)
-	writer.requests.SetLimit(maxPendingRequests)
-	imageBytes := stream.Msg().SizeBytes
+	writer.requests.SetLimit(concurrency)
+	imageBytes := Pointer(stream.Msg()).GetSizeBytes()
 	remainingBytes := imageBytes
 	for hasMessage := true; hasMessage && writer.ctx.Err() == nil; hasMessage = stream.Receive() {
-		data, zeroBytes := stream.Msg().Data, stream.Msg().ZeroBytes
+		data, zeroBytes := Pointer(stream.Msg()).GetData(), Pointer(stream.Msg()).GetZeroBytes()
 		if zeroBytes < 0 || zeroBytes > remainingBytes-int64(len(data)) {
 			err = newError(connect.CodeInvalidArgument, "%d bytes of data and zero_bytes %d at offset %d do not fit size_bytes %d",
 				len(data), zeroBytes, imageBytes-remainingBytes, imageBytes)
@@ -116,7 +125,7 @@ func writeImage(ctx context.Context, device *blockstore.Device, stream *connect.
 // each run of zero extents.
 type imageWriter struct {
 	ctx      context.Context
-	device   *blockstore.Device
+	device   importDestination
 	requests *errgroup.Group
 	// The holeBytes before offset have yet to be discarded, and extent has yet to be written at offset.
 	offset, holeBytes int64

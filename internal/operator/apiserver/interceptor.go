@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,13 @@ import (
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/disk/blockstore"
 )
+
+// unboundedProcedures are the unary calls to which requestTimeout does not apply.
+var unboundedProcedures = []string{
+	evacv1connect.EvacServiceStopVMProcedure, evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
+	evacv1connect.EvacServiceCreateSnapshotProcedure, evacv1connect.EvacServiceRestoreSnapshotProcedure,
+	evacv1connect.EvacServiceListBackupsProcedure, evacv1connect.EvacServiceRestoreBackupProcedure,
+}
 
 // interceptor passes unary and streaming calls through Server.serveCall.
 type interceptor struct {
@@ -21,8 +29,7 @@ type interceptor struct {
 
 func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		if procedure := request.Spec().Procedure; procedure != evacv1connect.EvacServiceStopVMProcedure &&
-			procedure != evacv1connect.EvacServiceMigrateVMProcedure && procedure != evacv1connect.EvacServiceRecoverGroupsProcedure {
+		if !slices.Contains(unboundedProcedures, request.Spec().Procedure) {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 			defer cancel()

@@ -23,22 +23,26 @@ import (
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/control/backup"
 	"evac/internal/control/provision"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/operator/clusterstate"
+	"evac/internal/operator/cost"
 	"evac/internal/vm/driver"
 )
 
 const (
 	maxRequestBytes = 1 << 20
-	// requestTimeout bounds every call but those that wait for a migration, a shutdown or a recovery.
+	// requestTimeout bounds every unary call but those of unboundedProcedures.
 	requestTimeout = 30 * time.Second
 	// readTimeout bounds a read of one group.
 	readTimeout = 5 * time.Second
@@ -53,6 +57,8 @@ type Config struct {
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
 	Objects     *objectstore.Follower
+	Backups     *backup.Service
+	Meter       *cost.Meter
 	Cluster     *clusterstate.Collector
 	Drivers     map[string]driver.Driver
 	Keys        *keysync.Service
@@ -108,6 +114,12 @@ var errorCodes = []struct {
 	{version.ErrNotEnabled, connect.CodeFailedPrecondition},
 	{vmrecord.ErrInvalidSpec, connect.CodeInvalidArgument},
 	{objectstore.ErrInvalidChange, connect.CodeInvalidArgument},
+	{objectstore.ErrNotConfigured, connect.CodeFailedPrecondition},
+	{image.ErrNotFound, connect.CodeNotFound},
+	{image.ErrExists, connect.CodeAlreadyExists},
+	{image.ErrTooMany, connect.CodeResourceExhausted},
+	{backup.ErrNotFound, connect.CodeNotFound},
+	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},
 	{pki.ErrTokenNotFound, connect.CodeNotFound},

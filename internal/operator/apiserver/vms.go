@@ -34,11 +34,12 @@ const (
 	publishTimeout = time.Second
 )
 
-func (s *Server) parseSpec(message *evacv1.VMSpec) (vmrecord.Spec, error) {
+func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecord.Spec, error) {
 	spec := vmrecord.Spec{
 		Name: message.GetName(), MemoryBytes: message.GetMemoryBytes(), DiskBytes: message.GetDiskBytes(),
 		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
 		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
+		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
 		FailoverTimeout: message.GetFailoverTimeout().AsDuration(),
 	}
 	if err := spec.Validate(); err != nil {
@@ -52,7 +53,7 @@ func (s *Server) parseSpec(message *evacv1.VMSpec) (vmrecord.Spec, error) {
 	if err := guestDriver.ValidateOptions(spec.MemoryBytes, spec.DriverOptions); err != nil {
 		return spec, fmt.Errorf("%w: %w", vmrecord.ErrInvalidSpec, err)
 	}
-	return spec, nil
+	return spec, s.validateSchedulable(ctx, spec)
 }
 
 func roundUpToBlock(byteCount int64) int64 {
@@ -95,7 +96,7 @@ func (s *Server) publishRecord(ctx context.Context, record vmrecord.Record) {
 
 // CreateVM implements the API call of the same name.
 func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) (*evacv1.CreateVMResponse, error) {
-	spec, err := s.parseSpec(request.Spec)
+	spec, err := s.parseSpec(ctx, request.Spec)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +110,7 @@ func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) 
 
 // ReplaceVM implements the API call of the same name.
 func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest) (*evacv1.ReplaceVMResponse, error) {
-	spec, err := s.parseSpec(request.Spec)
+	spec, err := s.parseSpec(ctx, request.Spec)
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +216,7 @@ func matchesFilter(summary catalog.Summary, filter *evacv1.ListVMsRequest) bool 
 
 // UpdateVM implements the API call of the same name.
 func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) (*evacv1.UpdateVMResponse, error) {
-	spec, err := s.parseSpec(request.Spec)
+	spec, err := s.parseSpec(ctx, request.Spec)
 	if err != nil {
 		return nil, err
 	}

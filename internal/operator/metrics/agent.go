@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/network/linksched"
+	"evac/internal/operator/cost"
 	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
 	"evac/internal/route/overlay"
@@ -28,6 +29,7 @@ type Agent struct {
 	Host       *hostcontrol.Controller
 	Migrations *Migrations
 	Problems   *problems.Summarizer
+	Meter      *cost.Meter
 	// Overlay and Webhook may be nil.
 	Overlay *overlay.Endpoint
 	Webhook *webhook.Sender
@@ -54,6 +56,7 @@ func (a Agent) CheckReady(ctx context.Context) (err error) {
 func (a Agent) Collect(samples chan<- prometheus.Metric) {
 	a.collectHost(samples)
 	a.collectCounters(samples)
+	a.collectTraffic(samples)
 	a.collectRaft(samples)
 	a.collectCluster(samples)
 	a.Migrations.collectSamples(samples)

@@ -74,6 +74,29 @@ const (
 	// EvacServiceWriteConsoleProcedure is the fully-qualified name of the EvacService's WriteConsole
 	// RPC.
 	EvacServiceWriteConsoleProcedure = "/evac.v1.EvacService/WriteConsole"
+	// EvacServiceCreateSnapshotProcedure is the fully-qualified name of the EvacService's
+	// CreateSnapshot RPC.
+	EvacServiceCreateSnapshotProcedure = "/evac.v1.EvacService/CreateSnapshot"
+	// EvacServiceListSnapshotsProcedure is the fully-qualified name of the EvacService's ListSnapshots
+	// RPC.
+	EvacServiceListSnapshotsProcedure = "/evac.v1.EvacService/ListSnapshots"
+	// EvacServiceRestoreSnapshotProcedure is the fully-qualified name of the EvacService's
+	// RestoreSnapshot RPC.
+	EvacServiceRestoreSnapshotProcedure = "/evac.v1.EvacService/RestoreSnapshot"
+	// EvacServiceDeleteSnapshotProcedure is the fully-qualified name of the EvacService's
+	// DeleteSnapshot RPC.
+	EvacServiceDeleteSnapshotProcedure = "/evac.v1.EvacService/DeleteSnapshot"
+	// EvacServiceImportImageProcedure is the fully-qualified name of the EvacService's ImportImage RPC.
+	EvacServiceImportImageProcedure = "/evac.v1.EvacService/ImportImage"
+	// EvacServiceListImagesProcedure is the fully-qualified name of the EvacService's ListImages RPC.
+	EvacServiceListImagesProcedure = "/evac.v1.EvacService/ListImages"
+	// EvacServiceDeleteImageProcedure is the fully-qualified name of the EvacService's DeleteImage RPC.
+	EvacServiceDeleteImageProcedure = "/evac.v1.EvacService/DeleteImage"
+	// EvacServiceListBackupsProcedure is the fully-qualified name of the EvacService's ListBackups RPC.
+	EvacServiceListBackupsProcedure = "/evac.v1.EvacService/ListBackups"
+	// EvacServiceRestoreBackupProcedure is the fully-qualified name of the EvacService's RestoreBackup
+	// RPC.
+	EvacServiceRestoreBackupProcedure = "/evac.v1.EvacService/RestoreBackup"
 	// EvacServiceListHostsProcedure is the fully-qualified name of the EvacService's ListHosts RPC.
 	EvacServiceListHostsProcedure = "/evac.v1.EvacService/ListHosts"
 	// EvacServiceGetHostProcedure is the fully-qualified name of the EvacService's GetHost RPC.
@@ -89,6 +112,8 @@ const (
 	EvacServicePlanEvacuationProcedure = "/evac.v1.EvacService/PlanEvacuation"
 	// EvacServiceGetStatusProcedure is the fully-qualified name of the EvacService's GetStatus RPC.
 	EvacServiceGetStatusProcedure = "/evac.v1.EvacService/GetStatus"
+	// EvacServiceGetUsageProcedure is the fully-qualified name of the EvacService's GetUsage RPC.
+	EvacServiceGetUsageProcedure = "/evac.v1.EvacService/GetUsage"
 	// EvacServiceGetSettingsProcedure is the fully-qualified name of the EvacService's GetSettings RPC.
 	EvacServiceGetSettingsProcedure = "/evac.v1.EvacService/GetSettings"
 	// EvacServiceUpdateSettingsProcedure is the fully-qualified name of the EvacService's
@@ -147,6 +172,23 @@ type EvacServiceClient interface {
 	// Waits up to a second for output of the guest's serial console. Needs admin credentials.
 	ReadConsole(context.Context, *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error)
 	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
+	// The calls about snapshots and images need an object store, or fail with FAILED_PRECONDITION.
+	// Returns when the store has the disk with every write that was acknowledged before the call. If the
+	// VM has a snapshot of that name, the call returns it.
+	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
+	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
+	// Overwrites the disk of a stopped VM, under the rules of ImportDisk.
+	RestoreSnapshot(context.Context, *v1.RestoreSnapshotRequest) (*v1.RestoreSnapshotResponse, error)
+	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
+	// Stores an image from the stream, or copies a snapshot. ALREADY_EXISTS if a complete image has the name.
+	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[v1.ImportImageRequest, v1.ImportImageResponse], error)
+	ListImages(context.Context, *v1.ListImagesRequest) (*v1.ListImagesResponse, error)
+	// Frees the name at once, and the objects when the VMs that were created from the image are gone.
+	DeleteImage(context.Context, *v1.DeleteImageRequest) (*v1.DeleteImageResponse, error)
+	// Reads what another cluster has left in its bucket. It changes nothing, but needs admin credentials.
+	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
+	// Copies one VM or image of ListBackups into this cluster. A repetition does what is left to do.
+	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -159,6 +201,8 @@ type EvacServiceClient interface {
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns the billable totals of the running agents since their starts.
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// Changes the cluster-wide settings that the request has.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
@@ -285,6 +329,62 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(evacServiceMethods.ByName("WriteConsole")),
 			connect.WithClientOptions(opts...),
 		),
+		createSnapshot: connect.NewClient[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse](
+			httpClient,
+			baseURL+EvacServiceCreateSnapshotProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("CreateSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		listSnapshots: connect.NewClient[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse](
+			httpClient,
+			baseURL+EvacServiceListSnapshotsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListSnapshots")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		restoreSnapshot: connect.NewClient[v1.RestoreSnapshotRequest, v1.RestoreSnapshotResponse](
+			httpClient,
+			baseURL+EvacServiceRestoreSnapshotProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RestoreSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSnapshot: connect.NewClient[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteSnapshotProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		importImage: connect.NewClient[v1.ImportImageRequest, v1.ImportImageResponse](
+			httpClient,
+			baseURL+EvacServiceImportImageProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ImportImage")),
+			connect.WithClientOptions(opts...),
+		),
+		listImages: connect.NewClient[v1.ListImagesRequest, v1.ListImagesResponse](
+			httpClient,
+			baseURL+EvacServiceListImagesProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListImages")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		deleteImage: connect.NewClient[v1.DeleteImageRequest, v1.DeleteImageResponse](
+			httpClient,
+			baseURL+EvacServiceDeleteImageProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("DeleteImage")),
+			connect.WithClientOptions(opts...),
+		),
+		listBackups: connect.NewClient[v1.ListBackupsRequest, v1.ListBackupsResponse](
+			httpClient,
+			baseURL+EvacServiceListBackupsProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ListBackups")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreBackup: connect.NewClient[v1.RestoreBackupRequest, v1.RestoreBackupResponse](
+			httpClient,
+			baseURL+EvacServiceRestoreBackupProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RestoreBackup")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[v1.ListHostsRequest, v1.ListHostsResponse](
 			httpClient,
 			baseURL+EvacServiceListHostsProcedure,
@@ -328,6 +428,13 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceGetStatusProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("GetStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getUsage: connect.NewClient[v1.GetUsageRequest, v1.GetUsageResponse](
+			httpClient,
+			baseURL+EvacServiceGetUsageProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("GetUsage")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -421,6 +528,15 @@ type evacServiceClient struct {
 	exportDisk      *connect.Client[v1.ExportDiskRequest, v1.ExportDiskResponse]
 	readConsole     *connect.Client[v1.ReadConsoleRequest, v1.ReadConsoleResponse]
 	writeConsole    *connect.Client[v1.WriteConsoleRequest, v1.WriteConsoleResponse]
+	createSnapshot  *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
+	listSnapshots   *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
+	restoreSnapshot *connect.Client[v1.RestoreSnapshotRequest, v1.RestoreSnapshotResponse]
+	deleteSnapshot  *connect.Client[v1.DeleteSnapshotRequest, v1.DeleteSnapshotResponse]
+	importImage     *connect.Client[v1.ImportImageRequest, v1.ImportImageResponse]
+	listImages      *connect.Client[v1.ListImagesRequest, v1.ListImagesResponse]
+	deleteImage     *connect.Client[v1.DeleteImageRequest, v1.DeleteImageResponse]
+	listBackups     *connect.Client[v1.ListBackupsRequest, v1.ListBackupsResponse]
+	restoreBackup   *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
 	listHosts       *connect.Client[v1.ListHostsRequest, v1.ListHostsResponse]
 	getHost         *connect.Client[v1.GetHostRequest, v1.GetHostResponse]
 	revokeHost      *connect.Client[v1.RevokeHostRequest, v1.RevokeHostResponse]
@@ -428,6 +544,7 @@ type evacServiceClient struct {
 	cordonHost      *connect.Client[v1.CordonHostRequest, v1.CordonHostResponse]
 	planEvacuation  *connect.Client[v1.PlanEvacuationRequest, v1.PlanEvacuationResponse]
 	getStatus       *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getUsage        *connect.Client[v1.GetUsageRequest, v1.GetUsageResponse]
 	getSettings     *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	updateSettings  *connect.Client[v1.UpdateSettingsRequest, v1.UpdateSettingsResponse]
 	listEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
@@ -568,6 +685,83 @@ func (c *evacServiceClient) WriteConsole(ctx context.Context, req *v1.WriteConso
 	return nil, err
 }
 
+// CreateSnapshot calls evac.v1.EvacService.CreateSnapshot.
+func (c *evacServiceClient) CreateSnapshot(ctx context.Context, req *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error) {
+	response, err := c.createSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListSnapshots calls evac.v1.EvacService.ListSnapshots.
+func (c *evacServiceClient) ListSnapshots(ctx context.Context, req *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error) {
+	response, err := c.listSnapshots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestoreSnapshot calls evac.v1.EvacService.RestoreSnapshot.
+func (c *evacServiceClient) RestoreSnapshot(ctx context.Context, req *v1.RestoreSnapshotRequest) (*v1.RestoreSnapshotResponse, error) {
+	response, err := c.restoreSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteSnapshot calls evac.v1.EvacService.DeleteSnapshot.
+func (c *evacServiceClient) DeleteSnapshot(ctx context.Context, req *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error) {
+	response, err := c.deleteSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportImage calls evac.v1.EvacService.ImportImage.
+func (c *evacServiceClient) ImportImage(ctx context.Context) (*connect.ClientStreamForClientSimple[v1.ImportImageRequest, v1.ImportImageResponse], error) {
+	return c.importImage.CallClientStreamSimple(ctx)
+}
+
+// ListImages calls evac.v1.EvacService.ListImages.
+func (c *evacServiceClient) ListImages(ctx context.Context, req *v1.ListImagesRequest) (*v1.ListImagesResponse, error) {
+	response, err := c.listImages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteImage calls evac.v1.EvacService.DeleteImage.
+func (c *evacServiceClient) DeleteImage(ctx context.Context, req *v1.DeleteImageRequest) (*v1.DeleteImageResponse, error) {
+	response, err := c.deleteImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListBackups calls evac.v1.EvacService.ListBackups.
+func (c *evacServiceClient) ListBackups(ctx context.Context, req *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error) {
+	response, err := c.listBackups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestoreBackup calls evac.v1.EvacService.RestoreBackup.
+func (c *evacServiceClient) RestoreBackup(ctx context.Context, req *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {
+	response, err := c.restoreBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls evac.v1.EvacService.ListHosts.
 func (c *evacServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -625,6 +819,15 @@ func (c *evacServiceClient) PlanEvacuation(ctx context.Context, req *v1.PlanEvac
 // GetStatus calls evac.v1.EvacService.GetStatus.
 func (c *evacServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetUsage calls evac.v1.EvacService.GetUsage.
+func (c *evacServiceClient) GetUsage(ctx context.Context, req *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
+	response, err := c.getUsage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -762,6 +965,23 @@ type EvacServiceHandler interface {
 	// Waits up to a second for output of the guest's serial console. Needs admin credentials.
 	ReadConsole(context.Context, *v1.ReadConsoleRequest) (*v1.ReadConsoleResponse, error)
 	WriteConsole(context.Context, *v1.WriteConsoleRequest) (*v1.WriteConsoleResponse, error)
+	// The calls about snapshots and images need an object store, or fail with FAILED_PRECONDITION.
+	// Returns when the store has the disk with every write that was acknowledged before the call. If the
+	// VM has a snapshot of that name, the call returns it.
+	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
+	ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error)
+	// Overwrites the disk of a stopped VM, under the rules of ImportDisk.
+	RestoreSnapshot(context.Context, *v1.RestoreSnapshotRequest) (*v1.RestoreSnapshotResponse, error)
+	DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error)
+	// Stores an image from the stream, or copies a snapshot. ALREADY_EXISTS if a complete image has the name.
+	ImportImage(context.Context, *connect.ClientStream[v1.ImportImageRequest]) (*v1.ImportImageResponse, error)
+	ListImages(context.Context, *v1.ListImagesRequest) (*v1.ListImagesResponse, error)
+	// Frees the name at once, and the objects when the VMs that were created from the image are gone.
+	DeleteImage(context.Context, *v1.DeleteImageRequest) (*v1.DeleteImageResponse, error)
+	// Reads what another cluster has left in its bucket. It changes nothing, but needs admin credentials.
+	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
+	// Copies one VM or image of ListBackups into this cluster. A repetition does what is left to do.
+	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// Asks the host itself, so the answer is current. Works for gateways too.
 	GetHost(context.Context, *v1.GetHostRequest) (*v1.GetHostResponse, error)
@@ -774,6 +994,8 @@ type EvacServiceHandler interface {
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns the billable totals of the running agents since their starts.
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// Changes the cluster-wide settings that the request has.
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
@@ -896,6 +1118,62 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(evacServiceMethods.ByName("WriteConsole")),
 		connect.WithHandlerOptions(opts...),
 	)
+	evacServiceCreateSnapshotHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceCreateSnapshotProcedure,
+		svc.CreateSnapshot,
+		connect.WithSchema(evacServiceMethods.ByName("CreateSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListSnapshotsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListSnapshotsProcedure,
+		svc.ListSnapshots,
+		connect.WithSchema(evacServiceMethods.ByName("ListSnapshots")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRestoreSnapshotHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRestoreSnapshotProcedure,
+		svc.RestoreSnapshot,
+		connect.WithSchema(evacServiceMethods.ByName("RestoreSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteSnapshotHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteSnapshotProcedure,
+		svc.DeleteSnapshot,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceImportImageHandler := connect.NewClientStreamHandlerSimple(
+		EvacServiceImportImageProcedure,
+		svc.ImportImage,
+		connect.WithSchema(evacServiceMethods.ByName("ImportImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListImagesHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListImagesProcedure,
+		svc.ListImages,
+		connect.WithSchema(evacServiceMethods.ByName("ListImages")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceDeleteImageHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceDeleteImageProcedure,
+		svc.DeleteImage,
+		connect.WithSchema(evacServiceMethods.ByName("DeleteImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceListBackupsHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceListBackupsProcedure,
+		svc.ListBackups,
+		connect.WithSchema(evacServiceMethods.ByName("ListBackups")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRestoreBackupHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRestoreBackupProcedure,
+		svc.RestoreBackup,
+		connect.WithSchema(evacServiceMethods.ByName("RestoreBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	evacServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		EvacServiceListHostsProcedure,
 		svc.ListHosts,
@@ -939,6 +1217,13 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(evacServiceMethods.ByName("GetStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceGetUsageProcedure,
+		svc.GetUsage,
+		connect.WithSchema(evacServiceMethods.ByName("GetUsage")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1044,6 +1329,24 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceReadConsoleHandler.ServeHTTP(w, r)
 		case EvacServiceWriteConsoleProcedure:
 			evacServiceWriteConsoleHandler.ServeHTTP(w, r)
+		case EvacServiceCreateSnapshotProcedure:
+			evacServiceCreateSnapshotHandler.ServeHTTP(w, r)
+		case EvacServiceListSnapshotsProcedure:
+			evacServiceListSnapshotsHandler.ServeHTTP(w, r)
+		case EvacServiceRestoreSnapshotProcedure:
+			evacServiceRestoreSnapshotHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteSnapshotProcedure:
+			evacServiceDeleteSnapshotHandler.ServeHTTP(w, r)
+		case EvacServiceImportImageProcedure:
+			evacServiceImportImageHandler.ServeHTTP(w, r)
+		case EvacServiceListImagesProcedure:
+			evacServiceListImagesHandler.ServeHTTP(w, r)
+		case EvacServiceDeleteImageProcedure:
+			evacServiceDeleteImageHandler.ServeHTTP(w, r)
+		case EvacServiceListBackupsProcedure:
+			evacServiceListBackupsHandler.ServeHTTP(w, r)
+		case EvacServiceRestoreBackupProcedure:
+			evacServiceRestoreBackupHandler.ServeHTTP(w, r)
 		case EvacServiceListHostsProcedure:
 			evacServiceListHostsHandler.ServeHTTP(w, r)
 		case EvacServiceGetHostProcedure:
@@ -1058,6 +1361,8 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServicePlanEvacuationHandler.ServeHTTP(w, r)
 		case EvacServiceGetStatusProcedure:
 			evacServiceGetStatusHandler.ServeHTTP(w, r)
+		case EvacServiceGetUsageProcedure:
+			evacServiceGetUsageHandler.ServeHTTP(w, r)
 		case EvacServiceGetSettingsProcedure:
 			evacServiceGetSettingsHandler.ServeHTTP(w, r)
 		case EvacServiceUpdateSettingsProcedure:
@@ -1149,6 +1454,42 @@ func (UnimplementedEvacServiceHandler) WriteConsole(context.Context, *v1.WriteCo
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.WriteConsole is not implemented"))
 }
 
+func (UnimplementedEvacServiceHandler) CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.CreateSnapshot is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListSnapshots(context.Context, *v1.ListSnapshotsRequest) (*v1.ListSnapshotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListSnapshots is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RestoreSnapshot(context.Context, *v1.RestoreSnapshotRequest) (*v1.RestoreSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RestoreSnapshot is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteSnapshot(context.Context, *v1.DeleteSnapshotRequest) (*v1.DeleteSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteSnapshot is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ImportImage(context.Context, *connect.ClientStream[v1.ImportImageRequest]) (*v1.ImportImageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ImportImage is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListImages(context.Context, *v1.ListImagesRequest) (*v1.ListImagesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListImages is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) DeleteImage(context.Context, *v1.DeleteImageRequest) (*v1.DeleteImageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.DeleteImage is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListBackups is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RestoreBackup is not implemented"))
+}
+
 func (UnimplementedEvacServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ListHosts is not implemented"))
 }
@@ -1175,6 +1516,10 @@ func (UnimplementedEvacServiceHandler) PlanEvacuation(context.Context, *v1.PlanE
 
 func (UnimplementedEvacServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.GetStatus is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.GetUsage is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {

@@ -135,6 +135,11 @@ func AddPin(id string, minVersion uint64) Command {
 // RemovePin removes the pin id if it exists.
 func RemovePin(id string) Command { return Command{Operation: operationRemovePin, PinID: id} }
 
+// RemovePinOfVersion is RemovePin unless the pin keeps another version than the given one.
+func RemovePinOfVersion(id string, version uint64) Command {
+	return Command{Operation: operationRemovePin, PinID: id, Checkpoint: Checkpoint{Version: version}}
+}
+
 // RequestRewrite reports a missing or damaged object of the checkpoint of the given version. It is rejected with
 // ErrStaleCheckpoint unless that is the latest one, because the object may have been collected.
 func RequestRewrite(version uint64) Command {
@@ -156,7 +161,9 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 	case operationAddPin:
 		return c.addPin(command.PinID, checkpoint.Version)
 	case operationRemovePin:
-		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return pin.ID == command.PinID })
+		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool {
+			return pin.ID == command.PinID && (checkpoint.Version == 0 || checkpoint.Version == pin.Checkpoint.Version)
+		})
 	case operationRequestRewrite:
 		if checkpoint.Version != c.Latest.Version {
 			return fmt.Errorf("version %d is not the latest, %d: %w", checkpoint.Version, c.Latest.Version, ErrStaleCheckpoint)

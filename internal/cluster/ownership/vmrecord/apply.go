@@ -234,7 +234,7 @@ func (r *Record) setIntent(command Command) error {
 	if r.Intent == IntentDeleted {
 		return r.newConflict("it is being deleted")
 	}
-	if err := r.validateImportFinished(); err != nil && command.Intent == IntentRunning {
+	if err := r.ValidateImportFinished(); err != nil && command.Intent == IntentRunning {
 		return err
 	}
 	if r.Revision != command.Revision {
@@ -250,7 +250,7 @@ func (r *Record) setIntent(command Command) error {
 
 func (r *Record) updateSpec(command Command) error {
 	if command.Spec == nil || !r.Spec.HasEqualResources(*command.Spec) {
-		return fmt.Errorf("%w: the memory, disk and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, r.Spec.Name)
+		return fmt.Errorf("%w: the memory, disk, image and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, r.Spec.Name)
 	}
 	isEqual := r.Spec.Equal(*command.Spec)
 	// A command of version 1 has no ID.

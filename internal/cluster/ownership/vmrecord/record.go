@@ -103,6 +103,8 @@ type Record struct {
 	ImportState ImportState `cbor:"52,keyasint,omitempty"`
 	// ImportID identifies the latest import that has begun.
 	ImportID ImportID `cbor:"53,keyasint,omitempty"`
+	// ImageID is the image from which the disk was cloned. Its objects are kept as long as the VM.
+	ImageID ImageID `cbor:"180,keyasint,omitempty"`
 	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.
 	UpdateIDs []UpdateID `cbor:"54,keyasint,omitempty"`
 

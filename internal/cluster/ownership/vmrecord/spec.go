@@ -1,6 +1,7 @@
 package vmrecord
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -37,6 +38,9 @@ type Spec struct {
 	Driver            string            `cbor:"7,keyasint" v1:"Driver"`
 	DriverOptions     map[string]string `cbor:"8,keyasint,omitempty" v1:"DriverOptions"`
 	Probe             Probe             `cbor:"9,keyasint,omitzero"`
+	// Image is the name that the image of Record.ImageID had when the VM was created.
+	Image            string           `cbor:"18,keyasint,omitempty"`
+	SnapshotSchedule SnapshotSchedule `cbor:"19,keyasint,omitzero"`
 	// FailoverTimeout is zero for the default. See GetFailoverTimeout.
 	FailoverTimeout time.Duration `cbor:"260,keyasint,omitempty"`
 }
@@ -80,7 +84,12 @@ func (s Spec) findViolation() error {
 	if s.FailoverTimeout != 0 && (s.FailoverTimeout < liveness.FailureTimeout || s.FailoverTimeout > maxFailoverTimeout) {
 		return fmt.Errorf("failover timeout %v is not between %v and 24h", s.FailoverTimeout, liveness.FailureTimeout)
 	}
-	if err := s.Probe.Validate(); err != nil {
+	if s.Image != "" {
+		if err := ValidateName("image", s.Image); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(s.Probe.Validate(), s.SnapshotSchedule.Validate()); err != nil {
 		return err
 	}
 	if err := validateMap("labels", s.Labels); err != nil {
@@ -104,11 +113,11 @@ func validateMap(field string, entries map[string]string) error {
 // HasEqualResources reports whether the fields that cannot change after creation are equal.
 func (s Spec) HasEqualResources(other Spec) bool {
 	return s.Name == other.Name && s.MemoryBytes == other.MemoryBytes && s.DiskBytes == other.DiskBytes &&
-		s.Driver == other.Driver && maps.Equal(s.DriverOptions, other.DriverOptions)
+		s.Image == other.Image && s.Driver == other.Driver && maps.Equal(s.DriverOptions, other.DriverOptions)
 }
 
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
-	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.FailoverTimeout == other.FailoverTimeout &&
+	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.SnapshotSchedule == other.SnapshotSchedule && s.FailoverTimeout == other.FailoverTimeout &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }

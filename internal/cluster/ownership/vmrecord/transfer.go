@@ -38,10 +38,10 @@ func (r *Record) HasUnfinishedImport() bool {
 	return r.ImportState == ImportAwaited || r.ImportState == ImportIncomplete
 }
 
-// validateImportFinished returns ErrConflict if HasUnfinishedImport.
-func (r *Record) validateImportFinished() error {
+// ValidateImportFinished returns ErrConflict if HasUnfinishedImport.
+func (r *Record) ValidateImportFinished() error {
 	if r.HasUnfinishedImport() {
-		return newStateError("an import into the disk of VM %s is running or has failed; wait for it, or run evac vm disk import %[1]s FILE", r.Spec.Name)
+		return newStateError("an import into the disk of VM %s is running or has failed; wait for it, or repeat evac vm disk import or evac vm snapshot restore", r.Spec.Name)
 	}
 	return nil
 }
@@ -65,7 +65,7 @@ func (e stateError) Error() string { return string(e) }
 func (stateError) Unwrap() error { return ErrConflict }
 
 func (r *Record) claimDisk(command Command) error {
-	if err := cmp.Or(r.validateStopped(), r.validateImportFinished()); err != nil {
+	if err := cmp.Or(r.validateStopped(), r.ValidateImportFinished()); err != nil {
 		return err
 	}
 	if r.Epoch > command.Epoch {

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/units"
+)
+
+const (
+	bytesPerGB   = 1e9
+	daysPerMonth = 30
+)
+
+// prices are in dollars.
+type prices struct{ crossZonePerGB, storeTransferPerGB, storagePerGBMonth, perMillionWrites, perMillionReads float64 }
+
+// costItem is one row of the result.
+type costItem struct {
+	Item string `json:"item"`
+	// Quantity is in Unit: "bytes_per_day", "requests_per_day" or "bytes".
+	Quantity      float64 `json:"quantity"`
+	Unit          string  `json:"unit"`
+	DollarsPerDay float64 `json:"dollars_per_day"`
+}
+
+func (p prices) listItems(usage *evacv1.GetUsageResponse) (items []costItem, totalDollars float64) {
+	days := max(usage.MeanUptime.AsDuration(), time.Millisecond).Hours() / 24
+	addItem := func(item, unit string, quantity, price float64) {
+		items, totalDollars = append(items, costItem{item, quantity, unit, quantity * price}), totalDollars+quantity*price
+	}
+	for _, traffic := range usage.Traffic {
+		addItem(traffic.Purpose+" between zones", "bytes_per_day", float64(traffic.CrossZoneBytes)/days, p.crossZonePerGB/bytesPerGB)
+	}
+	counts := usage.ObjectStoreRequestCounts
+	addItem("object store traffic", "bytes_per_day", float64(usage.ObjectStoreSentBytes+usage.ObjectStoreReceivedBytes)/days, p.storeTransferPerGB/bytesPerGB)
+	addItem("object store puts and lists", "requests_per_day", float64(counts["put"]+counts["list"])/days, p.perMillionWrites/1e6)
+	addItem("object store gets", "requests_per_day", float64(counts["get"])/days, p.perMillionReads/1e6)
+	addItem("object store size", "bytes", float64(usage.ObjectStoreBytes), p.storagePerGBMonth/bytesPerGB/daysPerMonth)
+	return items, totalDollars
+}
+
+func (c costItem) formatQuantity() string {
+	switch c.Unit {
+	case "requests_per_day":
+		return fmt.Sprintf("%.0f per day", c.Quantity)
+	case "bytes_per_day":
+		return units.FormatBytes(int64(c.Quantity)) + " per day"
+	}
+	return units.FormatBytes(int64(c.Quantity))
+}
+
+func newCostCommand() *cobra.Command {
+	var p prices
+	command := &cobra.Command{
+		Use: "cost", Short: "Show what traffic and the object store cost per day", Args: cobra.NoArgs,
+		Long: "Extrapolate to one day what the running agents have counted since they started. Agents younger than\n" +
+			"a few hours overstate it, because they have just been filled. The default prices are those of AWS.",
+	}
+	flags := pflag.NewFlagSet("prices", pflag.ContinueOnError)
+	flags.Float64Var(&p.crossZonePerGB, "cross-zone-price", 0.02, "`dollars` per GB between zones, both ends together")
+	flags.Float64Var(&p.storeTransferPerGB, "object-store-traffic-price", 0, "`dollars` per GB to or from the object store; 0.045 through a NAT gateway")
+	flags.Float64Var(&p.storagePerGBMonth, "storage-price", 0.023, "`dollars` per GB and month in the object store")
+	flags.Float64Var(&p.perMillionWrites, "put-price", 5, "`dollars` per million puts and lists")
+	flags.Float64Var(&p.perMillionReads, "get-price", 0.4, "`dollars` per million gets")
+	command.Flags().AddFlagSet(flags)
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if price, _ := flags.GetFloat64(flag.Name); math.IsNaN(price) || price < 0 || price > 1e6 {
+				err = fmt.Errorf("--%s is %v, expected 0 to 1000000", flag.Name, price)
+			}
+		})
+		return err
+	}
+	return newClientCommand(command, func(ctx context.Context, s *session, _ []string) error {
+		usage, err := s.GetUsage(ctx, &evacv1.GetUsageRequest{})
+		if err != nil {
+			return err
+		}
+		items, totalDollars := p.listItems(usage)
+		hostCount, uptime := float64(usage.HostCount), usage.MeanUptime.AsDuration()
+		result := map[string]any{"items": items, "dollars_per_day": totalDollars, "host_count": usage.HostCount, "mean_uptime_seconds": uptime.Seconds()}
+		return s.printResult(result, func(table io.Writer) {
+			printRow(table, "ITEM", "QUANTITY", "$ PER DAY", "$ PER HOST AND DAY")
+			for _, item := range items {
+				printLine(table, "%s\t%s\t%.2f\t%.2f", item.Item, item.formatQuantity(), item.DollarsPerDay, item.DollarsPerDay/hostCount)
+			}
+			printLine(table, "total\t%d hosts, counted for %v\t%.2f\t%.2f", usage.HostCount, uptime.Round(time.Second), totalDollars, totalDollars/hostCount)
+		})
+	})
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/units"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/backup"
+	"evac/internal/operator/apiserver"
+)
+
+func newVMSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{Use: "snapshot", Short: "Keep and restore states of a VM's disk in the object store"}
+	command.AddCommand(newSnapshotCreateCommand(), newSnapshotListCommand(), newSnapshotRestoreCommand(), newSnapshotExportCommand(), newSnapshotDeleteCommand())
+	return command
+}
+
+// addScheduleFlags returns a function that applies the given flags to the snapshot schedule of a spec.
+func addScheduleFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
+	var interval time.Duration
+	addDurationFlag(command, &interval, "snapshot-interval", 0, "snapshot the running VM this often; 0 for never")
+	keepCount := command.Flags().Int32("snapshot-keep", vmrecord.DefaultSnapshotKeepCount, "number of scheduled snapshots to keep")
+	return func(spec *evacv1.VMSpec) {
+		schedule := apiserver.ParseSnapshotSchedule(spec.SnapshotSchedule)
+		if interval != 0 {
+			schedule.Interval = interval
+		} else if command.Flags().Changed("snapshot-interval") {
+			schedule = vmrecord.SnapshotSchedule{}
+		}
+		if command.Flags().Changed("snapshot-keep") {
+			schedule.KeepCount = int(*keepCount)
+		}
+		spec.SnapshotSchedule = apiserver.ConvertSnapshotSchedule(schedule)
+	}
+}
+
+func (s *session) printSnapshots(response any, snapshots ...*evacv1.Snapshot) error {
+	return s.printResult(response, func(table io.Writer) {
+		printRow(table, "SNAPSHOT", "DISK AS OF", "STORED")
+		for _, snapshot := range snapshots {
+			printRow(table, snapshot.Name, snapshot.Time.AsTime().Format(time.RFC3339), units.FormatBytes(snapshot.StoredBytes))
+		}
+	})
+}
+
+func newSnapshotCreateCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use: "create VM [SNAPSHOT]", Short: "Snapshot the disk of a running or stopped VM", Args: cobra.RangeArgs(1, 2), ValidArgsFunction: completeVMs,
+		Long: "Store the disk as of one acknowledged write, as a power loss would leave it. The guest is not paused.\n" +
+			"The default name is the current time. If the VM has a snapshot of that name, nothing changes.",
+	}, func(ctx context.Context, s *session, arguments []string) error {
+		arguments = append(arguments, time.Now().UTC().Format(backup.TimeLayout))
+		response, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: arguments[0], Snapshot: arguments[1]})
+		if err != nil {
+			return err
+		}
+		return s.printSnapshots(response, response.Snapshot)
+	})
+}
+
+func newSnapshotListCommand() *cobra.Command {
+	return newSingleVMCommand(&cobra.Command{
+		Use: "list VM", Aliases: []string{"ls"}, Short: "List the snapshots of a VM",
+		Long: "List the snapshots of a VM, oldest first. They share objects, so their stored sizes overlap.",
+	}, func(ctx context.Context, s *session, name string) error {
+		response, err := s.ListSnapshots(ctx, &evacv1.ListSnapshotsRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		return s.printSnapshots(response, response.Snapshots...)
+	})
+}
+
+// newDestructiveSnapshotCommand runs run on the snapshot as it was before the prompt. warning has the VM and the snapshot as operands.
+func newDestructiveSnapshotCommand(command *cobra.Command, warning string, run func(ctx context.Context, s *session, vmName, vmID string, snapshot *evacv1.Snapshot) error) *cobra.Command {
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation on a terminal")
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(2), completeVMs
+	return newClientCommand(command, func(ctx context.Context, s *session, arguments []string) error {
+		snapshot, vmID, err := s.FindSnapshot(ctx, arguments[0], arguments[1])
+		if err == nil && !*isConfirmed && getTerminalSize(s.input) != nil {
+			err = s.askConfirmation(ctx, fmt.Sprintf(warning, arguments[0], snapshot.Name))
+		}
+		if err != nil {
+			return err
+		}
+		return run(ctx, s, arguments[0], vmID, snapshot)
+	})
+}
+
+func newSnapshotRestoreCommand() *cobra.Command {
+	return newDestructiveSnapshotCommand(&cobra.Command{
+		Use: "restore VM SNAPSHOT", Short: "Overwrite the disk of a VM with a snapshot",
+		Long: "Overwrite the disk with a snapshot. A running VM is stopped, which loses its memory, and started again.\n" +
+			"The VM keeps its address and all its snapshots. After a failure it cannot start until a restore completes.",
+	}, "This stops VM %q, and discards what it has written since snapshot %q.", func(ctx context.Context, s *session, name, vmID string, snapshot *evacv1.Snapshot) error {
+		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		wasStopped := current.Vm.State == evacv1.VMState_VM_STATE_STOPPED || current.Vm.State == evacv1.VMState_VM_STATE_STOPPING
+		stopped, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
+		if err != nil {
+			return err
+		}
+		response, err := s.RestoreSnapshot(ctx, &evacv1.RestoreSnapshotRequest{Name: name, VmId: vmID, Revision: stopped.Vm.Revision, Snapshot: snapshot.Name, Version: snapshot.Version})
+		if err != nil {
+			return fmt.Errorf("VM %s is stopped: %w", name, err)
+		} else if wasStopped {
+			return s.printVMs(response, response.Vm)
+		}
+		started, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID, Revision: response.Vm.Revision})
+		if err != nil {
+			return fmt.Errorf("the disk of VM %s is restored, but it was not started: %w", name, err)
+		}
+		return cmp.Or(s.printVMs(started, started.Vm), checkRunning(started.Vm))
+	})
+}
+
+func newSnapshotDeleteCommand() *cobra.Command {
+	return newDestructiveSnapshotCommand(&cobra.Command{Use: "delete VM SNAPSHOT", Short: "Delete a snapshot"}, "This deletes snapshot %[2]q of VM %[1]q.",
+		func(ctx context.Context, s *session, name, vmID string, snapshot *evacv1.Snapshot) error {
+			response, err := s.DeleteSnapshot(ctx, &evacv1.DeleteSnapshotRequest{Name: name, VmId: vmID, Snapshot: snapshot.Name, Version: snapshot.Version})
+			if err != nil {
+				return err
+			}
+			return s.printResult(response, func(table io.Writer) { printLine(table, "%s deleted", snapshot.Name) })
+		})
+}
+
+func newSnapshotExportCommand() *cobra.Command {
+	return newClientCommand(&cobra.Command{
+		Use: "export VM SNAPSHOT FILE", Short: "Write a snapshot to a new raw image", Args: cobra.MatchAll(cobra.ExactArgs(3), rejectEmptyArguments),
+		Long: "Write a snapshot to a new, sparse raw image while the VM runs.\nFILE appears only when it is complete, and never replaces another file.",
+	}, func(ctx context.Context, s *session, arguments []string) error {
+		if err := s.exportImage(ctx, arguments[0], arguments[1], arguments[2]); err != nil {
+			return err
+		}
+		return s.printResult(&evacv1.ExportDiskResponse{}, func(table io.Writer) { printLine(table, "%s exported to %s", arguments[1], arguments[2]) })
+	})
+}

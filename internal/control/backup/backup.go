@@ -1,0 +1,141 @@
+// Package backup builds snapshots and the recovery of a lost cluster on the checkpoints of disks.
+//
+// A snapshot is a pin in its disk's record, so it ends with its VM. A restore copies a checkpoint over
+// a stopped VM's disk as an import: the VM cannot start until it is complete, and afterwards depends
+// on no object of the source.
+//
+// The leader of each VM group takes the scheduled snapshots and publishes the VM's spec. The leader of
+// the settings publishes the images, and deletes the objects of deleted VMs and images. Every step is
+// idempotent, so two hosts that both believe that they lead do no harm.
+//
+//	vms/VM-IMAGE   CBOR of a Document, with both IDs in hexadecimal
+//	images/index   CBOR of an imageIndex
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/provision"
+	"evac/internal/disk/objectstore"
+	"evac/internal/format/wire"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	// pollInterval is how often a host compares the VMs that it leads with what it has done for them.
+	pollInterval       = 2 * time.Second
+	collectionInterval = 30 * time.Second
+	// stepTimeout bounds a scheduled snapshot or a collection. The next one continues its work.
+	stepTimeout = 10 * time.Minute
+)
+
+// ErrNotFound is returned for a snapshot, and for a VM or image of another cluster.
+var ErrNotFound = wire.NewError("backup.not_found", "not found")
+
+var (
+	metadataPriority = objectstore.FixedPriority(linksched.ClassControl)
+	copyPriority     = objectstore.FixedPriority(linksched.ClassRepair)
+)
+
+// Config holds the service's dependencies.
+type Config struct {
+	Transport   *transport.Transport
+	Provisioner *provision.Provisioner
+	Objects     *objectstore.Follower
+	Logger      *slog.Logger
+}
+
+// Service runs until it is closed. Without an object store it does nothing.
+type Service struct {
+	Config
+	cancel                      context.CancelFunc
+	loops                       sync.WaitGroup
+	publishQueue, scheduleQueue *workqueue.Queue[ids.VMID]
+
+	// mu guards leaderStates, which has the VMs whose groups this host leads.
+	mu           sync.Mutex
+	leaderStates map[ids.VMID]*leaderState
+	// publishedIndex is accessed only by publishImages.
+	publishedIndex string
+}
+
+// leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.
+type leaderState struct {
+	publishedDocument []byte
+	snapshotTime      time.Time
+	schedule          vmrecord.SnapshotSchedule
+}
+
+// Start returns a running service.
+func Start(config Config) *Service {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{Config: config, cancel: cancel}
+	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedDocument), s.newQueue("snapshots", s.applySchedule)
+	copyMethod.Handle(s.Transport, s.handleCopy)
+	s.startLoop(ctx, pollInterval, s.enqueueLedVMs)
+	s.startLoop(ctx, pollInterval, func() { s.publishImages(ctx) })
+	s.startLoop(ctx, collectionInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		if err := s.collectGarbage(ctx); err != nil {
+			s.Logger.Debug("the objects of deleted VMs and images stay until the next pass", "error", err)
+		}
+	})
+	return s
+}
+
+// Close waits for the running steps.
+func (s *Service) Close() {
+	s.cancel()
+	s.loops.Wait()
+	s.publishQueue.Close()
+	s.scheduleQueue.Close()
+}
+
+func (s *Service) startLoop(ctx context.Context, interval time.Duration, step func()) {
+	s.loops.Go(func() {
+		for workqueue.Sleep(ctx, workqueue.AlignDelay(interval)) == nil {
+			if s.Objects.GetStore() != nil {
+				step()
+			}
+		}
+	})
+}
+
+func (s *Service) newQueue(name string, handle func(context.Context, vmrecord.Record, *leaderState) error) *workqueue.Queue[ids.VMID] {
+	return workqueue.New(s.Logger.With("queue", name), func(ctx context.Context, vm ids.VMID) error {
+		record, info, _ := vmrecord.Type.GetLocal(s.Provisioner.Groups, vm)
+		s.mu.Lock()
+		state := s.leaderStates[vm]
+		s.mu.Unlock()
+		if state == nil || !info.IsLeader || record.ID == 0 || record.Intent == vmrecord.IntentDeleted {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return handle(ctx, record, state)
+	})
+}
+
+func (s *Service) enqueueLedVMs() {
+	groups, states := s.Provisioner.Groups.ListLocalGroups(), map[ids.VMID]*leaderState{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, info := range groups {
+		if vm := ids.VMID(info.Group.Key); info.Group.Kind == ids.KindVM && info.IsLeader {
+			if states[vm] = s.leaderStates[vm]; states[vm] == nil {
+				states[vm] = &leaderState{}
+			}
+			s.publishQueue.Add(vm)
+			s.scheduleQueue.Add(vm)
+		}
+	}
+	s.leaderStates = states
+}

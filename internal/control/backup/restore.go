@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/provision"
+	"evac/internal/disk/blockstore"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/image"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	// One read covers up to copyExtentCount consecutive extents, and costs a request per layer.
+	copyExtentCount = 16
+	copyConcurrency = 8
+)
+
+var copyMethod = transport.Method[copyRequest, struct{}]{Name: "backup.copy", Class: linksched.ClassControl}
+
+// Source is the store of another cluster. The zero value is that of this cluster.
+type Source struct {
+	URL     string              `cbor:"1,keyasint,omitempty"`
+	Secrets objectstore.Secrets `cbor:"2,keyasint,omitzero"`
+}
+
+// copyRequest overwrites a disk under Epoch. Without a Manifest, it only empties the disk.
+type copyRequest struct {
+	VM        ids.VMID  `cbor:"1,keyasint"`
+	SizeBytes int64     `cbor:"2,keyasint"`
+	Epoch     ids.Epoch `cbor:"3,keyasint"`
+	Source    Source    `cbor:"4,keyasint,omitzero"`
+	Manifest  string    `cbor:"5,keyasint,omitempty"`
+}
+
+func (s *Service) openStore(ctx context.Context, source Source) (*objectstore.Store, error) {
+	if source == (Source{}) {
+		return s.Objects.RequireStore(ctx)
+	}
+	return s.Objects.OpenStore(source.URL, source.Secrets)
+}
+
+func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestName string) (*checkpoint.Reader, error) {
+	store, err := s.openStore(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint.Open(ctx, store, manifestName, copyPriority)
+}
+
+// OpenSnapshot returns a reader whose traffic is background work.
+func (s *Service) OpenSnapshot(ctx context.Context, snapshot Snapshot) (*checkpoint.Reader, error) {
+	return s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
+}
+
+// RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the
+// disk alone if an object of the snapshot is missing.
+func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (vmrecord.Record, error) {
+	reader, err := s.OpenSnapshot(ctx, snapshot)
+	if err == nil {
+		err = reader.Verify(ctx)
+	}
+	if err != nil {
+		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
+	}
+	return s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, precondition)
+}
+
+// importCheckpoint copies on a host with a replica, so that concurrent restores use the links of the whole fleet.
+func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, manifestName string, precondition provision.Precondition) (vmrecord.Record, error) {
+	record, err := s.Provisioner.BeginImport(ctx, entry.Record.ID, precondition)
+	if err != nil {
+		return record, err
+	}
+	hosts := slices.DeleteFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool {
+		member, _ := s.Provisioner.Catalog.Members.GetMember(host)
+		return !member.Alive
+	})
+	host := s.Transport.GetHost()
+	if len(hosts) > 0 {
+		host = hosts[rand.N(len(hosts))]
+	}
+	if _, err := copyMethod.Call(ctx, s.Transport, host, copyRequest{record.ID, record.Spec.DiskBytes, record.Epoch, source, manifestName}); err != nil {
+		return record, fmt.Errorf("the disk of VM %s is incomplete until a repetition succeeds: %w", record.Spec.Name, err)
+	}
+	return vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))
+}
+
+func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequest) (_ struct{}, err error) {
+	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
+	defer device.Close()
+	if err = device.WaitUntilReady(ctx); err == nil {
+		err = device.DiscardRange(ctx, 0, request.SizeBytes)
+	}
+	if err != nil || request.Manifest == "" {
+		return struct{}{}, err
+	}
+	reader, err := s.openCheckpoint(ctx, request.Source, request.Manifest)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, copyCheckpoint(ctx, reader, device)
+}
+
+// ListDataRanges returns, in ascending order, the ranges outside which every byte of the checkpoint is zero.
+func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []blockstore.Range, err error) {
+	extents, err := reader.ListExtents(ctx)
+	for _, extent := range extents {
+		offset := extent * replicastore.ExtentBytes
+		length := min(replicastore.ExtentBytes, reader.Manifest.SizeBytes-offset)
+		if last := len(ranges) - 1; last >= 0 && extent%copyExtentCount != 0 && ranges[last].Offset+ranges[last].Length == offset {
+			ranges[last].Length += length
+		} else {
+			ranges = append(ranges, blockstore.Range{Offset: offset, Length: length})
+		}
+	}
+	return ranges, err
+}
+
+func copyCheckpoint(ctx context.Context, reader *checkpoint.Reader, device *blockstore.Device) error {
+	ranges, err := ListDataRanges(ctx, reader)
+	if err != nil {
+		return err
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(copyConcurrency)
+	for _, selected := range ranges {
+		copies.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			data := make([]byte, selected.Length)
+			if err := reader.ReadAt(ctx, data, selected.Offset); err != nil {
+				return err
+			}
+			return writeNonZeroRuns(ctx, device, data, selected.Offset)
+		})
+	}
+	return copies.Wait()
+}
+
+// writeNonZeroRuns keeps the disk as sparse as its source.
+func writeNonZeroRuns(ctx context.Context, device *blockstore.Device, data []byte, offset int64) error {
+	const blockBytes = replicastore.BlockSize
+	var writes errgroup.Group
+	writes.SetLimit(copyConcurrency)
+	for start, end := 0, 0; start < len(data); start = max(end, start+blockBytes) {
+		for end = start; end < len(data) && end-start < replicastore.ExtentBytes && [blockBytes]byte(data[end:]) != [blockBytes]byte{}; {
+			end += blockBytes
+		}
+		if run := data[start:end]; len(run) > 0 {
+			writes.Go(func() error { return device.WriteAt(ctx, run, offset+int64(start)) })
+		}
+	}
+	return writes.Wait()
+}
+
+// CopyToImage adds an image that shares no object with reader.
+func (s *Service) CopyToImage(ctx context.Context, name string, reader *checkpoint.Reader) (image.Image, error) {
+	return s.Provisioner.Images.ImportImage(ctx, name, reader.Manifest.SizeBytes, func(store *objectstore.Store, prefix string) (string, error) {
+		return checkpoint.Copy(ctx, reader, store, prefix)
+	})
+}
