@@ -113,8 +113,9 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 	if !enterSandbox(t) {
 		return
 	}
-	c := startCluster(t, 5)
-	// The first host has created the cluster, so it has had every key and token.
+	c := startCluster(t, 6)
+	// The first host has created the cluster, so it has had every key and token. The cordon gives it its zone's replica.
+	c.runEvac(0, "host", "cordon", c.hosts[3])
 	host, name := c.hosts[0], c.createVMs(1)[0]
 	directory := c.getDataPath(host)
 	if c.getVM(name).Host != host {
@@ -126,13 +127,9 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 	if output, err := redis.CombinedOutput(); err != nil || string(output) != "OK\nOK\n" {
 		t.Fatalf("redis-cli printed %q with error %v", output, err)
 	}
-	// The host to release must have stored the marker, or its absence would prove nothing.
-	others := slices.Clone(c.hosts[1:3])
-	if len(c.findFiles(directory, []byte(diskMarker))) == 0 {
-		c.runEvac(0, slices.Concat([]string{"host", "drain", "--wait", "released"}, others)...)
-		c.waitUntil("the host stores the marker", func() bool { return len(c.findFiles(directory, []byte(diskMarker))) > 0 })
-		c.runEvac(0, slices.Concat([]string{"host", "uncordon"}, others)...)
-	}
+	// The host must have stored the marker, or its absence would prove nothing.
+	c.waitUntil("the host stores the marker", func() bool { return len(c.findFiles(directory, []byte(diskMarker))) > 0 })
+	c.runEvac(0, "host", "uncordon", c.hosts[3])
 	c.waitUntilOnlyGatewaysStoreKeys()
 
 	response, err := c.api.GetHost(t.Context(), &evacv1.GetHostRequest{Name: host})
