@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,9 +110,31 @@ func (c *cluster) startNodes(agentCount int) {
 	c.startNode("gateway", "gateway", "10.99.0.100")
 }
 
+// listDescendants returns the IDs of the processes under the one with pid.
+func listDescendants(pid string) (pids []string) {
+	paths, _ := filepath.Glob("/proc/" + pid + "/task/*/children")
+	for _, path := range paths {
+		children, _ := os.ReadFile(path) // The thread may have ended.
+		for child := range strings.FieldsSeq(string(children)) {
+			pids = append(append(pids, child), listDescendants(child)...)
+		}
+	}
+	return pids
+}
+
+// killNodes is a power loss, so it also ends the guests, which would outlive their agents.
 func (c *cluster) killNodes() {
+	var descendants []string
+	for _, node := range c.nodes {
+		descendants = append(descendants, listDescendants(strconv.Itoa(node.Process.Pid))...)
+	}
 	for _, node := range c.nodes {
 		requireNoError(c.T, node.Process.Kill())
+	}
+	for _, text := range descendants {
+		if pid, err := strconv.Atoi(text); err == nil {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // It may have ended.
+		}
 	}
 	for _, node := range c.nodes {
 		if err := node.Wait(); node.ProcessState.Exited() {
