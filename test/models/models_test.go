@@ -88,6 +88,22 @@ var configurations = []configuration{
 		weakenings: []string{"NO_LATER_DELIVERY_RESET", "NO_SET_VERSION_VALIDATION", "NO_VERIFICATION_FENCE", "VERIFY_DURING_ROUND"},
 	},
 	{
+		name:   "checkpoint",
+		search: search{model: "checkpoint.pml", memoryMiB: 600},
+		weakenings: []string{
+			"NO_ABSENCE_CHECK", "NO_BOUND_CHECK", "NO_CATCH_UP", "NO_CONFIRMATION",
+			"NO_PIN_OF_CONTENT", "NO_SOURCE_PROGRESS_CHECK", "NO_TAIL_START", "CONFIRM_BY_SUCCESSOR",
+		},
+	},
+	{
+		name:   "checkpoint-objects",
+		search: search{model: "checkpoint.pml", defines: []string{"OBJECTS", "BATCH_COUNT=2"}, memoryMiB: 600},
+		weakenings: []string{
+			"NO_DELETION_SUSPENSION", "NO_PIN_CHECK", "NO_PIN_SUSPENSION", "NO_REWRITE_AFTER_RECOVERY", "NO_UPLOAD_PROTECTION",
+			"NO_VERSION_CHECK", "PIN_EARLIER_CHECKPOINT",
+		},
+	},
+	{
 		name:   "handoff",
 		search: search{model: "handoff.pml", memoryMiB: 300},
 		weakenings: []string{

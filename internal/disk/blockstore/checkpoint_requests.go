@@ -39,6 +39,9 @@ func (s *Store) handleCheckpoint(ctx context.Context, _ ids.HostID, disk ids.VMI
 		return 0, ErrNoObjectStore
 	}
 	uploaded, _, err := worker.uploadCheckpoint(ctx, true)
+	if err == nil { // The checkpoint may share a lost object with its predecessors.
+		err = worker.confirmBacking(ctx)
+	}
 	return uploaded.Version, err
 }
 

@@ -29,8 +29,9 @@ const (
 	compactionFactor = 4
 	// An object takes at most objectLinkTime, so that a failed request wastes little.
 	objectLinkTime = 4 * time.Second
-	// confirmationRetryInterval is the delay between two checks that a pinned batch has reached every replica.
-	confirmationRetryInterval = 50 * time.Millisecond
+	// The delay between two checks that a pinned batch has reached every replica doubles from
+	// minConfirmationDelay to checkpointPollInterval.
+	minConfirmationDelay = 20 * time.Millisecond
 	// The disk's objects are listed at most once per minSweepInterval after a change, and otherwise once per
 	// maxSweepInterval.
 	minSweepInterval = time.Minute
@@ -325,9 +326,9 @@ func (a *upload) runPass(plan checkpoint.Plan, minStamp diskrecord.Stamp) error 
 // every recorded replica has it. Only the latter ever holds for the last batch of a device that is idle or gone.
 func (a *upload) waitUntilAcknowledged(ctx context.Context) error {
 	s, disk, pinned := a.worker.store, a.worker.disk, a.pin.GetStatus()
-	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
 	defer cancel()
-	for {
+	for delay := minConfirmationDelay; ; delay = min(2*delay, checkpointPollInterval) {
 		status, err := a.replica.GetStatus()
 		if err := cmp.Or(err, status.ValidateGeneration(pinned.Generation)); err != nil || !status.Acknowledged.IsBefore(a.manifest.Stamp) {
 			return err
@@ -339,7 +340,7 @@ func (a *upload) waitUntilAcknowledged(ctx context.Context) error {
 			!slices.ContainsFunc(record.ListHosts(), func(host ids.HostID) bool { return !statuses[host].HasAncestor(pinned.Progress) }) {
 			return nil
 		}
-		if err := workqueue.Sleep(ctx, confirmationRetryInterval); err != nil {
+		if err := workqueue.Sleep(ctx, delay); err != nil {
 			return fmt.Errorf("batch %s has not reached every replica: %w", pinned.Progress, err)
 		}
 	}

@@ -45,4 +45,11 @@
 //
 // A damaged block is read from another replica, and repaired by the same kind of copy. The scrub
 // finds such blocks among those that no guest reads.
+//
+// # Checkpoints
+//
+// With an object store, one complete replica uploads the blocks that changed since the latest checkpoint, and
+// commits the new one once its batch has reached every replica. A rebuild then copies only the later blocks, and
+// is promoted as backed: it is complete for every rule above, but has absent blocks, which it fetches on demand
+// and in the background. It justifies the removal of another replica only while it can read the checkpoint.
 package blockstore

@@ -40,6 +40,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -59,6 +60,8 @@ type Options struct {
 	HostCount, ZoneCount int
 	// GroupSize (5) is the initial number of voters of each VM, disk and address group.
 	GroupSize int
+	// HasObjectStore gives the cluster a bucket, which receives a checkpoint of a written disk every checkpointInterval.
+	HasObjectStore bool
 	// AllowWaitingVMs lets a VM for which no host has room count as converged.
 	AllowWaitingVMs bool
 	// GatewayCount (2) gateways all receive every packet.
@@ -92,6 +95,7 @@ type Cluster struct {
 	members  *membership.Static
 	gateways []*gateway
 	oracle   *oracle
+	bucket   *objectstoretest.Bucket
 	log      logBuffer
 	logger   *slog.Logger
 	// tasks holds every goroutine of the harness. They end after closed is closed.
@@ -124,7 +128,7 @@ func RunCluster(t *testing.T, options Options, test func(*testing.T, *Cluster)) 
 		c := &Cluster{
 			t: t, options: options, network: simnet.NewWithGroupSize(options.Seed, options.GroupSize), members: membership.NewStatic(),
 			closed: make(chan struct{}), blocked: map[[2]ids.HostID]bool{}, isolated: map[ids.HostID]bool{},
-			expectations: map[string]expectation{},
+			expectations: map[string]expectation{}, bucket: objectstoretest.NewBucket(),
 		}
 		c.logger = slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: c.options.LogLevel, ReplaceAttr: shortenTime}))
 		c.oracle = newOracle(c)
@@ -137,7 +141,9 @@ func RunCluster(t *testing.T, options Options, test func(*testing.T, *Cluster)) 
 			c.AddHost()
 		}
 		c.tasks.Go(c.monitorDiskCapacity)
-		c.WaitUntilConverged()
+		if c.WaitUntilConverged(); options.HasObjectStore {
+			c.addObjectStore()
+		}
 		test(t, c)
 	})
 }

@@ -67,7 +67,7 @@ func TestReplayableSeed(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
 	selection, options := os.Getenv("EVAC_SIMULATION_EPISODES"), drawOptions(seed, chooseGroupSize(t, seed))
 	RunCluster(t, options, func(t *testing.T, c *Cluster) {
-		t.Logf("%d hosts with room for %d disks, groups of %d", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize)
+		t.Logf("%d hosts with room for %d disks, groups of %d, object store: %t", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize, options.HasObjectStore)
 		t.Cleanup(func() { handleLog(c.log.copyBytes()) })
 		createVMs(c, initialVMCount)
 		backups := map[*Host]*vfs.MemFS{}
@@ -91,6 +91,7 @@ func drawOptions(seed uint64, groupSize int) Options {
 	if options.HostCount == 6 && random.IntN(2) == 0 {
 		options.DiskBytes /= 2
 	}
+	options.HasObjectStore = random.IntN(5) < 2
 	return options
 }
 
@@ -135,6 +136,9 @@ func (e *episode) runEpisode(index int) {
 	}
 	for range 1 + e.random.IntN(6) {
 		plans = append(plans, e.drawPlan(others...))
+	}
+	if e.options.HasObjectStore {
+		plans = append(plans, e.drawPlan(e.planNoStoreFault, e.planStoreFaults, e.planStoreFaults, e.planLostObjects))
 	}
 	// A short window makes the actions meet within one protocol run.
 	window := drawElement(e, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxWindow})
@@ -181,6 +185,7 @@ func (e *episode) restoreHosts() {
 	e.recoverAmbiguousDisks()
 	e.WaitUntilConverged()
 	e.WaitUntilReplicasIntact()
+	e.WaitUntilCheckpointsIntact()
 }
 
 func drawElement[Element any](e *episode, elements []Element) Element {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,8 +59,9 @@ func (h *Host) hasReplicaFiles(disk ids.VMID) bool {
 
 // storedCopy is a replica as a host would find it after a power loss.
 type storedCopy struct {
-	isRebuilding bool
-	// progress is the last batch, and corruptStamp is the highest stamp of a block that is not intact.
+	// isBacked reports that hasValue relies on the bucket.
+	isRebuilding, isBacked bool
+	// progress is the last batch, and corruptStamp is the highest stamp of a corrupt block.
 	progress, corruptStamp diskrecord.Stamp
 	// hasValue is true for each block that is intact and has a value that its model allows.
 	hasValue []bool
@@ -85,31 +87,39 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 			o.mu.Lock()
 			model.discards = o.vms[disk].disk.discards
 			o.mu.Unlock()
-			copies[disk] = compareReplica(replica, model)
+			copies[disk] = compareReplica(replica, model, func() storedCheckpoint { return h.cluster.readStoredCheckpoint(disk) })
 		}
 	}
 	return copies
 }
 
-func compareReplica(replica *replicastore.Replica, disk diskModel) storedCopy {
+func compareReplica(replica *replicastore.Replica, disk diskModel, readCheckpoint func() storedCheckpoint) storedCopy {
+	readCheckpoint = sync.OnceValue(readCheckpoint)
 	result := storedCopy{hasValue: make([]bool, len(disk.blocks))}
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		// A failed read returns no blocks.
 		blocks, status, _ := replica.ReadBlocks(int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
 		result.isRebuilding, result.progress = status.Rebuilding, status.Progress
 		for _, block := range blocks {
-			index, value, isValid := int(block.Index), blockValue{}, block.IsIntact()
-			if !isValid {
+			if block.Unavailable {
+				result.isBacked, block = true, readCheckpoint().resolveBlock(block)
+			}
+			if block.Corrupt {
 				result.corruptStamp = replicastore.GetLaterStamp(result.corruptStamp, block.Stamp)
 			}
-			if len(block.Data) > 0 {
-				value, isValid = decodeBlock(block.Data, index)
-			}
-			model := disk.blocks[index]
-			result.hasValue[index] = isValid && model.allowsValue(disk.resolveValue(index, value, model))
+			result.hasValue[block.Index] = disk.allowsBlock(block)
 		}
 	}
 	return result
+}
+
+// allowsBlock reports whether block is intact and has a value that its model allows.
+func (d *diskModel) allowsBlock(block replicastore.Block) bool {
+	index, value, isValid := int(block.Index), blockValue{}, block.IsIntact()
+	if len(block.Data) > 0 {
+		value, isValid = decodeBlock(block.Data, index)
+	}
+	return isValid && d.blocks[index].allowsValue(d.resolveValue(index, value, d.blocks[index]))
 }
 
 // listStoredCopies returns the copies of disks on hosts.
@@ -199,8 +209,9 @@ func (c *Cluster) checkReplicasIntact() error {
 	disks, hosts := c.oracle.copyDisks(func(id ids.VMID) bool { return c.oracle.retained[id] != "" }), c.ListRunningHosts()
 	copies := listStoredCopies(hosts, disks)
 	for id, disk := range disks {
+		full := slices.DeleteFunc(copies[id], func(stored storedCopy) bool { return stored.isBacked })
 		for block, model := range disk.blocks {
-			if count, expected := countCopiesOfBlock(copies[id], block), min(placement.DiskReplicaCount, len(hosts)); count < expected {
+			if count, expected := countCopiesOfBlock(full, block), min(placement.DiskReplicaCount, len(hosts)); count < expected {
 				return fmt.Errorf("%d hosts store value %v of block %d of disk %s, expected %d", count, model.current, block, id, expected)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -184,4 +185,13 @@ func (b *Bucket) List(ctx context.Context, prefix, startAfter string) ([]objects
 		return !strings.HasPrefix(object.Name, prefix) || object.Name <= startAfter
 	})
 	return objects[:min(len(objects), pageSize)], len(objects) > pageSize, nil
+}
+
+// CloneObjects returns a bucket with the same objects and no faults.
+func (b *Bucket) CloneObjects() *Bucket {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	clone := NewBucket()
+	maps.Copy(clone.objects, b.objects)
+	return clone
 }

@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
+)
+
+const (
+	checkpointInterval = 2 * time.Second
+	// objectStoreURL is never contacted, because the hosts open Cluster.bucket.
+	objectStoreURL = "http://bucket.invalid/evac"
+	oraclePinID    = "oracle"
+)
+
+var oraclePriority = objectstore.FixedPriority(linksched.ClassControl)
+
+func (c *Cluster) addObjectStore() {
+	c.t.Helper()
+	c.WaitUntil(ConvergenceTimeout, func() error {
+		return c.ListHosts()[0].process.Load().node.Objects.Configure(c.t.Context(), objectStoreURL, objectstore.Secrets{Key: objectstoretest.Key})
+	})
+}
+
+// storedCheckpoint has every block of a disk as of stamp, or none if the bucket has no intact checkpoint.
+type storedCheckpoint struct {
+	stamp  diskrecord.Stamp
+	blocks []replicastore.Block
+}
+
+// readStoredCheckpoint returns the latest one in the bucket, whatever the record says and whatever faults are set.
+func (c *Cluster) readStoredCheckpoint(disk ids.VMID) storedCheckpoint {
+	reader, err := checkpoint.OpenLatestStored(context.Background(), c.bucket.CloneObjects().OpenStore(nil), disk, oraclePriority)
+	if err != nil {
+		return storedCheckpoint{}
+	}
+	blocks, _ := readAllBlocks(reader) // A failed read returns no blocks.
+	return storedCheckpoint{reader.Manifest.Stamp, blocks}
+}
+
+func readAllBlocks(reader *checkpoint.Reader) ([]replicastore.Block, error) {
+	return reader.ReadExtents(context.Background(), 0, (reader.Manifest.SizeBytes-1)/replicastore.ExtentBytes+1)
+}
+
+// resolveBlock returns what a fetch would make of an absent block, or a value that has replaced it.
+func (s storedCheckpoint) resolveBlock(absent replicastore.Block) replicastore.Block {
+	if len(s.blocks) == 0 || s.stamp.IsBefore(absent.Stamp) {
+		return absent
+	}
+	return s.blocks[absent.Index]
+}
+
+// WaitUntilCheckpointsIntact fails the test fatally unless every disk can be pinned within ConvergenceTimeout, and
+// reports a violation if a pinned checkpoint lacks a write that was acknowledged before.
+func (c *Cluster) WaitUntilCheckpointsIntact() {
+	c.t.Helper()
+	for id, disk := range c.oracle.copyDisks(func(id ids.VMID) bool { return c.options.HasObjectStore && c.oracle.retained[id] != "" }) {
+		var blocks []replicastore.Block
+		disks := c.ListRunningHosts()[0].process.Load().node.Disks
+		c.WaitUntil(ConvergenceTimeout, func() error {
+			pinned, err := disks.PinCheckpoint(c.t.Context(), id, oraclePinID)
+			if err != nil {
+				return err
+			}
+			reader, err := checkpoint.Open(c.t.Context(), c.bucket.OpenStore(nil), pinned.Manifest, oraclePriority)
+			if err == nil {
+				blocks, err = readAllBlocks(reader)
+			}
+			if err != nil {
+				c.reportViolation("the pinned checkpoint of disk %s is unreadable: %v", id, err)
+			}
+			return disks.UnpinCheckpoint(c.t.Context(), id, oraclePinID)
+		})
+		c.oracle.mu.Lock()
+		disk.discards = c.oracle.vms[id].disk.discards
+		c.oracle.mu.Unlock()
+		var errs []error
+		for index, block := range blocks {
+			if !disk.allowsBlock(block) {
+				errs = append(errs, fmt.Errorf("block %d has stamp %s, and lacks value %v", index, block.Stamp, disk.blocks[index].current))
+			}
+		}
+		if len(errs) > 0 {
+			c.reportViolation("the checkpoint of disk %s is wrong: %v", id, errors.Join(errs...))
+		}
+	}
+}
