@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -62,8 +62,8 @@ func (f *frameBuilder) addExtent(extent int64, blocks []replicastore.Block) {
 // appendFrame appends the frame to object, and empties f.
 func (f *frameBuilder) appendFrame(object []byte) ([]byte, frameEntry) {
 	f.message = replicastore.AppendBlocks(replicastore.AppendHeader(f.message[:0], f.header), f.blocks)
-	object = slices.Grow(object, s2.MaxEncodedLen(len(f.message)))
-	compressed := s2.Encode(object[len(object):cap(object)], f.message)
+	object = slices.Grow(object, snappy.MaxEncodedLen(len(f.message)))
+	compressed := snappy.Encode(object[len(object):cap(object)], f.message)
 	entry := frameEntry{First: f.first, End: f.end, Offset: int64(len(object)), LengthBytes: int64(len(compressed))}
 	f.header, f.blocks = frameHeader{}, nil
 	return object[:len(object)+len(compressed)], entry

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
@@ -163,7 +163,7 @@ func LoadManifest(ctx context.Context, store *objectstore.Store, name string, pr
 }
 
 func encodeManifest(manifest Manifest) []byte {
-	return append([]byte{formatVersion}, s2.Encode(nil, wire.Encode(manifest))...)
+	return append([]byte{formatVersion}, snappy.Encode(nil, wire.Encode(manifest))...)
 }
 
 func decodeManifest(data []byte) (manifest Manifest, err error) {
@@ -194,8 +194,8 @@ func (m Manifest) validateManifest() error {
 }
 
 func decompressData(compressed []byte) ([]byte, error) {
-	if length, err := s2.DecodedLen(compressed); err != nil || length > maxDecodedBytes {
+	if length, err := snappy.DecodedLen(compressed); err != nil || length > maxDecodedBytes {
 		return nil, fmt.Errorf("compressed data is invalid or expands to more than %d bytes", maxDecodedBytes)
 	}
-	return s2.Decode(nil, compressed)
+	return snappy.Decode(nil, compressed)
 }
