@@ -67,6 +67,8 @@ type testHost struct {
 	disk   testDisk
 	// isDiskFailing fails reads and writes of files.
 	isDiskFailing atomic.Bool
+	// blockReadTime is how long each read of a file occupies the disk.
+	blockReadTime atomic.Int64
 }
 
 // testCluster has hosts 1 to n, assigned to three zones in turn.
@@ -116,7 +118,11 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 	c.t.Cleanup(host.link.Close)
 	peers, err := c.network.NewPacedTransport(id, host.link)
 	requireSuccess(c.t, err)
+	readQueue := newThrottle()
 	injectFailure := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			_ = readQueue.delayBlock(context.Background(), func() time.Duration { return time.Duration(host.blockReadTime.Load()) })
+		}
 		if host.isDiskFailing.Load() && (operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileWriteAt) {
 			return errors.New("injected disk failure")
 		}

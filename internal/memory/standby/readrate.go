@@ -13,6 +13,8 @@ const (
 	probeInterval  = time.Hour
 	// maxQuietLinkFraction is the rate of uploads up to which the disk counts as idle.
 	maxQuietLinkFraction = 0.05
+	// maxProbeDeferral outlasts a fill. The refresh of busy guests never leaves the disk idle.
+	maxProbeDeferral = 5 * time.Minute
 )
 
 // readProbe measures how fast this host can load a copy, for the owners' projections.
@@ -22,12 +24,18 @@ type readProbe struct {
 	// uploadedBytes counts the pages written to files since the last maintenance.
 	uploadedBytes atomic.Int64
 	nextTime      time.Time
+	// deferral is how long uploads have delayed the measurement that is due.
+	deferral time.Duration
 }
 
 // updateReadRate measures the rate if that is due and no first fill would disturb it.
 func (m *Manager) updateReadRate() {
 	uploadRate := float64(m.probe.uploadedBytes.Swap(0)) / maintenanceInterval.Seconds()
-	if time.Now().Before(m.probe.nextTime) || m.isYielding() || uploadRate > maxQuietLinkFraction*float64(m.getLinkRate()) {
+	if time.Now().Before(m.probe.nextTime) || m.isYielding() {
+		return
+	}
+	if uploadRate > maxQuietLinkFraction*float64(m.getLinkRate()) && m.probe.deferral < maxProbeDeferral {
+		m.probe.deferral += maintenanceInterval
 		return
 	}
 	var file *pageFile
@@ -59,7 +67,7 @@ func (m *Manager) updateReadRate() {
 	if elapsed := time.Since(start); elapsed > 0 {
 		m.probe.bytesPerSecond.Store(int64(float64(readBytes.Load()) / elapsed.Seconds()))
 	}
-	m.probe.nextTime = time.Now().Add(probeInterval)
+	m.probe.nextTime, m.probe.deferral = time.Now().Add(probeInterval), 0
 }
 
 // recordFileWrite remembers the first dense blocks of held for a probe.
