@@ -65,7 +65,8 @@ func newKeysResetCommand() *cobra.Command {
 		Long: `Create new keys for a cluster that has lost every signing node for good, and has no backup of one.
 
 Stop all nodes, and run this on one agent as the agent's user. Then issue a join token and credentials there,
-and start every node with that token. VMs and disks are kept.`,
+and start every node with that token. VMs and disks are kept. If the cluster has an object store, repeat
+evac cluster set --object-store with its key file.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			authority, path, err := loadLocalAuthority(dataDirectory)
 			if err != nil {

@@ -382,8 +382,16 @@ func TestEvacuationsAndFailoversContinueWithoutSigningNodes(t *testing.T) {
 	}
 	c.waitUntilHealthy()
 	c.expectOutput(7, "revoked", "vm", "list", "--credentials", path)
+}
 
-	// Both gateways lose their disks too.
+func TestKeysResetRecoversFromLossOfAllSigningNodes(t *testing.T) {
+	if !enterSandbox(t) {
+		return
+	}
+	c := startCluster(t, 3)
+	c.startEmbeddedStore()
+	keyPath, name := c.addObjectStore(), c.createVMs(1)[0]
+	c.waitUntilOnlyGatewaysStoreKeys()
 	c.requireNoError(c.local.Crash(c.listNodes()...))
 	for _, gateway := range c.gateways {
 		c.requireNoError(c.local.EraseData(gateway))
@@ -397,7 +405,11 @@ func TestEvacuationsAndFailoversContinueWithoutSigningNodes(t *testing.T) {
 	for _, node := range c.listNodes() {
 		c.startWithoutWaiting(node, c.hosts[:1])
 	}
+	c.waitUntil("the settings are readable", func() bool { return exec.Command(getEvacPath(), "cluster", "show").Run() == nil })
+	c.expectOutput(2, "another data key", "cluster", "set", "--object-store", storeURL, "--object-store-key", keyPath+"-other")
+	c.runEvac(0, "cluster", "set", "--object-store", storeURL, "--object-store-key", keyPath)
 	c.waitUntil("the cluster has no problem", func() bool { return exec.Command(getEvacPath(), "status", "--check").Run() == nil })
-	c.expectOutput(0, "running", "vm", "show", name)
+	c.waitUntil("the VM runs", func() bool { return strings.Contains(c.runEvac(0, "vm", "list", "--state", "running"), name) })
+	c.runEvac(0, "vm", "snapshot", "create", name, "after-reset")
 	c.waitUntilOnlyGatewaysStoreKeys()
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -183,7 +184,7 @@ func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) e
 	_, err = storeSetting.Update(ctx, f.config.Catalog, func(current Setting) (Setting, error) {
 		current = f.applyDefault(current)
 		updated.FetchRate = cmp.Or(current.FetchRate, updated.FetchRate)
-		if err := f.validateChange(current, url, secrets.Key); err != nil {
+		if err := f.validateChange(ctx, current, candidate, url, secrets.Key); err != nil {
 			return current, err
 		} else if err := candidate.VerifyAccess(ctx, clusterID); err != nil {
 			return current, err
@@ -193,7 +194,7 @@ func (f *Follower) Configure(ctx context.Context, url string, secrets Secrets) e
 	return err
 }
 
-func (f *Follower) validateChange(current Setting, url string, key Key) error {
+func (f *Follower) validateChange(ctx context.Context, current Setting, candidate *Store, url string, key Key) error {
 	if current.URL == "" {
 		return nil
 	}
@@ -202,7 +203,16 @@ func (f *Follower) validateChange(current Setting, url string, key Key) error {
 		return fmt.Errorf("%w: the cluster's objects are at %s, which cannot change", ErrInvalidChange, current.URL)
 	}
 	secrets, err := f.openSecrets(current)
-	if err == nil && secrets.Key != key {
+	isSameKey := secrets.Key == key
+	if err != nil {
+		// After a reset of the cluster's keys, only the bucket can confirm the data key.
+		var owner string
+		if owner, err = candidate.GetOwner(ctx); errors.Is(err, ErrNotFound) {
+			err = nil
+		}
+		isSameKey = owner == f.config.Authority.GetClusterID()
+	}
+	if err == nil && !isSameKey {
 		return fmt.Errorf("%w: the cluster's objects are encrypted with another data key", ErrInvalidChange)
 	}
 	return err
