@@ -137,7 +137,11 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if request.Notice > 0 && (!status.Revoked || request.Notice < notice) {
 		notice = request.Notice
 	}
-	forecast := c.Evacuator.ForecastEvacuation(instances, notice)
+	copyTime := c.Disks.EstimateLastCopyTime()
+	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime)
+	if forecast.Bytes > 0 {
+		forecast.Duration += copyTime
+	}
 	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
 	status.AnnouncedMoves = c.Evacuator.ListAnnouncedMoves()
 	status.UnplacedVMs, status.StoppedVMs = forecast.UnplacedVMs, c.Evacuator.ListStoppedVMs()

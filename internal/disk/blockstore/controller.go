@@ -51,6 +51,8 @@ type controller struct {
 	rebalance backoff
 	// relocationTime is when the last search for a free link began.
 	relocationTime time.Time
+	// quickCopyTime is when isQuickToCopy last held.
+	quickCopyTime time.Time
 }
 
 func newController(s *Store, disk ids.VMID) *controller {
@@ -136,8 +138,11 @@ func (c *controller) getReplacementDelay(record diskrecord.Record) (delay time.D
 	for _, host := range hosts {
 		delay = max(delay, s.config.Liveness.GetReplacementDelay(host, uint64(c.disk)))
 	}
-	if delay == 0 || !s.isQuickToCopy(c.disk, filterHosts(hosts, s.isStable)) {
-		return 0
+	if delay > 0 && time.Since(c.quickCopyTime) > urgencyMargin {
+		if !s.isQuickToCopy(c.disk, filterHosts(hosts, s.isStable)) {
+			return 0
+		}
+		c.quickCopyTime = time.Now()
 	}
 	return delay
 }

@@ -45,3 +45,19 @@ func TestRepairYieldsToMigrationsOnlyForSmallDiskWithTwoSafeReplicas(t *testing.
 		}
 	}
 }
+
+func TestLastCopyTimeCoversOnlyDisksWithoutAStableReplica(t *testing.T) {
+	for leavingCount, expected := range map[hostNumber]time.Duration{2: 0, 3: time.Second / 3} {
+		runCluster(t, clusterOptions{hostCount: 3, linkRate: testSizeBytes}, func(t *testing.T, c *testCluster) {
+			c.fillDisk(c.attachDisk(controlHosts[0], 1), 1)
+			time.Sleep(10 * time.Second)
+			for index := range leavingCount {
+				c.hosts[index+1].monitor.SetLeaving(true, time.Now().Add(time.Hour))
+			}
+			time.Sleep(time.Second)
+			if actual := c.hosts[1].store.EstimateLastCopyTime(); actual < expected || actual > expected*5/4 {
+				t.Errorf("%d holders are leaving: the time is %v, expected about %v", leavingCount, actual, expected)
+			}
+		})
+	}
+}

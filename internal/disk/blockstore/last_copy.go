@@ -35,20 +35,44 @@ type copyLoad struct {
 var copyLoadMethod = transport.Method[ids.VMID, copyLoad]{Name: "disk.v2.copy_load", Class: linksched.ClassControl}
 
 func (s *Store) handleCopyLoad(_ context.Context, _ ids.HostID, disk ids.VMID) (load copyLoad, err error) {
-	lastCopyCount := int64(1)
-	for _, worker := range s.listWorkers() {
-		if hosts := worker.getRecord().ListCompleteHosts(); worker.disk != disk && slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, s.isStable) {
-			lastCopyCount++
-		}
-	}
-	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / lastCopyCount}
-	if replica, lookupErr := s.engine.GetReplica(disk); lookupErr == nil {
-		load.StoredBytes, err = replica.GetStoredBytes()
-		if worker := s.getWorker(disk); worker != nil {
-			load.StoredBytes = min(load.StoredBytes, replica.EstimateTailBytes(getTailStart(worker.getRecord())))
-		}
-	}
+	holderCounts := s.countLastCopyHolders()
+	holderCounts[disk] = 1
+	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / int64(len(holderCounts))}
+	load.StoredBytes, err = s.getCopyBytes(disk)
 	return load, err
+}
+
+// countLastCopyHolders returns the number of complete replicas of each disk that has one here and none on a stable host.
+func (s *Store) countLastCopyHolders() map[ids.VMID]int64 {
+	holderCounts := map[ids.VMID]int64{}
+	for _, worker := range s.listWorkers() {
+		if hosts := worker.getRecord().ListCompleteHosts(); slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, s.isStable) {
+			holderCounts[worker.disk] = int64(len(hosts))
+		}
+	}
+	return holderCounts
+}
+
+// getCopyBytes returns the size of a copy of the local replica of disk, or zero if there is none.
+func (s *Store) getCopyBytes(disk ids.VMID) (byteCount int64, err error) {
+	if replica, lookupErr := s.engine.GetReplica(disk); lookupErr == nil {
+		byteCount, err = replica.GetStoredBytes()
+		if worker := s.getWorker(disk); worker != nil {
+			byteCount = min(byteCount, replica.EstimateTailBytes(getTailStart(worker.getRecord())))
+		}
+	}
+	return byteCount, err
+}
+
+// EstimateLastCopyTime returns for how long last copies will take the uplink ahead of guest memory, if
+// their holders send equal parts. A copy counts in full until it is complete.
+func (s *Store) EstimateLastCopyTime() time.Duration {
+	var totalBytes int64
+	for disk, holderCount := range s.countLastCopyHolders() {
+		byteCount, _ := s.getCopyBytes(disk) // A replica that cannot be read is not sent.
+		totalBytes += byteCount / holderCount
+	}
+	return computeTransferTime(totalBytes, s.getUrgentCopyRate(linksched.Egress))
 }
 
 func (s *Store) fetchCopyLoads(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]copyLoad {
