@@ -68,7 +68,7 @@ On one 32-vCPU machine with a load average of 30 to 60 from other work.
 | The same with both gateways down | 0.43 to 0.51 s | `test/operations` |
 | Revoked join token refused at 8 nodes | 0.91 to 0.93 s | `test/operations` |
 | A copy from before the release refused at 8 nodes, from `released` | 0.26 to 0.78 s | `test/operations` |
-| 400 nodes in one process join at once through a spot host | 2.3 s | `keysync` |
+| 400 nodes in one process join at once through a spot host | 2.3 s | `keysync`, with `EVAC_KEYSYNC_HOSTS=400` |
 | A revocation reaches those 400; with the signing nodes' sockets closed | 1.3 s; 1.5 s | `keysync` |
 
 ## Wrong guesses

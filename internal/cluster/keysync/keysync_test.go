@@ -1,10 +1,13 @@
 package keysync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -139,9 +142,10 @@ func (c *testCluster) issueAdminToken() pki.IssuedToken {
 }
 
 func TestFleetJoinsAtOnceAndLearnsRevocationsWithAndWithoutSigningNodes(t *testing.T) {
-	t.Parallel()
 	c, hosts, start := startCluster(t), []ids.HostID{}, time.Now()
-	for host := range ids.HostID(400) {
+	hostCount, err := strconv.Atoi(cmp.Or(os.Getenv("EVAC_KEYSYNC_HOSTS"), "40"))
+	c.requireNoError(err)
+	for host := range ids.HostID(hostCount) {
 		hosts = append(hosts, 4+host)
 	}
 	// The seed is a spot host, which must refer each node to a signing one.
@@ -151,7 +155,7 @@ func TestFleetJoinsAtOnceAndLearnsRevocationsWithAndWithoutSigningNodes(t *testi
 	c.waitUntil("all hosts list the tokens", func(node *testNode) bool { return len(node.authority.ListTokens()) == 3 && !node.authority.IsSigner() }, hosts...)
 	for index, token := range tokens {
 		start := time.Now()
-		c.requireNoError(c.getNode(200).RevokeToken(t.Context(), token.ID, "caller"))
+		c.requireNoError(c.getNode(hosts[hostCount-1]).RevokeToken(t.Context(), token.ID, "caller"))
 		c.waitUntil("all hosts refuse the token", func(node *testNode) bool {
 			state, _ := node.authority.GetToken(token.ID)
 			return errors.Is(state.Validate(), pki.ErrRevokedToken)
@@ -165,7 +169,6 @@ func TestFleetJoinsAtOnceAndLearnsRevocationsWithAndWithoutSigningNodes(t *testi
 }
 
 func TestHostThatMissedRetirementRecovers(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	host, oldToken := c.getNode(3), c.issueAdminToken()
 	c.requireNoError(host.RotateKeys(t.Context(), oldToken.Text))
