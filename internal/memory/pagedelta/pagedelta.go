@@ -64,9 +64,6 @@ func (c Codec) AppendPatch(buffer, page, signature []byte) ([]byte, bool) {
 	return c.appendBlocks(buffer, page, mask), true
 }
 
-// AppendEmptyPatch appends the patch that applies only to a version that equals page.
-func (c Codec) AppendEmptyPatch(buffer, page []byte) []byte { return c.appendBlocks(buffer, page, 0) }
-
 func (c Codec) appendBlocks(buffer, page []byte, mask uint32) []byte {
 	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(buffer, mask), c.hashPage(page))
 	for ; mask != 0; mask &= mask - 1 {

@@ -295,3 +295,18 @@ func TestCompareHolderLayouts(t *testing.T) {
 		}
 	}
 }
+
+func TestColdReplicaIsFallbackOnlyWhileNearlyCurrent(t *testing.T) {
+	runShapedCluster(t, heapShape, heapOptions, func(t *testing.T, c *testCluster) {
+		guests, start := c.bootHeapGuests(), time.Now()
+		hasFallback := func(guest *testGuest) bool { return guest.copy.GetStatus().HasRemoteFallback }
+		for ; !slices.ContainsFunc(guests, hasFallback); time.Sleep(time.Second) {
+			if time.Since(start) > 10*time.Minute {
+				t.Fatalf("no guest has had a remote fallback within %v", time.Since(start))
+			}
+		}
+		if time.Sleep(10 * time.Minute); slices.ContainsFunc(guests, hasFallback) {
+			t.Errorf("a guest has a remote fallback after %v of writes", time.Since(start))
+		}
+	})
+}
