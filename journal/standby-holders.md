@@ -24,6 +24,9 @@ is luck: no guest had both holders revoked. Its price is three times the disk sp
 Between the two runs, cold copies got the whole budget between zones, so that lost ones are replaced. Without that, a fleet would
 turn into the third layout within a few host lifetimes. A replacement takes about 15 hours, never-written pages first.
 
+With the [lower band](refresh-cost.md#a-lower-band), one run each: 10.2, 10.2 and 10.1 s for the first layout, 19.6, 29.0 and 66.4 for the
+second, 13.3, 31.5 and 119.8 for the third, and 13.4, 13.3 and 66.4 for the default. The order has not changed.
+
 Not built:
 
 - **Erasure-coded stripes.** No host would have a whole copy, so none could adopt it, and every VM would cross a target's
