@@ -236,7 +236,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
-		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, Logger: logger,
+		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, GetObjectStore: n.Objects.GetStore, Logger: logger,
 	})
 	if err != nil {
 		return err

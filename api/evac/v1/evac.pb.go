@@ -1292,6 +1292,8 @@ type HostDetail struct {
 	// Wire bytes to and from the object store. The uploads are also part of the totals above.
 	ObjectStoreSentBytes     int64 `protobuf:"varint,180,opt,name=object_store_sent_bytes,json=objectStoreSentBytes,proto3" json:"object_store_sent_bytes,omitempty"`
 	ObjectStoreReceivedBytes int64 `protobuf:"varint,181,opt,name=object_store_received_bytes,json=objectStoreReceivedBytes,proto3" json:"object_store_received_bytes,omitempty"`
+	// Keyed by "cross_zone_CLASS_bytes", for the classes of the metrics, and by "object_store_OPERATION_requests".
+	BilledTotals map[string]int64 `protobuf:"bytes,182,rep,name=billed_totals,json=billedTotals,proto3" json:"billed_totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An estimate of what the host's disk replicas have beyond their checkpoints. Zero without an object store.
 	CheckpointTailBytes int64 `protobuf:"varint,185,opt,name=checkpoint_tail_bytes,json=checkpointTailBytes,proto3" json:"checkpoint_tail_bytes,omitempty"`
 	// Disk replicas that are still fetching from the object store.
@@ -1454,6 +1456,13 @@ func (x *HostDetail) GetObjectStoreReceivedBytes() int64 {
 		return x.ObjectStoreReceivedBytes
 	}
 	return 0
+}
+
+func (x *HostDetail) GetBilledTotals() map[string]int64 {
+	if x != nil {
+		return x.BilledTotals
+	}
+	return nil
 }
 
 func (x *HostDetail) GetCheckpointTailBytes() int64 {
@@ -7450,7 +7459,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x06 \x01(\x03R\tsentBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\a \x01(\x03R\x0eremainingBytes\x12\x12\n" +
-	"\x04held\x18\b \x01(\bR\x04held\"\xcd\a\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\xdb\b\n" +
 	"\n" +
 	"HostDetail\x12/\n" +
 	"\tinstances\x18\x01 \x03(\v2\x11.evac.v1.InstanceR\tinstances\x12#\n" +
@@ -7471,9 +7480,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x0f \x01(\x03R\relectionCount\x127\n" +
 	"\x18standby_cross_zone_bytes\x18\x1e \x01(\x03R\x15standbyCrossZoneBytes\x126\n" +
 	"\x17object_store_sent_bytes\x18\xb4\x01 \x01(\x03R\x14objectStoreSentBytes\x12>\n" +
-	"\x1bobject_store_received_bytes\x18\xb5\x01 \x01(\x03R\x18objectStoreReceivedBytes\x123\n" +
+	"\x1bobject_store_received_bytes\x18\xb5\x01 \x01(\x03R\x18objectStoreReceivedBytes\x12K\n" +
+	"\rbilled_totals\x18\xb6\x01 \x03(\v2%.evac.v1.HostDetail.BilledTotalsEntryR\fbilledTotals\x123\n" +
 	"\x15checkpoint_tail_bytes\x18\xb9\x01 \x01(\x03R\x13checkpointTailBytes\x121\n" +
-	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\"\x7f\n" +
+	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\x1a?\n" +
+	"\x11BilledTotalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x7f\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -7994,7 +8007,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -8110,198 +8123,200 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*Traffic)(nil),                 // 111: evac.v1.Traffic
 	nil,                             // 112: evac.v1.VMSpec.LabelsEntry
 	nil,                             // 113: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 114: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 115: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 116: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 117: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 118: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 119: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 120: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 121: google.protobuf.Timestamp
+	nil,                             // 114: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                             // 115: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 116: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 117: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 118: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 119: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                             // 120: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 121: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 122: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
 	112, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
 	113, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	120, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	121, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
 	88,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	120, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	120, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	121, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	121, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	121, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	122, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,   // 13: evac.v1.Host.state:type_name -> evac.v1.HostState
-	120, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	120, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	120, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	121, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	121, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	121, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	11,  // 17: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	121, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	122, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	9,   // 19: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	3,   // 20: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	13,  // 21: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	120, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	121, // 23: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	121, // 24: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	121, // 25: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	121, // 26: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	120, // 27: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 28: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	15,  // 29: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	121, // 30: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	22,  // 31: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 32: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 33: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	4,   // 34: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 35: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 36: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	114, // 37: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 38: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,   // 39: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,   // 40: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 41: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 42: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 43: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 44: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	120, // 45: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 46: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 47: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	120, // 48: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	120, // 49: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 50: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 51: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12,  // 52: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	120, // 53: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 54: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 55: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 56: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	120, // 57: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	73,  // 58: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	120, // 59: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	120, // 60: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	74,  // 61: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	75,  // 62: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	74,  // 63: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	115, // 64: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	116, // 65: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	117, // 66: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	83,  // 67: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	82,  // 68: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	118, // 69: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 70: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	121, // 71: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14,  // 72: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	120, // 73: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	120, // 74: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	121, // 75: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	89,  // 76: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	89,  // 77: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	6,   // 78: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	121, // 79: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	98,  // 80: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	98,  // 81: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	75,  // 82: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 83: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	98,  // 84: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	75,  // 85: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 86: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	121, // 87: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	120, // 88: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	111, // 89: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	119, // 90: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	31,  // 91: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	33,  // 92: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	35,  // 93: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	37,  // 94: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	39,  // 95: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	41,  // 96: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	43,  // 97: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	45,  // 98: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	47,  // 99: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	49,  // 100: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	51,  // 101: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	53,  // 102: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	55,  // 103: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	57,  // 104: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	59,  // 105: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	90,  // 106: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	92,  // 107: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	94,  // 108: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	96,  // 109: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	99,  // 110: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	101, // 111: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	103, // 112: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	105, // 113: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	107, // 114: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	61,  // 115: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	63,  // 116: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	65,  // 117: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	67,  // 118: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	69,  // 119: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	71,  // 120: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	80,  // 121: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	109, // 122: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	76,  // 123: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	78,  // 124: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	84,  // 125: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	16,  // 126: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	18,  // 127: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	20,  // 128: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	23,  // 129: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	25,  // 130: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	27,  // 131: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	29,  // 132: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	86,  // 133: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	32,  // 134: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	34,  // 135: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	36,  // 136: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	38,  // 137: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	40,  // 138: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	42,  // 139: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	44,  // 140: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	46,  // 141: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	48,  // 142: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	50,  // 143: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	52,  // 144: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	54,  // 145: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	56,  // 146: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	58,  // 147: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	60,  // 148: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	91,  // 149: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	93,  // 150: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	95,  // 151: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	97,  // 152: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	100, // 153: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	102, // 154: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	104, // 155: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	106, // 156: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	108, // 157: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	62,  // 158: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	64,  // 159: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	66,  // 160: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	68,  // 161: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	70,  // 162: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	72,  // 163: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	81,  // 164: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	110, // 165: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	77,  // 166: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	79,  // 167: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	85,  // 168: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	17,  // 169: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	19,  // 170: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	21,  // 171: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	24,  // 172: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	26,  // 173: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	28,  // 174: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	30,  // 175: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	87,  // 176: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	134, // [134:177] is the sub-list for method output_type
-	91,  // [91:134] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	121, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	114, // 23: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	122, // 24: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	122, // 25: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	122, // 26: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	122, // 27: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	121, // 28: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 29: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	15,  // 30: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	122, // 31: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	22,  // 32: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 33: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 34: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	4,   // 35: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 36: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 37: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	115, // 38: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 39: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,   // 40: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,   // 41: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 42: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,   // 43: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 44: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 45: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	121, // 46: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 47: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 48: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	121, // 49: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	121, // 50: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 51: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 52: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12,  // 53: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	121, // 54: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 55: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 56: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 57: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	121, // 58: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	73,  // 59: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	121, // 60: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	121, // 61: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	74,  // 62: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	75,  // 63: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	74,  // 64: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	116, // 65: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	117, // 66: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	118, // 67: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	83,  // 68: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	82,  // 69: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	119, // 70: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 71: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	122, // 72: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14,  // 73: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	121, // 74: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	121, // 75: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	122, // 76: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	89,  // 77: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	89,  // 78: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	6,   // 79: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	122, // 80: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	98,  // 81: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	98,  // 82: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	75,  // 83: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 84: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	98,  // 85: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	75,  // 86: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 87: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	122, // 88: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	121, // 89: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	111, // 90: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	120, // 91: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	31,  // 92: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	33,  // 93: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	35,  // 94: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	37,  // 95: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	39,  // 96: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	41,  // 97: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	43,  // 98: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	45,  // 99: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	47,  // 100: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	49,  // 101: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	51,  // 102: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	53,  // 103: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	55,  // 104: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	57,  // 105: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	59,  // 106: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	90,  // 107: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	92,  // 108: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	94,  // 109: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	96,  // 110: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	99,  // 111: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	101, // 112: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	103, // 113: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	105, // 114: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	107, // 115: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	61,  // 116: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	63,  // 117: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	65,  // 118: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	67,  // 119: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	69,  // 120: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	71,  // 121: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	80,  // 122: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	109, // 123: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	76,  // 124: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	78,  // 125: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	84,  // 126: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	16,  // 127: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	18,  // 128: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	20,  // 129: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	23,  // 130: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	25,  // 131: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	27,  // 132: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	29,  // 133: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	86,  // 134: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	32,  // 135: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	34,  // 136: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	36,  // 137: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	38,  // 138: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	40,  // 139: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	42,  // 140: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	44,  // 141: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	46,  // 142: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	48,  // 143: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	50,  // 144: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	52,  // 145: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	54,  // 146: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	56,  // 147: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	58,  // 148: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	60,  // 149: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	91,  // 150: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	93,  // 151: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	95,  // 152: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	97,  // 153: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	100, // 154: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	102, // 155: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	104, // 156: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	106, // 157: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	108, // 158: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	62,  // 159: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	64,  // 160: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	66,  // 161: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	68,  // 162: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	70,  // 163: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	72,  // 164: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	81,  // 165: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	110, // 166: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	77,  // 167: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	79,  // 168: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	85,  // 169: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	17,  // 170: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	19,  // 171: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	21,  // 172: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	24,  // 173: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	26,  // 174: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	28,  // 175: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	30,  // 176: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	87,  // 177: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	135, // [135:178] is the sub-list for method output_type
+	92,  // [92:135] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8316,7 +8331,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   116,
+			NumMessages:   117,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

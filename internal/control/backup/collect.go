@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
@@ -12,6 +13,7 @@ import (
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
+	"evac/internal/memory/standby"
 )
 
 // collectGarbage deletes what no VM needs any more, if this host leads the settings.
@@ -42,9 +44,21 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 			err = errors.Join(err, collectVM(ctx, store, document))
 		}
 	}
+	err = errors.Join(err, collectPacks(ctx, store))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
 			err = errors.Join(err, s.Provisioner.Images.CollectImage(ctx, store, candidate))
+		}
+	}
+	return err
+}
+
+// collectPacks deletes the standby packs that their holders have left. An early deletion only repeats a part of a fill.
+func collectPacks(ctx context.Context, store *objectstore.Store) error {
+	packs, err := store.List(ctx, standby.PackPrefix)
+	for _, pack := range packs {
+		if err == nil && time.Since(pack.ModifiedTime) > standby.PackLifetime {
+			err = store.Delete(ctx, pack.Name)
 		}
 	}
 	return err

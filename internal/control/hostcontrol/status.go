@@ -97,9 +97,10 @@ type Detail struct {
 	ElectionCount         int64
 	StandbyCrossZoneBytes int64 `cbor:"1,keyasint,omitempty"`
 	// ObjectStoreBytes is indexed by linksched.Direction.
-	ObjectStoreBytes    [2]int64 `cbor:"18,keyasint,omitzero"`
-	CheckpointTailBytes int64    `cbor:"185,keyasint,omitempty"`
-	BackedReplicaCount  int      `cbor:"186,keyasint,omitempty"`
+	ObjectStoreBytes    [2]int64         `cbor:"18,keyasint,omitzero"`
+	BilledTotals        map[string]int64 `cbor:"180,keyasint,omitempty"`
+	CheckpointTailBytes int64            `cbor:"185,keyasint,omitempty"`
+	BackedReplicaCount  int              `cbor:"186,keyasint,omitempty"`
 }
 
 // GetLoad returns what placement needs to know about the host.
@@ -199,12 +200,6 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 	}
 	checkpoints := c.Disks.GetCheckpointUsage()
 	detail.CheckpointTailBytes, detail.BackedReplicaCount = checkpoints.TailBytes, checkpoints.BackedReplicaCount
-	detail.ObjectStoreBytes = c.Objects.GetStatistics().SumWireBytes()
-	local, _ := c.Members.GetMember(c.Transport.GetHost())
-	for host, byteCount := range link.GetSentBytesByPeer() {
-		if peer, _ := c.Members.GetMember(host); peer.Zone != "" && peer.Zone != local.Zone {
-			detail.CrossZoneBytes += byteCount
-		}
-	}
+	c.addBilledTotals(detail)
 	return detail
 }

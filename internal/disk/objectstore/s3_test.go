@@ -37,8 +37,10 @@ func TestMemoryBucketConforms(t *testing.T) {
 func TestS3FailuresHaveTheirErrorClass(t *testing.T) {
 	store, server := openEmbeddedStore(t, 1000)
 	putObject(t, store, "a", bytes.Repeat([]byte{1}, 1<<20))
-	if err := store.Put(t.Context(), "b", generateData(8<<20), urgent); !errors.Is(err, objectstore.ErrThrottled) {
-		t.Errorf("error of a put above the quota is %v, expected ErrThrottled", err)
+	for _, expected := range []error{nil, objectstore.ErrThrottled} {
+		if _, err := store.Get(t.Context(), "a", urgent); !errors.Is(err, expected) {
+			t.Errorf("error of a read is %v, expected %v", err, expected)
+		}
 	}
 	server.Close()
 	if _, err := store.Get(t.Context(), "a", urgent); !errors.Is(err, objectstore.ErrUnavailable) {

@@ -34,6 +34,7 @@ import (
 //	        kindProbe         none                      one pagedelta signature per page
 //	        kindQuery         none                      the same, and an empty mask ends a batch of queries
 //	        kindPatches       one patch per page        none; the latest batch has queried these pages
+//	        kindPack          CBOR packReference        none
 //	fetch   target -> holder  none                      contents
 //	verify  source -> target  one uint64 hash per page  the mask of the installed pages
 //
@@ -61,6 +62,7 @@ const (
 	kindQuery
 	kindPatches
 	kindProbe
+	kindPack
 
 	kindShift = 24
 )
@@ -220,9 +222,9 @@ func (s *blockStream) readTypedMessage() (messageKind, selection, []byte, error)
 	}
 	pages := selection{block: binary.LittleEndian.Uint32(header[:]), mask: binary.LittleEndian.Uint64(header[4:])}
 	kind, length := messageKind(header[15]), int(binary.LittleEndian.Uint32(header[12:])%(1<<kindShift))
-	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindProbe {
+	if pages.getEndPage() > uint64(s.pageCount) || length > blockBytes || kind > kindPack {
 		return 0, selection{}, nil, fmt.Errorf("message with block %d, mask %#x, %d bytes and kind %d exceeds %d pages, %d bytes or kind %d",
-			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindProbe)
+			pages.block, pages.mask, length, kind, s.pageCount, blockBytes, kindPack)
 	}
 	s.payload = slices.Grow(s.payload[:0], length)[:length]
 	_, err := io.ReadFull(s.connection, s.payload)

@@ -21,6 +21,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -89,6 +90,8 @@ type clusterShape struct {
 	expectedNotice time.Duration
 	// heapWriteInterval, unless it is zero, gives each guest the writes of writeHeap.
 	heapWriteInterval time.Duration
+	// getObjectStore may be nil.
+	getObjectStore func(*testHost) *objectstore.Store
 }
 
 // runCluster keeps every copy in its file.
@@ -129,8 +132,13 @@ func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 		return nil
 	})
 	host.engine = migration.NewEngine(migration.Config{Transport: peers})
+	var store *objectstore.Store
+	if c.getObjectStore != nil {
+		store = c.getObjectStore(host)
+	}
 	host.Manager, err = Start(Config{
-		Options: c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
+		GetObjectStore: func() *objectstore.Store { return store },
+		Options:        c.options, FS: errorfs.Wrap(fs, injectFailure), Directory: testDirectory, Transport: peers, Disks: &host.disk,
 		Members: c.members.Join(membership.Member{ID: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 3), LinkBytesPerSecond: c.linkRate, ExpectedNotice: c.expectedNotice}),
 		Ledger:  placement.NewLedger(10*testSizeBytes, 0), Logger: slog.New(slog.DiscardHandler),
 		NewRegion: func(_ string, sizeBytes int64) (*memory.Region, error) {

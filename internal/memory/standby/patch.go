@@ -149,6 +149,8 @@ func (s *uploadServer) serveMessage() error {
 	switch {
 	case err != nil:
 		return err
+	case kind == kindPack:
+		return s.storePack(payload)
 	case pages.mask == 0 && kind == kindQuery:
 		s.isBatchComplete = true
 		return s.stream.writer.Flush()

@@ -44,11 +44,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
+	"evac/internal/disk/objectstore"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
@@ -80,7 +82,8 @@ type Options struct {
 	Disabled bool
 	// RefreshBudget is the fraction of the link for refresh while the expected notice requires less.
 	RefreshBudget float64
-	// CrossZoneBytesPerDay limits the refresh of replicas in other zones, whatever the notice requires.
+	// CrossZoneBytesPerDay limits the refresh of replicas in other zones, whatever the notice requires. The
+	// fills that do not pass through an object store have the same limit, after those of fillBurstFactor.
 	CrossZoneBytesPerDay int64
 	// SameZone makes no replica in another zone, which saves its fill: $2.30 per 150 GB of guests. It is off
 	// because a wave may then take every replica of a guest. Turn it on where notices are independent or long
@@ -113,7 +116,9 @@ type Config struct {
 	Ledger    *placement.Ledger
 	NewRegion func(name string, sizeBytes int64) (*memory.Region, error)
 	Disks     Disk
-	Logger    *slog.Logger
+	// GetObjectStore may be nil, and returns nil while the cluster has no store.
+	GetObjectStore func() *objectstore.Store
+	Logger         *slog.Logger
 }
 
 // Manager is the owner, holder and target roles of one host. It is safe for concurrent use.
@@ -133,6 +138,7 @@ type Manager struct {
 	probe          readProbe
 	regions        regionSet
 	crossZoneBytes atomic.Int64
+	fillLimiter    *rate.Limiter
 
 	sendThrottle, fillThrottle, memoryThrottle, storeThrottle throttle
 
@@ -166,7 +172,7 @@ func Start(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		config: config, fillLimiter: newFillLimiter(config), cpuSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		writeSlots: make(chan struct{}, maxConcurrentWrites), choiceSlot: make(chan struct{}, 1),
 		sendThrottle: newThrottle(), fillThrottle: newThrottle(), memoryThrottle: newThrottle(), storeThrottle: newThrottle(),
 		copies: map[*Copy]struct{}{}, held: map[copyID]*heldCopy{}, loads: map[migration.Key]*Load{},

@@ -41,6 +41,7 @@ type uploader struct {
 	// wireBytes counts both directions. debtBytes is by how much the refreshes have exceeded their grants.
 	wireBytes, debtBytes  float64
 	contents, patchBuffer []byte
+	pack                  pack
 }
 
 // claimedPages have been moved from origin to the current pages.
@@ -115,18 +116,21 @@ func (u *uploader) visitBlocks(ctx context.Context, set *memory.Bitmap, firstPag
 // fillPages makes one pass over the unsent pages, which need no grant.
 func (u *uploader) fillPages(ctx context.Context) error {
 	_, err := u.visitBlocks(ctx, u.unsent, 0, u.getPatchEstimate().getMaxScore(), func(pages selection) (bool, error) {
+		if !u.canFill() {
+			return false, nil
+		}
 		if err := u.manager.delayFill(ctx, pages); err != nil {
 			return false, err
 		}
 		if err := u.claimPages(ctx, u.unsent, pages); err != nil {
 			return false, err
 		}
-		for range activatingReadCount - 1 {
+		for range activatingReadCount {
 			if err := u.readGuestPages(ctx, pages); err != nil {
 				return false, err
 			}
 		}
-		return true, u.uploadContents(ctx, pages)
+		return true, u.fillContents(ctx, pages)
 	})
 	return err
 }
@@ -237,14 +241,19 @@ func (u *uploader) uploadContents(ctx context.Context, pages selection) error {
 	return u.writeUpload(ctx, kindContents, pages, u.contents)
 }
 
-// writeUpload may leave the message in the write buffer. It compresses page contents.
-func (u *uploader) writeUpload(ctx context.Context, kind messageKind, pages selection, payload []byte) (err error) {
+func (u *uploader) openUploadStream(ctx context.Context) (err error) {
 	if u.stream == nil {
 		u.codec.Seed = ids.New[uint64]()
 		header, pageCount := streamHeader{Location: u.location, Seed: u.codec.Seed}, u.guest.Region.GetPageCount()
-		if u.stream, err = u.manager.openStream(ctx, u.location.Holder, uploadStream, linksched.ClassStandby, header, pageCount); err != nil {
-			return err
-		}
+		u.stream, err = u.manager.openStream(ctx, u.location.Holder, uploadStream, linksched.ClassStandby, header, pageCount)
+	}
+	return err
+}
+
+// writeUpload may leave the message in the write buffer. It compresses page contents.
+func (u *uploader) writeUpload(ctx context.Context, kind messageKind, pages selection, payload []byte) error {
+	if err := u.openUploadStream(ctx); err != nil {
+		return err
 	}
 	if kind == kindContents {
 		payload = u.stream.compressContents(payload)
@@ -267,7 +276,7 @@ func (u *uploader) countMessage(payload []byte) {
 	}
 }
 
-// GetCrossZoneBytes returns the wire bytes, in both directions, of this host's fills and refreshes in other zones.
+// GetCrossZoneBytes returns the wire bytes, in both directions, of this host's direct fills and refreshes in other zones.
 func (m *Manager) GetCrossZoneBytes() int64 { return m.crossZoneBytes.Load() }
 
 // confirmPages returns when the holder has written every page that was sent. A holder that does
@@ -275,6 +284,9 @@ func (m *Manager) GetCrossZoneBytes() int64 { return m.crossZoneBytes.Load() }
 func (u *uploader) confirmPages(ctx context.Context) error {
 	if len(u.unconfirmed) == 0 {
 		return nil
+	}
+	if err := u.flushPack(ctx); err != nil {
+		return err
 	}
 	if err := u.writeUpload(ctx, kindContents, selection{}, nil); err != nil {
 		return err
@@ -285,7 +297,7 @@ func (u *uploader) confirmPages(ctx context.Context) error {
 	if _, _, err := u.readReply(); err != nil {
 		return fmt.Errorf("wait for the confirmation of %d blocks: %w", len(u.unconfirmed), err)
 	}
-	u.unconfirmed = u.unconfirmed[:0]
+	u.unconfirmed, u.pack = u.unconfirmed[:0], pack{resumeTime: u.pack.resumeTime}
 	return nil
 }
 
@@ -294,6 +306,7 @@ func (u *uploader) resetStream() {
 	if u.stream != nil {
 		u.stream.close()
 	}
+	u.resetPack()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, claimed := range slices.Backward(u.unconfirmed) {

@@ -48,7 +48,7 @@ func TestHighestClassGetsWhatUnpacedTrafficLeaves(t *testing.T) {
 				scheduler.RecordSent(ClassGuestIO, 1, int(unpacedFraction*testRate/1000))
 			}
 			flows.Wait()
-			if total := float64(scheduler.GetSentBytesByPeer()[1]) / testRate; total < 0.96 || total > 0.98 {
+			if total := float64(scheduler.SumSentBytes(ClassStandby)) / testRate; total < 0.96 || total > 0.98 {
 				t.Errorf("utilization is %.3f, expected 0.97", total)
 			}
 			for _, class := range classes {

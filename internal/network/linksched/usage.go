@@ -16,17 +16,6 @@ func (s *Scheduler) GetBytesByPeer() map[ids.HostID]Counters {
 	return copied
 }
 
-// GetSentBytesByPeer returns the wire bytes sent to each peer.
-func (s *Scheduler) GetSentBytesByPeer() map[ids.HostID]int64 {
-	totals := map[ids.HostID]int64{}
-	for peer, counters := range s.GetBytesByPeer() {
-		for _, byteCount := range counters[Egress] {
-			totals[peer] += byteCount
-		}
-	}
-	return totals
-}
-
 // SumSentBytes counts the traffic of lowestClass and of the classes that outrank it.
 func (s *Scheduler) SumSentBytes(lowestClass Class) (byteCount int64) {
 	for class := ClassControl; class <= lowestClass; class++ {

@@ -142,7 +142,7 @@ func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
 		MigrationBytes: sent[linksched.ClassMigration], StandbyBytes: sent[linksched.ClassStandby],
 		DiskRepairBytes: sent[linksched.ClassUrgentRepair] + sent[linksched.ClassRepair], ControlBytes: sent[linksched.ClassControl],
 		CheckpointTailBytes: detail.CheckpointTailBytes, BackedReplicaCount: int32(detail.BackedReplicaCount),
-		ObjectStoreSentBytes: detail.ObjectStoreBytes[linksched.Egress], ObjectStoreReceivedBytes: detail.ObjectStoreBytes[linksched.Ingress],
+		BilledTotals: detail.BilledTotals, ObjectStoreSentBytes: detail.ObjectStoreBytes[linksched.Egress], ObjectStoreReceivedBytes: detail.ObjectStoreBytes[linksched.Ingress],
 		StandbyCrossZoneBytes: detail.StandbyCrossZoneBytes,
 		GuestIoBytes:          sent[linksched.ClassGuestIO], CrossZoneBytes: detail.CrossZoneBytes, StaleWritesRejected: detail.StaleWritesRejected,
 		RaftMessagesSent: detail.RaftMessagesSent, CommitLatencyP99: durationpb.New(detail.CommitLatencyCounts.GetQuantileBound(0.99)),

@@ -28,7 +28,7 @@ const BucketName = "evac"
 // slowDownResponse is how S3 refuses a request that exceeds a quota.
 const slowDownResponse = `<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>`
 
-// NewHandler serves the objects in directory. Unless maxBytesPerSecond is zero, it answers uploads and
+// NewHandler serves the objects in directory. Unless maxBytesPerSecond is zero, it answers
 // downloads with status 503 while those of all clients together have exceeded that rate.
 func NewHandler(directory string, maxBytesPerSecond int64) (http.Handler, error) {
 	b := &backend{Backend: s3mem.New(), directory: filepath.Join(directory, "objects"), quota: rate.NewLimiter(rate.Inf, 0)}
@@ -37,11 +37,10 @@ func NewHandler(directory string, maxBytesPerSecond int64) (http.Handler, error)
 	}
 	handler := gofakes3.New(b, gofakes3.WithTimeSkewLimit(0)).Server()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if b.quota.Tokens() >= 0 || request.Method != http.MethodPut && request.Method != http.MethodGet {
+		if b.quota.Tokens() >= 0 || request.Method != http.MethodGet {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		_, _ = io.Copy(io.Discard, request.Body) // A client that is still sending would see a reset instead.
 		http.Error(writer, slowDownResponse, http.StatusServiceUnavailable)
 	}), errors.Join(b.CreateBucket(BucketName), os.MkdirAll(b.directory, 0o700))
 }
@@ -61,8 +60,7 @@ func (b *backend) chargeQuota(byteCount int64) {
 	}
 }
 
-func (b *backend) PutObject(_, key string, _ map[string]string, input io.Reader, size int64, _ *gofakes3.PutConditions) (result gofakes3.PutObjectResult, err error) {
-	b.chargeQuota(size)
+func (b *backend) PutObject(_, key string, _ map[string]string, input io.Reader, _ int64, _ *gofakes3.PutConditions) (result gofakes3.PutObjectResult, err error) {
 	file, err := os.CreateTemp(filepath.Dir(b.directory), "upload-")
 	if err != nil {
 		return result, err

@@ -189,6 +189,7 @@ func (c *checker) measureBytes() {
 		c.addCrossCheckBytes(host)
 	}
 	c.measureStandbyRates(firstNotice)
+	c.measureBilled(firstNotice)
 	reported, measured := float64(totals.CrossCheckReported), float64(totals.CrossCheckInterface)
 	if slack := float64(byteSlackPerHost * counts.Hosts); reported < minReportedByteFraction*measured-slack || reported > maxReportedByteFraction*measured+slack {
 		c.addViolation(PromiseEvidence, "the agents report %d bytes sent, but their interfaces count %d", totals.CrossCheckReported, totals.CrossCheckInterface)

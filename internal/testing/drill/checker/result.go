@@ -44,6 +44,7 @@ type Result struct {
 	RedundancySeconds     *float64           `json:"redundancy_seconds"`
 	RefusedPlacements     int                `json:"refused_placements"`
 	Bytes                 Bytes              `json:"bytes"`
+	Billed                *Billed            `json:"billed"`
 	GuestWriteFraction    *float64           `json:"guest_write_fraction"`
 	QuietLatencyP99MS     *float64           `json:"quiet_latency_p99_ms"`
 	QuietWriteFraction    *float64           `json:"quiet_write_fraction"`

@@ -31,7 +31,8 @@ type HostStatus struct {
 	StandbyCopies      []string    `json:"standby_copies,omitempty"`
 	Counters           Counters    `json:"counters"`
 
-	ProjectedEvacuationTime time.Duration `json:"projected_evacuation_time,omitempty"`
+	Billed                  map[string]int64 `json:"billed,omitempty"`
+	ProjectedEvacuationTime time.Duration    `json:"projected_evacuation_time,omitempty"`
 	// CommitLatencyCounts[i] counts the commits of at most FirstCommitLatencyBound << i that no
 	// earlier element counts.
 	CommitLatencyCounts []int64 `json:"commit_latency_counts,omitempty"`
@@ -98,6 +99,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 			StandbyCrossZoneBytes: detail.GetStandbyCrossZoneBytes(), StaleWritesRejected: detail.GetStaleWritesRejected(),
 			StalePacketsRejected: detail.GetStalePacketsRejected(), Elections: detail.GetElectionCount(),
 		},
+		Billed:                  detail.GetBilledTotals(),
 		ProjectedEvacuationTime: host.GetProjectedEvacuationTime().AsDuration(),
 		CommitLatencyCounts:     detail.GetCommitLatencyCounts(),
 	}

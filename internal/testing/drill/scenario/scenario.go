@@ -33,7 +33,7 @@ type Scenario struct {
 	Scale       int64
 	Standby     bool
 	ObjectStore bool
-	// ObjectStoreRate is the quota of the store for all hosts together, or zero for none.
+	// ObjectStoreRate is the quota for the downloads of all hosts together, or zero for none.
 	ObjectStoreRate int64
 	// ExpectedNotice is the agents' setting. Events may give another notice.
 	ExpectedNotice time.Duration

@@ -50,7 +50,7 @@ type ClusterConfig struct {
 	GroupSize       int
 	Standby         bool
 	ObjectStore     bool
-	// ObjectStoreRate is the quota of the S3 server in bytes per second, or zero for none.
+	// ObjectStoreRate is the quota for downloads from the S3 server in bytes per second, or zero for none.
 	ObjectStoreRate int64
 	// CrossZoneBytesPerDay and ExpectedNotice are zero for the agents' defaults.
 	CrossZoneBytesPerDay int64

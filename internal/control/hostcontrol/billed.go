@@ -1,0 +1,28 @@
+package hostcontrol
+
+import (
+	"evac/internal/disk/objectstore"
+	"evac/internal/network/linksched"
+)
+
+// addBilledTotals fills in the bytes sent to other zones, and the use of the object store.
+func (c *Controller) addBilledTotals(detail *Detail) {
+	statistics := c.Objects.GetStatistics()
+	detail.ObjectStoreBytes, detail.BilledTotals = statistics.SumWireBytes(), map[string]int64{}
+	for operation, count := range statistics.RequestCounts {
+		detail.BilledTotals["object_store_"+objectstore.Operation(operation).String()+"_requests"] = count
+	}
+	var crossZoneBytes [linksched.ClassCount]int64
+	local, _ := c.Members.GetMember(c.Transport.GetHost())
+	for host, counters := range c.Transport.GetScheduler().GetBytesByPeer() {
+		if peer, _ := c.Members.GetMember(host); peer.Zone != "" && peer.Zone != local.Zone {
+			for class, byteCount := range counters[linksched.Egress] {
+				crossZoneBytes[class] += byteCount
+			}
+		}
+	}
+	for class, byteCount := range crossZoneBytes {
+		detail.CrossZoneBytes += byteCount
+		detail.BilledTotals["cross_zone_"+linksched.Class(class).String()+"_bytes"] = byteCount
+	}
+}

@@ -1,0 +1,44 @@
+package standby
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
+)
+
+func TestFillToAnotherZoneUsesTheObjectStoreWhileItWorks(t *testing.T) {
+	for name, faults := range map[string]objectstoretest.Faults{
+		"healthy": {}, "down": {IsDown: true}, "damaging": {DamageFraction: 1}, "losing": {MissingFraction: 1}, "stalled": {Latency: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := objectstoretest.NewBucket()
+			bucket.SetFaults(faults)
+			shape := clusterShape{hostCount: 3, linkRate: testLinkRate, getObjectStore: func(host *testHost) *objectstore.Store { return bucket.OpenStore(host.link) }}
+			runShapedCluster(t, shape, defaultOptions, func(t *testing.T, c *testCluster) {
+				guest := c.bootGuest(1)
+				time.Sleep(fillDuration + packTimeout)
+				holder := guest.waitUntilFilled()
+				directFraction := float64(guest.host.GetCrossZoneBytes()) / testSizeBytes
+				if name == "healthy" && (directFraction > 0.25 || len(bucket.ListObjects()) > 0) || name != "healthy" && directFraction < 0.6 {
+					t.Errorf("%.2f of the memory crossed zones directly, and the bucket has %v", directFraction, bucket.ListObjects())
+				}
+				requireOnlyHotPagesSent(t, guest.migrateGuest(holder))
+			})
+		})
+	}
+}
+
+func TestDirectFillsToOtherZonesStayWithinTheirBudget(t *testing.T) {
+	runCluster(t, 3, Options{CrossZoneBytesPerDay: 24 * testSizeBytes}, func(t *testing.T, c *testCluster) {
+		owner := c.hosts[1]
+		owner.fillLimiter.ReserveN(time.Now(), owner.fillLimiter.Burst())
+		guest := c.bootGuest(1)
+		guest.pauseGuest()
+		time.Sleep(30 * time.Minute)
+		if byteCount := owner.GetCrossZoneBytes(); byteCount < testSizeBytes/4 || byteCount > testSizeBytes*55/100 {
+			t.Errorf("the fill sent %d bytes in half an hour, expected at most about half of the hourly %d", byteCount, testSizeBytes)
+		}
+	})
+}
