@@ -47,9 +47,9 @@ func BenchmarkMigration(b *testing.B) {
 		for systemName, start := range map[string]func(*testing.B) subject{
 			"qemu-default": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{}) },
 			"qemu-tuned":   func(b *testing.B) subject { return startPlainQEMU(b, tunedSettings[loadName]) },
-			"evac":         func(b *testing.B) subject { return startEvac(b, false) },
-			"evac-stream":  func(b *testing.B) subject { return startEvac(b, false, "--option=migration=qemu") },
-			"evac-standby": func(b *testing.B) subject { return startEvac(b, true) },
+			"evac":         func(b *testing.B) subject { return startEvac(b, 2, false) },
+			"evac-stream":  func(b *testing.B) subject { return startEvac(b, 2, false, "--option=migration=qemu") },
+			"evac-standby": func(b *testing.B) subject { return startEvac(b, 2, true) },
 		} {
 			b.Run(loadName+"/"+systemName, func(b *testing.B) { measureInSandbox(b, func() { measureMigration(b, start(b), load) }) })
 		}
@@ -70,9 +70,9 @@ func measureInSandbox(b *testing.B, measure func()) {
 	}
 }
 
-func startEvac(b *testing.B, hasStandby bool, flags ...string) subject {
+func startEvac(b *testing.B, cpuCount int, hasStandby bool, flags ...string) subject {
 	f := startFixture(b, gigabit, hasStandby)
-	vm := f.createGuest("guest", "guest_disk=none", append(flags, "--memory", fmt.Sprint(benchmarkMemoryMiB, "MiB"), "--option", "cpus=2")...)
+	vm := f.createGuest("guest", "guest_disk=none", append(flags, "--memory", fmt.Sprint(benchmarkMemoryMiB, "MiB"), "--option", fmt.Sprint("cpus=", cpuCount))...)
 	request := &evacv1.MigrateVMRequest{Name: "guest"}
 	s := subject{address: vm.Address, getSentBytes: func() int64 {
 		counters, err := f.testbed.GetLinkCounters(sourceHost)

@@ -4,7 +4,6 @@ package qemu
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -17,11 +16,13 @@ import (
 // closedConnectionCount leaves the test a few descriptors below a limit of 20,000.
 const closedConnectionCount = 19_900
 
-// BenchmarkMassClose measures how long a session stalls while its guest closes all other connections at once.
+const holderPort = "7001"
+
+// BenchmarkMassClose measures how long a session stalls while another process of its guest is killed with its connections.
 func BenchmarkMassClose(b *testing.B) {
 	for systemName, start := range map[string]func(*testing.B) subject{
-		"qemu": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{}) },
-		"evac": func(b *testing.B) subject { return startEvac(b, false) },
+		"qemu": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{cpuCount: 1}) },
+		"evac": func(b *testing.B) subject { return startEvac(b, 1, false) },
 	} {
 		b.Run(systemName, func(b *testing.B) { measureInSandbox(b, func() { measureMassClose(b, start(b).address) }) })
 	}
@@ -29,15 +30,16 @@ func BenchmarkMassClose(b *testing.B) {
 
 func measureMassClose(b *testing.B, address string) {
 	controller, session := connectClient(b, address, dirtierPort), connectClient(b, address, dirtierPort)
-	controller.requireReply("ping", "ping")
-	session.requireReply("ping", "ping")
+	controller.requireReply("ok", "start-holder")
+	connectClient(b, address, holderPort)
 	var dials errgroup.Group
 	var clients sync.WaitGroup
 	dials.SetLimit(32)
 	for range closedConnectionCount {
 		dials.Go(func() error {
-			connection, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", net.JoinHostPort(address, dirtierPort))
+			connection, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", net.JoinHostPort(address, holderPort))
 			if err == nil {
+				_, err = io.CopyN(io.Discard, connection, 1)
 				clients.Go(func() {
 					defer connection.Close()
 					_, _ = io.CopyN(io.Discard, connection, 1)
@@ -47,8 +49,6 @@ func measureMassClose(b *testing.B, address string) {
 		})
 	}
 	requireNoError(b, dials.Wait())
-	// The guest accepts connections in order.
-	connectClient(b, address, dirtierPort).requireReply("ping", "ping")
 	time.Sleep(settleTime)
 
 	ctx, cancel := context.WithCancel(b.Context())
@@ -60,7 +60,7 @@ func measureMassClose(b *testing.B, address string) {
 		return err
 	})
 	start := time.Now()
-	controller.requireReply(fmt.Sprint(closedConnectionCount), "close-others")
+	controller.requireReply("ok", "kill-holder")
 	clients.Wait()
 	b.ReportMetric(time.Since(start).Seconds(), "close-s")
 	time.Sleep(5 * settleTime)

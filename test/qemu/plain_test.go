@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -22,6 +23,8 @@ type plainSettings struct {
 	// parameters is the argument of migrate-set-parameters, or empty.
 	parameters  string
 	hasPostcopy bool
+	// cpuCount is 2 if it is zero.
+	cpuCount int
 }
 
 const tunedParameters = `{"max-bandwidth": 10000000000, "downtime-limit": 10, "announce-initial": 5, "announce-step": 5, "announce-rounds": 10}`
@@ -71,8 +74,8 @@ func runProgram(b *testing.B, commandLine string) {
 func startPlainNode(b *testing.B, local *testbed.Local, name string, settings plainSettings, arguments ...string) (testbed.Node, plainMonitor) {
 	node, err := local.AddNode(testbed.NodeSpec{Name: name, Zone: name, LinkBytesPerSecond: gigabit})
 	requireNoError(b, err)
-	command := append(strings.Fields(fmt.Sprintf("qemu-system-x86_64 -M q35 -accel tcg,thread=multi -cpu qemu64 -smp 2 -m %d -nodefaults -display none "+
-		"-netdev tap,id=n,ifname=%s,script=no,downscript=no -device virtio-net-pci,netdev=n,romfile= -serial null", benchmarkMemoryMiB, name)),
+	command := append(strings.Fields(fmt.Sprintf("qemu-system-x86_64 -M q35 -accel tcg,thread=multi -cpu qemu64 -smp %d -m %d -nodefaults -display none "+
+		"-netdev tap,id=n,ifname=%s,script=no,downscript=no -device virtio-net-pci,netdev=n,romfile= -serial null", cmp.Or(settings.cpuCount, 2), benchmarkMemoryMiB, name)),
 		"-kernel", imageDirectory+"/vmlinuz", "-initrd", imageDirectory+"/initramfs", "-append", "console=ttyS0 quiet guest_disk=none guest_address=10.201.0.2/24",
 		"-pidfile", node.DataDirectory+"/pid", "-qmp", "unix:"+node.DataDirectory+"/qmp,server=on,wait=off")
 	requireNoError(b, local.Start(b.Context(), name, append(command, arguments...)))

@@ -7,7 +7,8 @@
 //	verify                      "ok", or the first page with a wrong content
 //	status                      the kernel's boot ID and the bytes rewritten so far
 //	uptime                      the nanoseconds on the monotonic clock since this program started
-//	close-others                closes all other connections that have sent nothing; their number
+//	start-holder                starts a process that accepts connections on port 7001; "ok"
+//	kill-holder                 kills that process, which closes them all; "ok"
 //	any other line              the same line
 //
 // It also echoes datagrams on UDP port 7000.
@@ -15,11 +16,13 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -134,8 +137,10 @@ func (w *workload) executeCommand(line, bootID string) string {
 		return w.verifyPages()
 	case "uptime":
 		return fmt.Sprint(time.Since(startTime).Nanoseconds())
-	case "close-others":
-		return fmt.Sprint(closeSilentConnections())
+	case "start-holder":
+		return formatResult(holder.Start())
+	case "kill-holder":
+		return formatResult(holder.Process.Kill())
 	case "status":
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -146,17 +151,30 @@ func (w *workload) executeCommand(line, bootID string) string {
 
 var (
 	startTime = time.Now()
-	// silentConnections has the net.Conn of each client that has sent no line.
-	silentConnections sync.Map
+	holder    = exec.Command("/proc/self/exe", "hold")
 )
 
-func closeSilentConnections() (count int) {
-	for connection := range silentConnections.Range {
-		silentConnections.Delete(connection)
-		connection.(net.Conn).Close()
-		count++
+func formatResult(err error) string {
+	if err != nil {
+		return "error: " + err.Error()
 	}
-	return count
+	return "ok"
+}
+
+// holdConnections greets each client with one byte.
+func holdConnections() error {
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: maxFileCount, Max: maxFileCount}); err != nil {
+		return err
+	}
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp4", ":7001")
+	for connections := []net.Conn{}; err == nil; {
+		var connection net.Conn
+		if connection, err = listener.Accept(); err == nil {
+			connections = append(connections, connection)
+			_, err = connections[len(connections)-1].Write([]byte{'\n'})
+		}
+	}
+	return err
 }
 
 func echoDatagrams() error {
@@ -172,15 +190,15 @@ func echoDatagrams() error {
 }
 
 func main() {
+	if len(os.Args) > 1 {
+		log.Fatal(holdConnections())
+	}
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		log.Fatal(err)
 	}
 	listener, err := net.Listen("tcp4", ":7000")
 	if err != nil {
-		log.Fatal(err)
-	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: maxFileCount, Max: maxFileCount}); err != nil {
 		log.Fatal(err)
 	}
 	w := &workload{}
@@ -191,11 +209,9 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		silentConnections.Store(connection, nil)
 		go func() {
 			defer connection.Close()
 			for lines := bufio.NewScanner(connection); lines.Scan(); {
-				silentConnections.Delete(connection)
 				fmt.Fprintln(connection, w.executeCommand(lines.Text(), strings.TrimSpace(string(bootID))))
 			}
 		}()
