@@ -6,7 +6,7 @@ import (
 	"context"
 	"io"
 	"net"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +16,10 @@ import (
 // closedConnectionCount leaves the test a few descriptors below a limit of 20,000.
 const closedConnectionCount = 19_900
 
-const holderPort = "7001"
+const (
+	holderPort           = "7001"
+	closeObservationTime = 30 * time.Second
+)
 
 // BenchmarkMassClose measures how long a session stalls while another process of its guest is killed with its connections.
 func BenchmarkMassClose(b *testing.B) {
@@ -33,17 +36,19 @@ func measureMassClose(b *testing.B, address string) {
 	controller.requireReply("ok", "start-holder")
 	connectClient(b, address, holderPort)
 	var dials errgroup.Group
-	var clients sync.WaitGroup
+	var openCount atomic.Int64
 	dials.SetLimit(32)
 	for range closedConnectionCount {
 		dials.Go(func() error {
 			connection, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", net.JoinHostPort(address, holderPort))
 			if err == nil {
 				_, err = io.CopyN(io.Discard, connection, 1)
-				clients.Go(func() {
+				openCount.Add(1)
+				go func() {
+					defer openCount.Add(-1)
 					defer connection.Close()
 					_, _ = io.CopyN(io.Discard, connection, 1)
-				})
+				}()
 			}
 			return err
 		})
@@ -59,11 +64,10 @@ func measureMassClose(b *testing.B, address string) {
 		gap, err = measureGap(ctx, session)
 		return err
 	})
-	start := time.Now()
 	controller.requireReply("ok", "kill-holder")
-	clients.Wait()
-	b.ReportMetric(time.Since(start).Seconds(), "close-s")
-	time.Sleep(5 * settleTime)
+	time.Sleep(closeObservationTime)
+	// A guest with too many orphaned sockets sends one reset for each, and does not repeat it.
+	b.ReportMetric(float64(openCount.Load()), "open-connections")
 	cancel()
 	requireNoError(b, probe.Wait())
 	b.ReportMetric(float64(gap.Milliseconds()), "gap-ms")

@@ -203,7 +203,7 @@ func (i *instance) adoptGuest() error {
 	}
 	role := classifyOrphan(record, i.Local, i.key.Epoch, i.adoption.outgoingEpoch)
 	switch {
-	case role == roleNone && record.Epoch == i.key.Epoch:
+	case role == roleNone && record.Epoch == i.key.Epoch && record.Owner == i.Local:
 		return errors.New("the guest had not booted")
 	case role == roleNone:
 		return lifecycle.ErrNotOwner

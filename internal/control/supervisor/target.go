@@ -134,11 +134,13 @@ func (i *instance) finishArrival(*lifecycle.Event) error {
 }
 
 func (i *instance) loseSource(cause vmrecord.Cause, message string) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
 	reason := &stopReason{cause: cause, message: message}
 	if cause == vmrecord.CauseMissedDeadline {
 		reason.failedHost = i.incoming.source.Name
 	}
-	i.dispatchEvent(lifecycle.Event{Kind: lifecycle.SourceLost, Err: reason})
+	i.dispatchEventLocked(lifecycle.Event{Kind: lifecycle.SourceLost, Err: reason})
 }
 
 // monitorSource ends the migration when its source is gone. Before the commit any sign of that

@@ -21,11 +21,13 @@ import (
 )
 
 const (
-	maxQueuedBytes = 4 << 20
 	// inputBufferBytes limits the unread frames in the socket to fewer than historyLength: the
 	// kernel doubles it and charges at least 512 bytes for a datagram.
 	inputBufferBytes = 64 << 10
-	historyLength    = 512
+	// teardownBufferBytes lets a few teardown frames into the socket, where no other can overtake them. A busy QEMU
+	// reads only hundreds of frames per second. Each read wakes the writer.
+	teardownBufferBytes = 4 << 10
+	historyLength       = 512
 	// outputBufferBytes keeps QEMU from queueing the guest's output, which it discards at a stop.
 	outputBufferBytes = 8 << 20
 	receiveBatchSize  = 32
@@ -59,10 +61,9 @@ type link struct {
 	// hasOutput is true if the guest has sent a frame since requestARPReply.
 	hasOutput atomic.Bool
 
-	mu          sync.Mutex
-	isOpen      bool
-	queue       [][]byte
-	queuedBytes int
+	mu     sync.Mutex
+	isOpen bool
+	queue  inputQueue
 	// history holds the last frames that were written to the socket, with nil for a filler.
 	history [][]byte
 }
@@ -87,7 +88,7 @@ func (l *link) deliverPackets(packets [][]byte) {
 	defer l.mu.Unlock()
 	for _, packet := range packets {
 		if len(packet) <= driver.MTU {
-			l.enqueueLocked(l.router.buildFrame(etherTypeIPv4, packet))
+			l.queue.pushFrame(l.router.buildFrame(etherTypeIPv4, packet))
 		}
 	}
 	l.flushOrNotifyLocked()
@@ -96,19 +97,13 @@ func (l *link) deliverPackets(packets [][]byte) {
 func (l *link) deliverFrame(frame []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.enqueueLocked(frame)
+	l.queue.pushFrame(frame)
 	l.flushOrNotifyLocked()
 }
 
 func (l *link) requestARPReply() {
 	l.hasOutput.Store(false)
 	l.deliverFrame(l.router.buildFrame(etherTypeARP, slices.Concat(arpRequestPrefix, routerMAC[:], routerAddress[:], make([]byte, 6), l.router.guestAddress)))
-}
-
-func (l *link) enqueueLocked(frame []byte) {
-	if l.queuedBytes < maxQueuedBytes {
-		l.queue, l.queuedBytes = append(l.queue, frame), l.queuedBytes+len(frame)
-	}
 }
 
 func (l *link) flushOrNotifyLocked() {
@@ -121,8 +116,11 @@ func (l *link) flushOrNotifyLocked() {
 
 // flushLocked returns false if the socket is full.
 func (l *link) flushLocked(descriptor uintptr) bool {
-	for l.isOpen && len(l.queue) > 0 {
-		frame := l.queue[0]
+	for queue := l.queue.selectQueue(); l.isOpen && queue != nil; queue = l.queue.selectQueue() {
+		if queue == &l.queue.teardown && getUnreadBytes(descriptor) > teardownBufferBytes {
+			return false
+		}
+		frame := queue.frames[0]
 		_, err := unix.Write(int(descriptor), frame)
 		if errors.Is(err, unix.EAGAIN) {
 			return false
@@ -130,7 +128,7 @@ func (l *link) flushLocked(descriptor uintptr) bool {
 		if err == nil {
 			l.recordLocked(frame)
 		}
-		l.queue[0], l.queue, l.queuedBytes = nil, l.queue[1:], l.queuedBytes-len(frame)
+		queue.removeFirst()
 	}
 	return true
 }
@@ -188,6 +186,9 @@ func (l *link) readFrames() error {
 			}
 		}
 		if len(packets) > 0 {
+			l.mu.Lock()
+			l.queue.observeOutput(packets)
+			l.mu.Unlock()
 			l.sendPackets(packets)
 		}
 		if hasMarker {
@@ -200,10 +201,8 @@ func (l *link) readFrames() error {
 func (l *link) openInput(frames [][]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, frame := range frames {
-		l.queuedBytes += len(frame)
-	}
-	l.queue, l.isOpen = slices.Concat(frames, l.queue), true
+	l.queue.prependFrames(frames)
+	l.isOpen = true
 	l.flushOrNotifyLocked()
 }
 
@@ -219,12 +218,18 @@ func (l *link) closeInput() {
 		}
 		l.mu.Unlock()
 		for deadline := time.Now().Add(inputDrainTimeout); time.Now().Before(deadline); {
-			if unreadBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ); err != nil || unreadBytes == 0 {
+			if getUnreadBytes(descriptor) == 0 {
 				return
 			}
 			sleepBriefly()
 		}
 	})
+}
+
+// getUnreadBytes returns the kernel memory of the frames that QEMU has not read, or 0 after an error.
+func getUnreadBytes(descriptor uintptr) int {
+	unreadBytes, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	return unreadBytes
 }
 
 // sleepBriefly avoids time.Sleep, which takes at least a millisecond in an idle process.
@@ -263,8 +268,8 @@ func (l *link) collectFrames(ctx context.Context) ([][]byte, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	frames := slices.Concat(l.history[max(0, len(l.history)-unreadCount-discardedFrameCount):], l.queue)
-	l.history, l.queue, l.queuedBytes = nil, nil, 0
+	frames := slices.Concat(l.history[max(0, len(l.history)-unreadCount-discardedFrameCount):], l.queue.takeFrames())
+	l.history = nil
 	return slices.DeleteFunc(frames, func(frame []byte) bool { return frame == nil }), nil
 }
 
