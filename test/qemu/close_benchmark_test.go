@@ -18,7 +18,7 @@ const closedConnectionCount = 19_900
 
 const (
 	holderPort           = "7001"
-	closeObservationTime = 30 * time.Second
+	closeObservationTime = 20 * time.Second
 )
 
 // BenchmarkMassClose measures how long a session stalls while another process of its guest is killed with its connections.
