@@ -116,27 +116,30 @@ func (r *Region) InstallPages(pages []uint32, data []byte) error {
 }
 
 func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uint64) error {
-	runs := make([]pageRun, 0, len(pages))
-	for start := 0; start < len(pages); start++ {
-		if stored&(1<<start) == 0 {
-			continue
-		}
-		first, content, isHole := pages[start], zeroPage[:], unpopulated&(1<<start) != 0
-		if data != nil {
-			end := start + 1
-			for end < len(pages) && stored&(1<<end) != 0 && pages[end] == pages[end-1]+1 {
-				end++
-			}
-			content, start = data[start*PageSize:end*PageSize], end-1
-		}
-		runs = append(runs, pageRun{first, isHole, content})
-	}
-	if len(runs) == 0 {
+	if stored == 0 {
 		return nil
 	}
 	r.storeMu.RLock()
 	defer r.storeMu.RUnlock()
-	if err := r.backend.writeRuns(runs); err != nil {
+	err := r.backend.writeRuns(func(yield func(pageRun) bool) {
+		for start := 0; start < len(pages); start++ {
+			if stored&(1<<start) == 0 {
+				continue
+			}
+			run := pageRun{first: pages[start], isHole: unpopulated&(1<<start) != 0, data: zeroPage[:]}
+			if data != nil {
+				end := start + 1
+				for end < len(pages) && stored&(1<<end) != 0 && pages[end] == pages[end-1]+1 {
+					end++
+				}
+				run.data, start = data[start*PageSize:end*PageSize], end-1
+			}
+			if !yield(run) {
+				return
+			}
+		}
+	})
+	if err != nil {
 		return fmt.Errorf("store %d pages from page %d on: %w", len(pages), pages[0], err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package memory
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -100,14 +101,14 @@ func (k *kernelBackend) readRun(first uint32, data []byte) error {
 	return err
 }
 
-func (k *kernelBackend) writeRuns(runs []pageRun) error {
+func (k *kernelBackend) writeRuns(runs iter.Seq[pageRun]) error {
 	k.mappingMu.RLock()
 	defer k.mappingMu.RUnlock()
 	mapping := k.mapping
 	if mapping == nil {
 		return ErrClosed
 	}
-	for _, run := range runs {
+	for run := range runs {
 		k.writeRun(mapping, run)
 	}
 	return nil

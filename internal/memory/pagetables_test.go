@@ -2,6 +2,7 @@ package memory
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -24,7 +25,7 @@ func TestReleasingPageTablesDuringWritesKeepsPages(t *testing.T) {
 	}
 	for version := range byte(2) {
 		for table := range uint32(tableCount) {
-			if err := backend.writeRuns([]pageRun{{table * (pageTableSpanBytes / PageSize), version == 0, createPage(table, version)}}); err != nil {
+			if err := backend.writeRuns(slices.Values([]pageRun{{table * (pageTableSpanBytes / PageSize), version == 0, createPage(table, version)}})); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -55,7 +55,7 @@ type backend interface {
 	attach(mapping driver.Mapping) error
 	readRun(first uint32, data []byte) error
 	// writeRuns stores whole pages without marking them as written or mapping them in the guest.
-	writeRuns(runs []pageRun) error
+	writeRuns(runs iter.Seq[pageRun]) error
 	// viewPages passes view a function that returns a page with storage without copying it. After
 	// finishWrites the contents may be zeros.
 	viewPages(view func(getContent func(page uint32) []byte))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"evac/internal/vm/driver"
@@ -105,8 +106,8 @@ func (s *simulatedBackend) readRun(first uint32, data []byte) error {
 	return s.read(int64(first)*PageSize, data)
 }
 
-func (s *simulatedBackend) writeRuns(runs []pageRun) error {
-	for _, run := range runs {
+func (s *simulatedBackend) writeRuns(runs iter.Seq[pageRun]) error {
+	for run := range runs {
 		if err := s.write(int64(run.first)*PageSize, run.data, false); err != nil {
 			return err
 		}

@@ -12,13 +12,13 @@ func TestGCPercentFollowsScannedBytes(t *testing.T) {
 		liveBytes, scannedBytes uint64
 		expectedPercent         int
 	}{{0, 0, 100}, {70 << 20, 4 << 20, 100}, {160 << 20, 8 << 20, 6}, {400 << 20, 200 << 20, 52}, {400 << 20, 400 << 20, 100}, {64 << 30, 0, 2}} {
-		if percent := computeGCPercent(test.liveBytes, test.scannedBytes); percent != test.expectedPercent {
+		if percent := computeGCPercent(test.liveBytes, test.scannedBytes, false); percent != test.expectedPercent {
 			t.Errorf("percent is %d for %+v", percent, test)
 		}
 	}
 }
 
-func TestDeferCollectionRaisesTheHeapGoalUntilTheNextCollection(t *testing.T) {
+func TestDeferCollectionsRaisesTheHeapGoalUntilRelease(t *testing.T) {
 	t.Setenv("GOGC", "")
 	getGoalBytes := func() uint64 {
 		samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
@@ -29,9 +29,11 @@ func TestDeferCollectionRaisesTheHeapGoalUntilTheNextCollection(t *testing.T) {
 	defer runtime.KeepAlive(live)
 	runtime.GC()
 	LimitHeapGrowth()
-	if DeferCollection(); getGoalBytes() < unlimitedHeapBytes*9/10 || getGoalBytes() > unlimitedHeapBytes*11/10 {
+	release := DeferCollections()
+	if runtime.GC(); getGoalBytes() < unlimitedHeapBytes*9/10 || getGoalBytes() > unlimitedHeapBytes*11/10 {
 		t.Fatalf("the heap goal is %d bytes, expected about %d", getGoalBytes(), unlimitedHeapBytes)
 	}
+	release()
 	for deadline := time.Now().Add(time.Minute); getGoalBytes() > unlimitedHeapBytes/2; runtime.GC() {
 		if time.Now().After(deadline) {
 			t.Fatalf("the heap goal is still %d bytes", getGoalBytes())

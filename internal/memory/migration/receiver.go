@@ -62,7 +62,6 @@ type Receiver struct {
 // old copy of the guest, but only the Receiver may write it from now on. Receive
 // replaces a Receiver with the same key. The region must stay open until Close.
 func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
-	runtimetune.DeferCollection()
 	r := e.createReceiver(key, region)
 	stored, err := region.AdoptStoredPages()
 	if err != nil {
@@ -75,6 +74,7 @@ func (e *Engine) Receive(key Key, region *memory.Region) *Receiver {
 }
 
 func (e *Engine) createReceiver(key Key, region *memory.Region) *Receiver {
+	endDeferral := runtimetune.DeferCollections()
 	r := &Receiver{
 		engine:    e,
 		key:       key,
@@ -89,6 +89,7 @@ func (e *Engine) createReceiver(key Key, region *memory.Region) *Receiver {
 	r.delegatedPages, r.delegatedInstalls = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.required, r.missing = memory.NewBitmap(region.GetPageCount()), memory.NewBitmap(region.GetPageCount())
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	context.AfterFunc(r.ctx, endDeferral)
 	return r
 }
 

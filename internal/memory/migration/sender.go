@@ -124,13 +124,13 @@ type pendingHandoff struct {
 // NewSender starts to connect to target. The region must stay open until Close. If it belongs to
 // an incoming migration, that must have become resumable; missing pages are waited for.
 func (e *Engine) NewSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
-	runtimetune.DeferCollection()
 	s := e.createSender(key, target, region, options)
 	go s.runSessions()
 	return s
 }
 
 func (e *Engine) createSender(key Key, target ids.HostID, region *memory.Region, options SenderOptions) *Sender {
+	endDeferral := runtimetune.DeferCollections()
 	if options.Throttle == nil {
 		options.Strategy = StrategyPostcopy
 	}
@@ -168,6 +168,7 @@ func (e *Engine) createSender(key Key, target ids.HostID, region *memory.Region,
 		s.pages.reclaimWord, s.pages.delegatedCount = s.pages.delegated.GetWordCount()-1, s.pages.delegated.GetCount()
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	context.AfterFunc(s.ctx, endDeferral)
 	return s
 }
 
