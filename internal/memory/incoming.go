@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 )
@@ -121,6 +122,7 @@ func (r *Region) storePages(pages []uint32, data []byte, stored, unpopulated uin
 	}
 	r.storeMu.RLock()
 	defer r.storeMu.RUnlock()
+	defer r.allocationLimit.acquireSlot(bits.OnesCount64(stored & unpopulated))()
 	err := r.backend.writeRuns(func(yield func(pageRun) bool) {
 		for start := 0; start < len(pages); start++ {
 			if stored&(1<<start) == 0 {

@@ -94,7 +94,8 @@ type Region struct {
 	workers sync.WaitGroup
 
 	// storeMu is held for reading while pages are stored, and for writing by HoldInstalls.
-	storeMu sync.RWMutex
+	storeMu         sync.RWMutex
+	allocationLimit allocationLimit
 
 	// scanMu serializes scans and guards written. It is acquired before mu.
 	scanMu  sync.Mutex
@@ -143,6 +144,8 @@ func newRegion(backend backend, sizeBytes int64) *Region {
 		populated: NewBitmap(pageCount),
 		trackers:  map[*Tracker]struct{}{},
 		history:   newHistory(pageCount),
+
+		allocationLimit: allocationLimit{slots: make(chan struct{}, allocationSlotCount)},
 	}
 }
 

@@ -16,6 +16,10 @@ const (
 	minScanInterval    = 25 * time.Millisecond
 	maxScanInterval    = 250 * time.Millisecond
 	scanIntervalFactor = 25
+	// maxColdScanInterval replaces maxScanInterval while a round sends pages of at most maxColdScore, which were not
+	// written for two minutes. A scan interrupts the guest once for each page table with a written page.
+	maxColdScanInterval = time.Second
+	maxColdScore        = 63
 	// rateTimeConstant is the averaging period of the dirty rate and the invalidation rate.
 	rateTimeConstant = 50 * time.Millisecond
 	// sendRateTimeConstant is the averaging period of the achieved send rate.
@@ -71,7 +75,7 @@ func (s *Sender) Precopy(ctx context.Context) (err error) {
 		if err := s.measureRates(); err != nil {
 			return err
 		}
-		timer.Reset(min(max(minScanInterval, time.Since(start)*scanIntervalFactor), maxScanInterval))
+		interval := max(minScanInterval, time.Since(start)*scanIntervalFactor)
 		switch next := s.advanceRounds(); next {
 		case actionPause, actionPostcopy:
 			state := s.precopy.observation
@@ -86,6 +90,7 @@ func (s *Sender) Precopy(ctx context.Context) (err error) {
 			}
 		case actionContinue:
 		}
+		timer.Reset(min(interval, s.getMaxScanInterval()))
 		select {
 		case <-timer.C:
 		case <-s.changed:
@@ -93,6 +98,15 @@ func (s *Sender) Precopy(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (s *Sender) getMaxScanInterval() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pages.bulk.isInColdPass() {
+		return maxColdScanInterval
+	}
+	return maxScanInterval
 }
 
 func (s *Sender) setPrecopying(isPrecopying bool) {

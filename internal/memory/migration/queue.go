@@ -28,6 +28,10 @@ type pageQueue struct {
 
 func (q *pageQueue) restart(order []memory.ScoreRange) { q.order, q.passIndex, q.cursor = order, 0, 0 }
 
+func (q *pageQueue) isInColdPass() bool {
+	return q.pages.GetCount() > 0 && q.order[q.passIndex].Max <= maxColdScore
+}
+
 // takePages appends to selected, up to its capacity, from a bounded part of the region. It may
 // append nothing although pages remain.
 func (q *pageQueue) takePages(region *memory.Region, selected []uint32) []uint32 {

@@ -226,7 +226,11 @@ func (s *Sender) claimFrameLocked(session *sendSession, flow *sendFlow) (frame *
 		frame = &sentFrame{pages: pages, chargedPageCount: len(pages)}
 	case s.handoff == nil && !s.isPrecopying:
 	case queue.pages.GetCount() > 0:
+		wasInColdPass := queue.isInColdPass()
 		frame, hasWork = s.takeFrameLocked(session, flow, queue), true
+		if wasInColdPass && !queue.isInColdPass() {
+			workqueue.Notify(s.changed)
+		}
 	case !flow.isBulk && s.pages.unverified.GetCount() > 0 && len(flow.unacknowledged) < session.tuning.getVerificationWindow():
 		frame = s.takeUnverifiedLocked(session.tuning)
 	}
