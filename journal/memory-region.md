@@ -77,3 +77,18 @@ the calls compact it and the first failure ends the allocation.
 with huge pages and 12 flows, against 6.4 to 7.8 s for the baseline in the same alternating runs (ratios 2.37 and 1.91, against 1.29 and 1.46).
 No collapse failed and nothing was compacted, so the hypervisor's faults remain the suspect. Without huge pages, with 16 flows and with the
 former page tables, the next run took 6.3, 6.9 and 7.3 s. The three were taken back together, so their shares are not known.
+
+## A limit on allocating threads
+
+In a full copy of 16 GiB, 16 flows spent 8.1 of the target's 35.7 CPU s on the page cache lock. Four threads fill a memfd fastest, but
+memory that a hypervisor has yet to supply needs all 16. So four threads allocate at a time, and the limit is lifted for 250 ms
+whenever they average over 5 µs per page. `BenchmarkMigrateProcess/8GiB/empty` at a load of 25 to 35, alternating, CPU s per GB of both hosts:
+
+| Without the limit | With it, and with fewer scans |
+|---|---|
+| 5.60, 5.89 | 4.81, 5.76 |
+
+On that machine the gain is within the noise, probably because preemption lifts the limit. Scans were another 3.2 of the source's 30.5 CPU s,
+mostly TLB shootdowns, so a round now scans at most once a second while it sends pages that were not written for two minutes.
+
+What remains on 8 quiet cores, of 3.0 to 3.3 CPU s per GB: AES-GCM 0.75, allocation about 0.9, sockets about 0.6, `pread` 0.25.
