@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ import (
 const (
 	// A confirmation that the checkpoint is readable is renewed on demand after half its lifetime.
 	confirmationLifetime = 30 * time.Second
+	// maxAwaitedFillTime is the link time of the longest fill for which a revoked host keeps the last full replica.
+	maxAwaitedFillTime = 2 * time.Second
 	// fillStepTime is how long a fill keeps its turn.
 	fillStepTime = 20 * time.Second
 	// One read of a fill takes fetchLinkTime of the link, and has at least minFetchBytes.
@@ -123,6 +126,17 @@ func (w *replicaWorker) describeCheckpointState(status *replicastore.Status) {
 		w.backing.needsConfirmation.Store(true)
 		w.store.checkpoints.wake.Notify()
 	}
+}
+
+// mustAwaitFullCopy reports whether the full replica on host stays until one of its successors is full. Only the
+// fetch finds bytes that the store has damaged, so it is skipped only if it is long and host has a deadline.
+func (s *Store) mustAwaitFullCopy(host ids.HostID, result survey, successors []ids.HostID) bool {
+	absentCount := int64(math.MaxInt64)
+	for _, successor := range successors {
+		absentCount = min(absentCount, result.statuses[successor].AbsentExtentCount)
+	}
+	return absentCount > 0 && slices.Contains(result.trusted, host) && result.statuses[host].AbsentExtentCount == 0 &&
+		(s.config.Liveness.GetStatus(host).Deadline.IsZero() || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
 }
 
 // fetchedBlocks are all the blocks of some consecutive extents in the checkpoint at stamp.

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -87,9 +88,6 @@ func (s *Store) runCheckpointScheduler() {
 	c, link := &s.checkpoints, s.config.Transport.GetScheduler()
 	migratedBytes, migrationTime := int64(0), time.Time{}
 	for c.wake.Wait(s.ctx, workqueue.AlignDelay(checkpointPollInterval)) {
-		if s.getObjectStore() == nil {
-			continue
-		}
 		if sentBytes := link.GetSentBytes(linksched.ClassMigration); sentBytes > migratedBytes {
 			migratedBytes, migrationTime = sentBytes, time.Now()
 		}
@@ -105,8 +103,10 @@ func (s *Store) runCheckpointScheduler() {
 		// A leaving host spends its link on its guests and on the copies that replace it.
 		if !s.isLeaving(s.host) {
 			members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
-			s.startUploads(members)
-			s.startFills(members)
+			if s.HasObjectStore() {
+				s.startUploads(members)
+			}
+			s.startFills(members) // A recovery may have lost the store's setting. Other replicas then supply the blocks.
 		}
 	}
 }
@@ -195,18 +195,19 @@ type CheckpointUsage struct {
 	Failure         string        `cbor:"7,keyasint,omitempty"`
 }
 
-// GetCheckpointUsage returns the zero value without an object store.
+// GetCheckpointUsage returns the zero value in a cluster that has never had an object store.
 func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
-	if s.getObjectStore() == nil {
-		return usage
-	}
 	usage.CommittedCount = s.checkpoints.committedCount.Load()
 	for _, local := range s.listLocalMembers() {
 		if !local.member.Complete {
 			continue
 		}
-		usage.TailBytes += local.replica.EstimateTailBytes(local.record.Checkpoints.Latest.Stamp)
-		failure := local.worker.uploader.task.failure.Load()
+		failure, latest := local.worker.uploader.task.failure.Load(), local.record.Checkpoints.Latest
+		if s.HasObjectStore() {
+			usage.TailBytes += local.replica.EstimateTailBytes(latest.Stamp)
+		} else if latest.Version > 0 {
+			failure = &taskFailure{fmt.Errorf("%w; set it again with its data key", ErrNoObjectStore), local.worker.getPreparationTime()}
+		}
 		if local.member.IsBacked() {
 			usage.BackedReplicaCount, usage.AbsentBytes = usage.BackedReplicaCount+1, usage.AbsentBytes+local.status.AbsentExtentCount*extentBytes
 			failure = cmp.Or(failure, local.worker.backing.fill.failure.Load())

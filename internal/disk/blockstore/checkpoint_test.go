@@ -20,7 +20,11 @@ import (
 
 // runCheckpointCluster runs test once testDisk is filled with 1 and has a checkpoint, and block 5 has then become 2.
 func runCheckpointCluster(t *testing.T, test func(*testing.T, *testCluster, *Device)) {
-	options := clusterOptions{hostCount: 7, pinsGroups: true, bucket: objectstoretest.NewBucket()}
+	runPacedCheckpointCluster(t, 0, test)
+}
+
+func runPacedCheckpointCluster(t *testing.T, linkRate int64, test func(*testing.T, *testCluster, *Device)) {
+	options := clusterOptions{hostCount: 7, pinsGroups: true, linkRate: linkRate, bucket: objectstoretest.NewBucket()}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[1], 1)
 		c.fillDisk(device, 1)
@@ -47,8 +51,9 @@ func (c *testCluster) openCheckpoint(stored diskrecord.Checkpoint) *checkpoint.R
 
 func (c *testCluster) readCheckpoint(stored diskrecord.Checkpoint) []byte {
 	c.t.Helper()
-	data := make([]byte, testSizeBytes)
-	requireNoError(c.t, c.openCheckpoint(stored).ReadAt(c.t.Context(), data, 0))
+	reader := c.openCheckpoint(stored)
+	data := make([]byte, reader.Manifest.SizeBytes)
+	requireNoError(c.t, reader.ReadAt(c.t.Context(), data, 0))
 	return data
 }
 
@@ -90,9 +95,19 @@ func (c *testCluster) revokeFirstHolders() {
 }
 
 func TestHoldersAreReleasedAfterCopyingOnlyTheTail(t *testing.T) {
-	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+	runPacedCheckpointCluster(t, 16<<10, func(t *testing.T, c *testCluster, device *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 2 * time.Second})
 		c.revokeFirstHolders()
+		if time.Sleep(5 * time.Second); c.countReplicaFiles(1, 2, 3) < 3 || len(c.readRecord().ListCompleteHosts()) < 5 {
+			t.Fatalf("record is %+v, expected backed replicas beside those of the hosts without a deadline", c.readRecord())
+		}
+		for host := range hostNumber(3) {
+			c.hosts[host+1].monitor.SetLeaving(true, time.Now().Add(time.Hour))
+		}
 		c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
+		if hosts := c.readRecord().ListFullHosts(); len(hosts) > 0 {
+			t.Fatalf("the holders were kept until hosts %v were full", hosts)
+		}
 		c.requireFilledDisk(device)
 		c.waitUntilFull()
 		if c.requireIdenticalReplicas(device); c.sumCopiedBytes() > 3*blockSize {
@@ -164,41 +179,107 @@ func TestBrokenStoreCostsOnlyTimeWhileAFullReplicaLives(t *testing.T) {
 	}
 }
 
+// requireSnapshotAtOneWrite pins a checkpoint while device, whose content is initial, writes the values from 3 up to endValue.
+func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, endValue uint64) {
+	getIndex := func(value uint64) int64 { return rand.New(rand.NewPCG(value, 0)).Int64N(device.sizeBytes / blockSize) }
+	var acknowledged atomic.Uint64
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for value := uint64(3); value < endValue; value++ {
+			c.writeBlock(device, getIndex(value), value)
+			acknowledged.Store(value)
+		}
+	})
+	time.Sleep(2 * time.Second)
+	minValue := acknowledged.Load()
+	pinned, err := c.getObserver().PinCheckpoint(c.t.Context(), device.disk, "snapshot")
+	writer.Wait()
+	requireNoError(c.t, err)
+	actual, lastValue := c.readCheckpoint(pinned), uint64(0)
+	for block := range slices.Chunk(actual, blockSize) {
+		lastValue = max(lastValue, binary.LittleEndian.Uint64(block))
+	}
+	for value := uint64(3); value <= lastValue; value++ {
+		copy(initial[getIndex(value)*blockSize:], makeBlock(value))
+	}
+	if lastValue < minValue || lastValue == endValue-1 || !bytes.Equal(actual, initial) {
+		c.t.Fatalf("the checkpoint is not the disk after write %d, or that is not from %d up to the last write", lastValue, minValue)
+	}
+}
+
+func TestUploadWhosePinEndsIsStillTheDiskAtOneWrite(t *testing.T) {
+	const disk, sizeBytes = 0xb16, 4 * testSizeBytes
+	options := clusterOptions{hostCount: 3, linkRate: 128 << 10, bucket: objectstoretest.NewBucket()}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		options.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		requireNoError(t, c.getObserver().CreateDisk(t.Context(), disk, sizeBytes, c.getIDs(1, 2, 3)))
+		device, initial := c.hosts[1].store.Attach(disk, sizeBytes, 1), make([]byte, sizeBytes)
+		for offset := 0; offset < sizeBytes; offset += blockSize {
+			binary.LittleEndian.PutUint64(initial[offset+8:], uint64(offset))
+			_, _ = rand.NewChaCha8([32]byte(initial[offset:])).Read(initial[offset+8 : offset+blockSize]) // It never fails.
+		}
+		requireNoError(t, device.WriteAt(t.Context(), initial, 0))
+		var interruptions sync.WaitGroup
+		defer interruptions.Wait()
+		interruptions.Go(func() {
+			time.Sleep(2*time.Second - time.Millisecond) // The awaited upload is then the first.
+			options.bucket.SetFaults(objectstoretest.Faults{})
+			for range 20 {
+				time.Sleep(time.Second)
+				for host := range hostNumber(3) {
+					replica, err := c.hosts[host+1].store.engine.GetReplica(disk)
+					requireNoError(t, err)
+					pin, err := replica.PinChanges(func(int64) diskrecord.Stamp { return diskrecord.Stamp{} })
+					requireNoError(t, err)
+					pin.Release()
+				}
+			}
+		})
+		c.network.SetLatency(100*time.Millisecond, 150*time.Millisecond)
+		c.requireSnapshotAtOneWrite(device, initial, 3000)
+	})
+}
+
+func TestCheckpointRepairsABlockThatIsCorruptOnEveryReplica(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		for host := range hostNumber(3) {
+			c.corruptBlock(host+1, 200)
+		}
+		c.waitUntil("the block is readable", func() bool { return device.ReadAt(t.Context(), make([]byte, blockSize), 200*blockSize) == nil })
+		c.requireFilledDisk(device)
+	})
+}
+
+func TestLastFullReplicaFillsTheBackedOnesBeforeItIsResynchronized(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
+		c.revokeFirstHolders()
+		c.waitUntil("three more replicas are complete", func() bool { return len(c.readRecord().ListCompleteHosts()) == 6 })
+		for _, host := range []hostNumber{1, 2, 3, 4} {
+			c.crashHost(host)
+		}
+		c.writeBlock(device, 300, 1)
+		c.options.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		c.waitUntil("the full replicas have left the set", func() bool { return len(c.readRecord().ListFullHosts()) == 0 })
+		c.startHost(1)
+		c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 })
+		c.requireFilledDisk(device)
+	})
+}
+
 func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
 		c.network.SetLatency(time.Millisecond, 5*time.Millisecond)
 		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 30 * time.Millisecond})
-		getIndex := func(value uint64) int64 { return rand.New(rand.NewPCG(value, 0)).Int64N(testBlockCount) }
-		var acknowledged atomic.Uint64
-		var writer sync.WaitGroup
-		writer.Go(func() {
-			for value := uint64(3); value < 2000; value++ {
-				c.writeBlock(device, getIndex(value), value)
-				acknowledged.Store(value)
-			}
-		})
-		time.Sleep(2 * time.Second)
-		minValue := acknowledged.Load()
-		pinned := c.pinCheckpoint("snapshot")
-		writer.Wait()
-		actual, lastValue := c.readCheckpoint(pinned), uint64(0)
-		for block := range slices.Chunk(actual, blockSize) {
-			lastValue = max(lastValue, binary.LittleEndian.Uint64(block))
-		}
-		expected := bytes.Repeat(makeBlock(1), testBlockCount)
-		copy(expected[5*blockSize:], makeBlock(2))
-		for value := uint64(3); value <= lastValue; value++ {
-			copy(expected[getIndex(value)*blockSize:], makeBlock(value))
-		}
-		if lastValue < minValue || !bytes.Equal(actual, expected) {
-			t.Fatalf("the checkpoint is not the disk after write %d, or that precedes write %d", lastValue, minValue)
-		}
+		initial := bytes.Repeat(makeBlock(1), testBlockCount)
+		copy(initial[5*blockSize:], makeBlock(2))
+		c.requireSnapshotAtOneWrite(device, initial, 2000)
 
 		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "snapshot"))
 		c.waitUntil("only the latest checkpoint is stored", func() bool {
 			return len(c.options.bucket.ListObjects()) == 1+len(c.openCheckpoint(c.readRecord().Checkpoints.Latest).Manifest.Objects)
 		})
-		pinned = c.pinCheckpoint("kept")
+		pinned := c.pinCheckpoint("kept")
 		c.fillDisk(device, 7)
 		c.pinCheckpoint("dropped")
 		requireNoError(t, errors.Join(c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "dropped"), c.getObserver().DeleteDisk(t.Context(), testDisk)))

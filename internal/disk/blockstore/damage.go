@@ -87,8 +87,8 @@ func (m *damageMonitor) claimReport(disk ids.VMID) bool {
 	return true
 }
 
-// repairCorruptBlocks copies the damaged blocks of a complete replica from the other complete ones,
-// and reports whether none is left.
+// repairCorruptBlocks copies the damaged blocks of a complete replica from the other complete ones or
+// the checkpoint, and reports whether none is left.
 func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) bool {
 	s, extentCount := w.store, replica.GetDamagedExtentCount()
 	if extentCount != w.repair.extentCount {
@@ -107,6 +107,9 @@ func (w *replicaWorker) repairCorruptBlocks(ctx context.Context, replica *replic
 	}
 	limits := computeProgressLimits(result.statuses, result.statuses[s.host])
 	err := (&extentCopy{worker: w, replica: replica, sources: sources, progressLimits: limits, rank: repairRank}).repairExtents(ctx)
+	if record.Checkpoints.Latest.Version > 0 && !errors.Is(err, errSourceBusy) {
+		err = errors.Join(err, w.fillFromStore(ctx, replica, replica.ListDamagedExtents()))
+	}
 	remainingCount := replica.GetDamagedExtentCount()
 	if remainingCount == 0 {
 		s.config.Logger.Info("repaired disk replica", "disk", w.disk, "extents", extentCount)

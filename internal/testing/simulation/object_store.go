@@ -27,7 +27,7 @@ var oraclePriority = objectstore.FixedPriority(linksched.ClassControl)
 func (c *Cluster) addObjectStore() {
 	c.t.Helper()
 	c.WaitUntil(ConvergenceTimeout, func() error {
-		return c.ListHosts()[0].process.Load().node.Objects.Configure(c.t.Context(), objectStoreURL, objectstore.Secrets{Key: objectstoretest.Key})
+		return c.ListRunningHosts()[0].process.Load().node.Objects.Configure(c.t.Context(), objectStoreURL, objectstore.Secrets{Key: objectstoretest.Key})
 	})
 }
 
