@@ -71,6 +71,8 @@ type Authority struct {
 	settings Settings
 	// instance identifies the order of the registry, which a restart changes.
 	instance uint64
+	// joinAddresses has the signing node that has served Join, which saves Resume a second referral.
+	joinAddresses []string
 	// removedHosts is copied on write, because each call between nodes reads it.
 	removedHosts atomic.Pointer[map[ids.HostID]bool]
 	// saveMu orders the writes of the file, and guards savedData.

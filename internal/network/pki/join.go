@@ -25,7 +25,9 @@ import (
 const JoinProtocol = "evac-join/2"
 
 const (
-	joinTimeout = 3 * time.Second
+	joinConnectTimeout = 2 * time.Second
+	// joinTimeout is long, because an attempt that is abandoned adds to the load of a busy node.
+	joinTimeout = 6 * time.Second
 	// joinStagger is the delay before the next address is tried while an attempt is still running.
 	joinStagger = 100 * time.Millisecond
 	// maxTokenRequestBytes limits the request of a client that has no valid identity.
@@ -41,6 +43,9 @@ type joinResponse struct {
 	Signers    []string `cbor:"4,keyasint,omitempty"`
 	Settings   Settings `cbor:"5,keyasint,omitzero"`
 	Message    Message  `cbor:"6,keyasint,omitzero"`
+
+	// address is the node that has answered.
+	address string
 }
 
 // ErrRejected reports that a node of the cluster has refused the token or the identity. A retry cannot succeed.
@@ -62,6 +67,7 @@ func Join(ctx context.Context, source netip.Addr, local Node, addresses []string
 		Version: authorityVersion, Settings: response.Settings, Cluster: token.claims.Cluster, Entries: response.Message.Entries, Clock: response.Message.Clock,
 	})
 	if err == nil {
+		authority.joinAddresses = []string{response.address}
 		authority.applyResponse(local, request, response.Message, true)
 	}
 	return authority, err
@@ -71,6 +77,7 @@ func Join(ctx context.Context, source netip.Addr, local Node, addresses []string
 // local.Token if that fails. Afterwards the node has what it needs to run.
 func (a *Authority) Resume(ctx context.Context, source netip.Addr, local Node, addresses []string) error {
 	var identityErr error
+	addresses = slices.Concat(a.joinAddresses, addresses)
 	if certificate, caHash := a.selectResumeCertificate(local); certificate != nil {
 		config, anonymous := newPinnedTLSConfig(caHash), Node{Host: local.Host, IsStable: local.IsStable}
 		config.Certificates = []tls.Certificate{*certificate}
@@ -151,6 +158,7 @@ func sendJoinRequest(ctx context.Context, source netip.Addr, addresses []string,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	joinDialer, payload := &tls.Dialer{NetDialer: dialer.New(source), Config: config}, wire.Encode(request)
+	joinDialer.NetDialer.Timeout = joinConnectTimeout
 	results, tried, failures := make(chan result), map[string]bool{}, []error{}
 	for queue, runningCount := slices.Clone(addresses), 0; len(queue) > 0 || runningCount > 0; {
 		var stagger <-chan time.Time
@@ -162,7 +170,7 @@ func sendJoinRequest(ctx context.Context, source netip.Addr, addresses []string,
 			tried[address], runningCount, stagger = true, runningCount+1, time.After(joinStagger)
 			attempts.Go(func() {
 				response, err := exchangeWithNode(ctx, joinDialer, address, payload)
-				if err != nil {
+				if response.address = address; err != nil {
 					err = fmt.Errorf("join through %s: %w", address, err)
 				}
 				select {
