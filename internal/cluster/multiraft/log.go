@@ -6,8 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"evac/internal/format/wire"
 )
 
 // snapshot is the complete applied state of a group.
@@ -116,5 +114,5 @@ func (s *replicaStorage) FirstIndex() (uint64, error) { return s.compacted.Index
 // Snapshot returns the current state, so the snapshot always names the newest learners.
 func (s *replicaStorage) Snapshot() (*pb.Snapshot, error) {
 	current := s.createSnapshot()
-	return &pb.Snapshot{Data: wire.Encode(current), Metadata: current.getMetadata()}, nil
+	return &pb.Snapshot{Data: encodeSnapshot(current), Metadata: current.getMetadata()}, nil
 }

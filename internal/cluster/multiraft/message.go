@@ -124,7 +124,7 @@ func (e *envelope) decodePayload() (err error) {
 }
 
 func (e *envelope) decodeSnapshot(data []byte) error {
-	decoded, err := wire.Decode[snapshot](data)
+	decoded, err := decodeSnapshot(data)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (r *replica) persistAppend(m *pb.Message, mustSync bool) {
 		s.replicaRecord.Term, s.Vote, s.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
 	if !raft.IsEmptySnap(m.GetSnapshot()) {
-		received, err := wire.Decode[snapshot](m.GetSnapshot().GetData())
+		received, err := decodeSnapshot(m.GetSnapshot().GetData())
 		if err != nil {
 			panic(err) // decodeBatch has decoded the same bytes.
 		}

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"evac/internal/base/ids"
-	"evac/internal/format/wire"
 )
 
 // replica is the local member of one group. Only the event loop accesses it.
@@ -166,7 +165,7 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 // sendSeed creates the replica of a member that missed the creation. The snapshot holds only committed
 // state, so it need not come from a leader.
 func (r *replica) sendSeed(to member) {
-	r.sendEnvelope(to, kindSeed, wire.Encode(r.storage.createSnapshot()))
+	r.sendEnvelope(to, kindSeed, encodeSnapshot(r.storage.createSnapshot()))
 }
 
 func isVoteResponse(m *pb.Message) bool {
