@@ -53,3 +53,29 @@ Rotating `GetStatus` over all hosts made every host connect to every other, and 
 one-core host a read of the whole catalog each second. The periodic calls now stay on one host, and
 `GetStatus` is called every 10 ms per host (4 s at 400 hosts), which is then the resolution of
 `redundancy_seconds`.
+
+## Client machines
+
+One saturated machine of a gateway and its clients had spoiled a twelfth of the pauses of a [full wave](full-wave.md), and the report blamed the
+cluster. Spare machines now run the clients, each behind one gateway machine. The capture stays with the gateways. Each machine and client process reports
+its own saturation. The coordinator's messages serve as a probe of a machine's network, because they pass no node.
+
+Two rehearsals at ee4df52, seed 1, scale 1/256: 35 hosts on 7 machines of 8 cores, 500 VMs of the mix of `ferrowood`, one gateway, four notices and one
+revoked target. The gateway carried about 40,000 packets a second. Its machine differed between the runs.
+
+| Clients | User-space tunnel of the gateway's machine | Packets dropped by machines' interfaces | Result |
+|---|---|---|---|
+| Apart | 80 to 92% of a core | 111,000 (gateway), 391,000 (clients) | Most hosts reported the gateway unreachable. Worst host 19.0 s. Stopped while it did not converge |
+| Beside the gateway | 35 to 48% | None on the gateway's machine | Every promise held, 72 of 72 VMs live, worst host 7.8 s. **Failed**: pause p50 111 ms, p99 369 ms |
+
+**Separate clients were worse on this network**, which was the opposite of the expectation: each packet crosses the single-threaded tunnel of the gateway's machine
+twice. The gateway itself dropped nothing for overload. Segmented UDP messages, the other suspect, crossed the same tunnels intact (600 of 600 datagrams). The first
+run's report named stolen time and late answers but not the drops, so those are now a symptom. In the second run the gateway's machine lost over 20% of its
+time to the hypervisor throughout, which the report said. That this explains all of the pause is not proven.
+
+### The second notice
+
+The revoked target needed 19.0 and 6.9 s, and the first four hosts 2.6 to 7.8 s. In the second run its own 15 VMs left within 2.6 s. The two that had arrived
+a second before took 1.5 and 2.7 s each, one after the other; in the first run at least three of the last six had just arrived. A VM that lands on the holder of
+its standby copy has used that copy up, so all of its memory crosses the link. The former source still has those pages and an idle link. Keeping them there as a
+copy until its release would remove the case. It is not built.

@@ -12,7 +12,7 @@ Evacuation time and control traffic per host should stay within 1.5x from 100 to
 Real agents run on a virtual clock, with 15 VMs per host, two gateways and paced links of 2 MB/s.
 A guest has 192 KiB of non-zero memory. A tenth of the hosts, all in one zone, get a notice at one
 instant and are crashed once they are released. Every VM must still run its first boot, with
-intact memory and disk. Without the variable the test runs 6 hosts.
+intact memory and disk.
 
 The model leaves out CPU time, storage latency, gossip (all hosts see a change at once) and the bytes
 of TLS handshakes. It shows how the protocols scale, not how fast a real fleet is.
@@ -129,3 +129,23 @@ The target was met for evacuation time and for the mean traffic of a wave. Two m
   product is unchanged.
 - Placement still copies the member list for each choice. So does disk repair. Together that was
   2% of the CPU time at 1,000 hosts, so it stays.
+
+## Five voters and fast releases
+
+One run per size at 9dafc5a. A release now takes 4 s instead of 18.5 s, so the same work gives higher rates. Bytes are per 5 s.
+
+| | 100 | 1,000 | Ratio |
+|---|---|---|---|
+| Evacuation, worst host | 1.94 s | 1.94 s | 1.00 |
+| Idle, mean | 138 kB | 138 kB | 1.01 |
+| Wave, mean | 1,005 kB | 1,007 kB | 1.00 |
+| Wave, busiest host without a catalog replica | 1,628 kB | 2,251 kB | 1.38 |
+| Wave, busiest host | 1,737 kB | 3,791 kB | **2.18** |
+
+A count by message type at 60 hosts found what had not been traced: a shard's leader sent about 45 kB of entries, and a snapshot of 34 to 44 kB for a revoked
+replica. Both grow with the fleet. Snapshots of 16 KiB and more are now compressed, and the one in a second run had 10 kB. **1,000 hosts have not run with that.** The entries
+still grow, so only more shards would make the load flat.
+
+The collector of a shard now depends on the shard. It was the lowest ID, and so one host for all shards where a few on-demand hosts hold them. The simulation has no such fleet.
+
+Without its variable the test compares 50 and 100 hosts with 3 VMs each, in about 40 s. It catches traffic that grows with the number of hosts, but its shards are too small to show the catalog's growth.

@@ -6,5 +6,8 @@ data_dir: /var/lib/evac-gateway
 #join: [192.0.2.10:7400, 192.0.2.11:7400]
 #token_file: /etc/evac/join-token
 
+# The agents of this zone prefer this gateway.
+#zone: a
+
 # Link-local prefixes or nodes that guests may reach:
 #guest_allow: [169.254.169.253/32]

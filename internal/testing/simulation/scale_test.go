@@ -57,7 +57,6 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 	if hostCounts == "" {
 		hostCounts, vmsPerHost = "50,100", 3
 	}
-	vmsPerHost = getSetting(t, "EVAC_SIMULATION_VMS_PER_HOST", vmsPerHost)
 	var results []waveResult
 	for text := range strings.SplitSeq(hostCounts, ",") {
 		hostCount, err := strconv.Atoi(text)
