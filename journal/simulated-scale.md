@@ -148,4 +148,6 @@ still grow, so only more shards would make the load flat.
 
 The collector of a shard now depends on the shard. It was the lowest ID, and so one host for all shards where a few on-demand hosts hold them. The simulation has no such fleet.
 
-Without its variable the test compares 50 and 100 hosts with 3 VMs each, in about 40 s. It catches traffic that grows with the number of hosts, but its shards are too small to show the catalog's growth.
+Without its variable the test compares 50 and 100 hosts with 3 VMs each, in about 40 s. A first version compared every row and failed three
+of five runs: such a fleet is released after either 1.1 or 2.7 s, and its busiest host varies by a factor of 2. It now compares the median evacuation and the means over 5 s.
+That catches traffic that grows with the number of hosts, but **not concentration**, for which only the large run is a check.

@@ -51,11 +51,14 @@ type waveResult struct {
 
 // TestWaveCostIsIndependentOfFleetSize revokes a tenth of the hosts, all in one zone, for each size
 // in EVAC_SIMULATION_HOST_COUNTS, such as "100,400,1000", with 15 VMs per host (journal/simulated-scale.md).
-// Without the variable it compares two small fleets. They have so few VMs that a host's peers are mostly distinct, as in a large one.
+// Without the variable it compares two small fleets, with so few VMs that a host's peers are mostly distinct, as
+// in a large one. Their worst hosts and times of release vary by more than maxScaleRatio from run to run, so
+// only medians and means over a fixed window are compared.
 func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 	hostCounts, vmsPerHost := os.Getenv("EVAC_SIMULATION_HOST_COUNTS"), 15
-	if hostCounts == "" {
-		hostCounts, vmsPerHost = "50,100", 3
+	isSmall, minWaveWindow := hostCounts == "", time.Duration(0)
+	if isSmall {
+		hostCounts, vmsPerHost, minWaveWindow = "50,100", 3, trafficWindow
 	}
 	var results []waveResult
 	for text := range strings.SplitSeq(hostCounts, ",") {
@@ -65,28 +68,34 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 		}
 		t.Run(text, func(t *testing.T) {
 			RunCluster(t, buildScaleOptions(t, hostCount), func(t *testing.T, c *Cluster) {
-				results = append(results, measureWave(c, vmsPerHost))
+				results = append(results, measureWave(c, vmsPerHost, minWaveWindow))
 			})
 		})
 	}
 	for _, first := range results {
 		for _, second := range results {
-			if float64(first.maxEvacuationTime) > maxScaleRatio*float64(second.maxEvacuationTime) {
-				t.Errorf("evacuation takes %v with %d hosts and %v with %d", first.maxEvacuationTime, first.hostCount, second.maxEvacuationTime, second.hostCount)
-			}
-			for name, byteCounts := range map[string][2]int64{
-				"an idle host":                         {first.idleBytes, second.idleBytes},
-				"the mean host":                        {first.waveBytes, second.waveBytes},
-				"the busiest revoked host":             {first.revokedMaxBytes, second.revokedMaxBytes},
-				"the busiest host outside the catalog": {first.maxOrdinaryWaveBytes, second.maxOrdinaryWaveBytes},
-				"the busiest host":                     {first.maxWaveBytes, second.maxWaveBytes},
-			} {
-				if float64(byteCounts[0]) > maxScaleRatio*float64(byteCounts[1]) {
-					t.Errorf("%s sends %d control bytes with %d hosts and %d with %d", name, byteCounts[0], first.hostCount, byteCounts[1], second.hostCount)
+			for name, value := range first.listMeasures(isSmall) {
+				if other := second.listMeasures(isSmall)[name]; float64(value) > maxScaleRatio*float64(other) {
+					t.Errorf("%s: %d with %d hosts and %d with %d", name, value, first.hostCount, other, second.hostCount)
 				}
 			}
 		}
 	}
+}
+
+func (r waveResult) listMeasures(omitsWorstHosts bool) map[string]int64 {
+	measures := map[string]int64{
+		"median evacuation in ms":        r.medianEvacuationTime.Milliseconds(),
+		"control bytes of an idle host":  r.idleBytes,
+		"control bytes of the mean host": r.waveBytes,
+	}
+	if !omitsWorstHosts {
+		measures["longest evacuation in ms"] = r.maxEvacuationTime.Milliseconds()
+		measures["control bytes of the busiest revoked host"] = r.revokedMaxBytes
+		measures["control bytes of the busiest host outside the catalog"] = r.maxOrdinaryWaveBytes
+		measures["control bytes of the busiest host"] = r.maxWaveBytes
+	}
+	return measures
 }
 
 func (r waveResult) formatFields() string {
@@ -115,7 +124,7 @@ func (d smallGuestDriver) Start(ctx context.Context, config driver.Config) (driv
 	return d.Driver.Start(ctx, config)
 }
 
-func measureWave(c *Cluster, vmsPerHost int) waveResult {
+func measureWave(c *Cluster, vmsPerHost int, minWaveWindow time.Duration) waveResult {
 	// With one latency, many events share an instant and so run in parallel.
 	c.network.SetLatency(250*time.Microsecond, 250*time.Microsecond)
 	hosts, start := c.ListHosts(), time.Now()
@@ -150,6 +159,7 @@ func measureWave(c *Cluster, vmsPerHost int) waveResult {
 		return err
 	})
 	result.releaseTime = time.Since(start)
+	time.Sleep(minWaveWindow - result.releaseTime)
 	waveBytes := finishCount()
 	result.waveBytes, result.maxWaveBytes = computeMean(waveBytes), slices.Max(waveBytes)
 	for index, host := range hosts {
