@@ -33,3 +33,11 @@ It used to mean "no local files and no local Raft replicas", which is also true 
 
 At first the list was only in memory, so a host that had lost its files and its votes reported `released` after a restart. A leaving
 host now stores it in its state file. Other hosts need not: a recorded holder that stays is always a voter.
+
+## A crash that nobody had noticed yet
+
+In seed 5007978 one of five voters had been dead for 1.3 s when three others got a notice. It still counted as staying, so the group shrank to it, the other
+staying host and one leaving voter. The change passed Raft's check, because two of those three answered. The other staying host then crashed, and the catalog
+was lost beside three working voters. A group that shrinks now first sends a heartbeat to every voter that it keeps, and waits while one is silent but not
+yet failed. It does not wait in the last 5 s of a removed voter's notice. The same check inside Raft was considered, but there a silent voter that the
+reconciler has kept on purpose looks the same as one that it believes alive.

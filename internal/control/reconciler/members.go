@@ -25,6 +25,8 @@ const diskRepairDelay = 500 * time.Millisecond
 // covers the backoff of the queue, diskRepairDelay, a leader transfer and two commits.
 const voteReleaseMargin = 5 * time.Second
 
+const contactTimeout = 600 * time.Millisecond
+
 var errShortOfVoters = errors.New("no usable host can replace a voter")
 
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
@@ -178,6 +180,14 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 	if voters = append(voters, r.listRetainedVoters(info, voters)...); len(voters) == 0 {
 		return info.Voters, errShortOfVoters
 	}
+	// A voter that has just crashed still counts as healthy, so it could cost the group a leaving one that works.
+	hasTime := !slices.ContainsFunc(running, func(host ids.HostID) bool {
+		deadline := r.Liveness.GetStatus(host).Deadline
+		return !slices.Contains(voters, host) && !deadline.IsZero() && time.Until(deadline) <= voteReleaseMargin
+	})
+	if hasTime && len(voters) < len(running) && !r.confirmContact(ctx, slices.DeleteFunc(running, func(host ids.HostID) bool { return !slices.Contains(voters, host) })) {
+		return info.Voters, errShortOfVoters
+	}
 	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
 	// for one of them beside an even number of running voters. A leaving one returns only during its notice.
 	runningCount := len(voters)
@@ -189,6 +199,20 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 		}
 	}
 	return voters, errShortOfVoters
+}
+
+// confirmContact reports whether each of hosts, which are watched, answers a heartbeat within contactTimeout.
+func (r *Reconciler) confirmContact(ctx context.Context, hosts []ids.HostID) bool {
+	startTime := time.Now()
+	for _, host := range hosts {
+		r.Liveness.ProbeHost(host)
+	}
+	for delay := time.Millisecond; workqueue.Sleep(ctx, delay) == nil && time.Since(startTime) < contactTimeout; delay *= 2 {
+		if !slices.ContainsFunc(hosts, func(host ids.HostID) bool { return r.Liveness.GetStatus(host).Silence > time.Since(startTime) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // listRetainedVoters returns the leaving voters that keep their votes because staying has too few hosts

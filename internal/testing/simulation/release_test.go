@@ -10,6 +10,8 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/control/notice"
+	"evac/internal/operator/apiserver"
 )
 
 func isReleased(host *Host) bool {
@@ -248,4 +250,22 @@ func TestNewVMSurvivesCrashWhileRevokedVoterIsIsolated(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first crash is not yet detected when the notices arrive. Counting that voter would release two working ones.
+func TestUndetectedCrashDoesNotCostLeavingVotersTheirVotes(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 5}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := c.ListHosts()
+		moveVM(c, subjectVM, hosts[2])
+		c.AllowRestart(subjectVM)
+		hosts[0].Crash()
+		for _, host := range hosts[2:] {
+			host.GetNode().Controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Deadline: time.Now().Add(time.Minute)}})
+		}
+		time.Sleep(time.Second)
+		hosts[1].Crash()
+		time.Sleep(10 * time.Second)
+		c.RequireNoError(getError(CallAPI(hosts[2], (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})))
+	})
 }
