@@ -21,7 +21,7 @@ Each was found by comparing the logs of two runs, and the last ones by printing 
 |---|---|
 | Identifiers and TLS | `cryptotest.SetGlobalRandom` |
 | Map order, `select`, equal timers, `math/rand` | One seeded generator for all threads |
-| Preemption, mutex starvation, garbage collection | No monitor thread, a constant clock for mutexes, `GOGC=off`. A seed then needs up to 1.2 GB. |
+| Preemption, mutex starvation, garbage collection | No monitor thread, a constant clock for mutexes, `GOGC=off`. A seed then needs about 1 GB. One that reaches the limit of 5 GiB collects, and repeats only up to there. |
 | The phase of memory scans, which comes from the process ID | A constant ID |
 | Maps with pointer keys, whose order follows heap addresses | Addresses depend on every earlier allocation: the caches of type switches, new threads, the environment and the arguments are all fixed. |
 
@@ -31,5 +31,5 @@ probability of 1/32. That finds no data race; the race detector's runs and the t
 ## Result
 
 32 of 32 seeds had identical logs in two runs with different directories and environments, and `make test` repeats 16. A seed takes
-3.3 CPU seconds. Any change of the code, even a log line, may change the order of later goroutines, so a failure is read from its
+3.3 CPU seconds. Any change of the machine type or of the code, even a log line, may change the order of later goroutines, so a failure is read from its
 log and then pinned by a scripted test.

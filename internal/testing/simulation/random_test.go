@@ -55,7 +55,12 @@ func TestReplayableSeed(t *testing.T) {
 	seed := getFirstSeed(t)
 	cryptotest.SetGlobalRandom(t, seed)
 	runRandomFaults(t, seed, func(log []byte) {
-		t.Logf("log digest %x", sha256.Sum256(log))
+		var statistics runtime.MemStats
+		if runtime.ReadMemStats(&statistics); statistics.NumGC == 0 {
+			t.Logf("log digest %x", sha256.Sum256(log))
+		} else {
+			t.Log("log digest omitted, because the memory limit has started the garbage collector")
+		}
 		if err := os.WriteFile("cluster.log", log, 0o600); err != nil {
 			t.Error(err)
 		}
