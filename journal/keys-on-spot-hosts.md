@@ -68,8 +68,20 @@ On one 32-vCPU machine with a load average of 30 to 60 from other work.
 | The same with both gateways down | 0.43 to 0.51 s | `test/operations` |
 | Revoked join token refused at 8 nodes | 0.91 to 0.93 s | `test/operations` |
 | A copy from before the release refused at 8 nodes, from `released` | 0.26 to 0.78 s | `test/operations` |
-| 400 nodes in one process join at once through a spot host | 2.3 s | `keysync`, with `EVAC_KEYSYNC_HOSTS=400` |
-| A revocation reaches those 400; with the signing nodes' sockets closed | 1.3 s; 1.5 s | `keysync` |
+| 400 nodes in one process join at once through a spot host | 2.3 s with a referral for each of the two steps; then 0.41 to 0.77 s in three runs with one, at another load | `keysync`, with `EVAC_KEYSYNC_HOSTS=400` |
+| A revocation reaches those 400; with the signing nodes' sockets closed | 0.98 to 1.3 s; 1.1 to 1.5 s | `keysync` |
+
+Real agents, on one 8-core machine, one run each:
+
+| Drill | Before | After |
+|---|---|---|
+| 180 hosts and 2 gateways, from the first start until ready | 10.3 s | 12.9 s |
+| 18 of them under notice: live fraction; longest release | 1.0; 5.3 s | 1.0; 7.9 s |
+| The same: pause p99, with the processors saturated; the limit is 200 ms | 330 ms | 306 ms |
+| 400 hosts | Start-up times out, with the processors saturated | The same |
+
+The two builds also differ by other changes, and the revoked hosts had 7 VMs and 1, so these runs cannot attribute a difference.
+400 real agents have not been started with this design.
 
 ## Wrong guesses
 
