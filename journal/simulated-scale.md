@@ -143,7 +143,8 @@ One run per size at 9dafc5a. A release now takes 4 s instead of 18.5 s, so the s
 | Wave, busiest host | 1,737 kB | 3,791 kB | **2.18** |
 
 A count by message type at 60 hosts found what had not been traced: a shard's leader sent about 45 kB of entries, and a snapshot of 34 to 44 kB for a revoked
-replica. Both grow with the fleet. Snapshots of 16 KiB and more are now compressed, and the one in a second run had 10 kB. **1,000 hosts have not run with that.** The entries
+replica. Both grow with the fleet. Snapshots of 16 KiB and more are now compressed, and the one in a second run had 10 kB. The busiest host then sent 1,784 kB at 100 hosts and 1,993 kB at 400, a ratio of 1.12;
+400 hosts had not run before it. **1,000 hosts have not run with it.** The entries
 still grow, so only more shards would make the load flat.
 
 The collector of a shard now depends on the shard. It was the lowest ID, and so one host for all shards where a few on-demand hosts hold them. The simulation has no such fleet.
