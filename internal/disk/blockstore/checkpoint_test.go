@@ -180,7 +180,7 @@ func TestBrokenStoreCostsOnlyTimeWhileAFullReplicaLives(t *testing.T) {
 }
 
 // requireSnapshotAtOneWrite pins a checkpoint while device, whose content is initial, writes the values from 3 up to endValue.
-func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, endValue uint64) {
+func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, endValue uint64, pin func() (diskrecord.Checkpoint, error)) {
 	getIndex := func(value uint64) int64 { return rand.New(rand.NewPCG(value, 0)).Int64N(device.sizeBytes / blockSize) }
 	var acknowledged atomic.Uint64
 	var writer sync.WaitGroup
@@ -192,7 +192,7 @@ func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, 
 	})
 	time.Sleep(2 * time.Second)
 	minValue := acknowledged.Load()
-	pinned, err := c.getObserver().PinCheckpoint(c.t.Context(), device.disk, "snapshot")
+	pinned, err := pin()
 	writer.Wait()
 	requireNoError(c.t, err)
 	actual, lastValue := c.readCheckpoint(pinned), uint64(0)
@@ -222,9 +222,9 @@ func TestUploadWhosePinEndsIsStillTheDiskAtOneWrite(t *testing.T) {
 		var interruptions sync.WaitGroup
 		defer interruptions.Wait()
 		interruptions.Go(func() {
-			time.Sleep(2*time.Second - time.Millisecond) // The awaited upload is then the first.
+			time.Sleep(3 * time.Second)
 			options.bucket.SetFaults(objectstoretest.Faults{})
-			for range 20 {
+			for range 30 {
 				time.Sleep(time.Second)
 				for host := range hostNumber(3) {
 					replica, err := c.hosts[host+1].store.engine.GetReplica(disk)
@@ -235,8 +235,13 @@ func TestUploadWhosePinEndsIsStillTheDiskAtOneWrite(t *testing.T) {
 				}
 			}
 		})
-		c.network.SetLatency(100*time.Millisecond, 150*time.Millisecond)
-		c.requireSnapshotAtOneWrite(device, initial, 3000)
+		c.network.SetLatency(20*time.Millisecond, 60*time.Millisecond)
+		c.requireSnapshotAtOneWrite(device, initial, 3000, func() (pinned diskrecord.Checkpoint, err error) {
+			for err = diskrecord.ErrNoCheckpoint; errors.Is(err, diskrecord.ErrNoCheckpoint); time.Sleep(100 * time.Millisecond) {
+				pinned, err = c.hosts[1].store.PinLatestCheckpoint(t.Context(), disk, "first")
+			}
+			return pinned, err
+		})
 	})
 }
 
@@ -273,7 +278,9 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 30 * time.Millisecond})
 		initial := bytes.Repeat(makeBlock(1), testBlockCount)
 		copy(initial[5*blockSize:], makeBlock(2))
-		c.requireSnapshotAtOneWrite(device, initial, 2000)
+		c.requireSnapshotAtOneWrite(device, initial, 2000, func() (diskrecord.Checkpoint, error) {
+			return c.getObserver().PinCheckpoint(t.Context(), testDisk, "snapshot")
+		})
 
 		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "snapshot"))
 		c.waitUntil("only the latest checkpoint is stored", func() bool {
