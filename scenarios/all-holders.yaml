@@ -7,7 +7,7 @@ hosts:
   - {zone: b, count: 2}
   - {zone: c, count: 3}
 vms:
-  - {name: ledger, count: 1, memory: 256MiB, disk: 12GiB, disk_used: 10GiB, disk_write_rate: 5000}
+  - {name: ledger, count: 1, memory: 256MiB, disk: 12GiB, disk_used: 10GiB, disk_write_rate: 5000, connections: 20, request_rate: 100, dirty_rate: 1MiB/s}
 warmup: 30s
 duration: 45s
 events:

@@ -26,6 +26,8 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -52,6 +54,8 @@ type benchmarkCluster struct {
 	stores []*Store
 	// allowsRebuilds lets the controllers add replicas.
 	allowsRebuilds atomic.Bool
+	// objects is the object store of all hosts, or nil.
+	objects atomic.Pointer[objectstore.Store]
 }
 
 func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
@@ -90,6 +94,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		store, err := Open(Config{
 			FS: vfs.Default, Directory: diskDirectory, CapacityBytes: 4 * benchmarkSizeBytes, Logger: newTestLogger(host),
 			Transport: endpoint, Groups: groups, Liveness: monitor, Members: members.Join(membership.Member{ID: host}),
+			GetObjectStore: c.objects.Load,
 			RankHosts: func(context.Context, placement.DiskRequest) []ids.HostID {
 				if c.allowsRebuilds.Load() {
 					return c.hosts
@@ -228,25 +233,27 @@ func BenchmarkRebuild(b *testing.B) {
 	b.ReportMetric(processorSeconds/gigabytes, "CPU-s/GB")
 }
 
-// startPacedWrites starts a random write every millisecond, whatever the latency of the others.
-func startPacedWrites(b *testing.B, device *Device) (stopWrites func() []time.Duration) {
+// startPacedWrites starts writeCount random writes every millisecond, whatever the latency of the others.
+func startPacedWrites(b *testing.B, device *Device, writeCount int) (stopWrites func() []time.Duration) {
 	var (
 		mu        sync.Mutex
 		latencies []time.Duration
 		writes    errgroup.Group
 		isStopped atomic.Bool
 	)
-	data := makeRandomData(blockSize)
+	data := makeRandomData(64 << 20) // A frame of a checkpoint must not repeat a block.
 	writes.Go(func() error {
 		for ticks := time.Tick(time.Millisecond); !isStopped.Load(); <-ticks {
 			start := time.Now()
-			writes.Go(func() error {
-				err := device.WriteAt(b.Context(), data, rand.Int64N(randomWriteBytes/blockSize)*blockSize)
-				mu.Lock()
-				defer mu.Unlock()
-				latencies = append(latencies, time.Since(start))
-				return err
-			})
+			for range writeCount {
+				writes.Go(func() error {
+					err := device.WriteAt(b.Context(), data[rand.N(len(data)-blockSize):][:blockSize], rand.Int64N(randomWriteBytes/blockSize)*blockSize)
+					mu.Lock()
+					defer mu.Unlock()
+					latencies = append(latencies, time.Since(start))
+					return err
+				})
+			}
 		}
 		return nil
 	})
@@ -265,10 +272,10 @@ func BenchmarkWriteDuringRebuild(b *testing.B) {
 	var duration time.Duration
 	for disk := range ids.VMID(b.N) {
 		rebuilt := c.createDisk(disk+1, 2, dataBytes)
-		stopWrites := startPacedWrites(b, written)
+		stopWrites := startPacedWrites(b, written, 1)
 		time.Sleep(3 * time.Second)
 		quiet = append(quiet, stopWrites()...)
-		duration += c.rebuildThirdReplica(rebuilt, func() { stopWrites = startPacedWrites(b, written) })
+		duration += c.rebuildThirdReplica(rebuilt, func() { stopWrites = startPacedWrites(b, written, 1) })
 		loaded = append(loaded, stopWrites()...)
 		rebuilt.Close()
 		requireNoError(b, c.stores[0].DeleteDisk(b.Context(), disk+1))
@@ -277,6 +284,36 @@ func BenchmarkWriteDuringRebuild(b *testing.B) {
 	b.ReportMetric(float64(int64(b.N)*dataBytes)/1e9/duration.Seconds(), "GB/s")
 	b.ReportMetric(getPercentile(quiet, 99), "quiet-p99-µs")
 	b.ReportMetric(getPercentile(loaded, 99), "p99-µs")
+}
+
+// BenchmarkWriteDuringCheckpoints writes 5,000 blocks per second for a minute, with and without a bucket in the same process.
+func BenchmarkWriteDuringCheckpoints(b *testing.B) {
+	for _, hasStore := range []bool{false, true} {
+		b.Run(fmt.Sprint("store=", hasStore), func(b *testing.B) {
+			c, bucket, peakBytes := startBenchmarkCluster(b), objectstoretest.NewBucket(), int64(0)
+			device := c.createDisk(testDisk, 3, randomWriteBytes)
+			if hasStore {
+				c.objects.Store(bucket.OpenStore(nil))
+				for c.stores[0].GetCheckpointUsage().TailBytes > 0 {
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			stopWrites := startPacedWrites(b, device, 5)
+			for range 600 * b.N {
+				storedBytes := int64(0)
+				for _, object := range bucket.ListObjects() {
+					storedBytes += object.SizeBytes
+				}
+				peakBytes = max(peakBytes, storedBytes)
+				time.Sleep(100 * time.Millisecond)
+			}
+			latencies := stopWrites()
+			b.ReportMetric(float64(len(latencies))/float64(60*b.N), "writes/s")
+			b.ReportMetric(getPercentile(latencies, 50), "p50-µs")
+			b.ReportMetric(getPercentile(latencies, 99), "p99-µs")
+			b.ReportMetric(float64(peakBytes)/randomWriteBytes, "peak-bucket/live")
+		})
+	}
 }
 
 func BenchmarkAttach(b *testing.B) {
