@@ -72,7 +72,7 @@ func (w *replicaWorker) withdrawReplica(ctx context.Context, isDiverged bool) bo
 	return err == nil
 }
 
-// thirdCopy is a local replica of a disk that has two other complete replicas on stable hosts.
+// thirdCopy is a local replica of a disk that has two other full replicas on stable hosts.
 type thirdCopy struct {
 	disk      ids.VMID
 	sizeBytes int64
@@ -84,7 +84,7 @@ type thirdCopy struct {
 func (s *Store) listThirdCopies() (copies []thirdCopy) {
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
-		if len(filterHosts(subtractHosts(record.ListCompleteHosts(), s.host), s.isStable)) < minStableReplicaCount {
+		if len(filterHosts(subtractHosts(record.ListFullHosts(), s.host), s.isStable)) < minStableReplicaCount {
 			continue
 		}
 		switch local, isMember := record.GetReplica(s.host); {
