@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
@@ -100,20 +101,24 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Long: "Overwrite the disk with a snapshot. A running VM is stopped, which loses its memory, and started again.\n" +
 			"The VM keeps its address and all its snapshots. After a failure it cannot start until a restore completes.",
 	}, "This stops VM %q, and discards what it has written since snapshot %q.", func(ctx context.Context, s *session, name, vmID string, snapshot *evacv1.Snapshot) error {
-		current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
-		if err != nil {
+		// The first call tests the snapshot's objects before it refuses a running VM.
+		request := &evacv1.RestoreSnapshotRequest{Name: name, VmId: vmID, Snapshot: snapshot.Name, Version: snapshot.Version}
+		response, err := s.RestoreSnapshot(ctx, request)
+		if err == nil {
+			return s.printVMs(response, response.Vm)
+		}
+		current, readErr := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
+		if state := current.GetVm().GetState(); connect.CodeOf(err) != connect.CodeFailedPrecondition || readErr != nil ||
+			state == evacv1.VMState_VM_STATE_STOPPED || state == evacv1.VMState_VM_STATE_STOPPING {
 			return err
 		}
-		wasStopped := current.Vm.State == evacv1.VMState_VM_STATE_STOPPED || current.Vm.State == evacv1.VMState_VM_STATE_STOPPING
 		stopped, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 		if err != nil {
 			return err
 		}
-		response, err := s.RestoreSnapshot(ctx, &evacv1.RestoreSnapshotRequest{Name: name, VmId: vmID, Revision: stopped.Vm.Revision, Snapshot: snapshot.Name, Version: snapshot.Version})
-		if err != nil {
+		request.Revision = stopped.Vm.Revision
+		if response, err = s.RestoreSnapshot(ctx, request); err != nil {
 			return fmt.Errorf("VM %s is stopped: %w", name, err)
-		} else if wasStopped {
-			return s.printVMs(response, response.Vm)
 		}
 		started, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID, Revision: response.Vm.Revision})
 		if err != nil {

@@ -269,3 +269,33 @@ func TestRetryIsNotChargedWithPauseOfFailedAttempt(t *testing.T) {
 		requireMeasure(t, test.name, c.result.Migrations[1].PauseMS, test.expectedMS)
 	}
 }
+
+func TestBilledTotalsSeparateTheQuietRateFromRevocations(t *testing.T) {
+	r := newTestRun()
+	r.Add(history.Phase{Time: convertSeconds(-8), Name: history.PhaseWarmup})
+	for index, status := range r.HostStatuses {
+		if status.Host == "b" {
+			// 400 per second, and 5,000 at 20 s.
+			elapsed := status.Time.Sub(convertSeconds(-10))
+			r.HostStatuses[index].Billed = map[string]int64{"bytes": elapsed.Milliseconds()*4/10 + int64(elapsed/(30*time.Second))*5000}
+		}
+	}
+	billed := r.checkHistory().Billed
+	requireMeasure(t, "quiet_per_host_second", new(billed.QuietPerHostSecond["bytes"]), 100)
+	requireMeasure(t, "per_revocation", new(billed.PerRevocation["bytes"]), 5000)
+}
+
+func TestReleaseTimeFailsForAHostThatWasNeverReleased(t *testing.T) {
+	r := newTestRun()
+	r.Scenario.Expect.MaxReleaseTime = new(time.Minute)
+	result := r.checkHistory()
+	if requireMeasure(t, "release_seconds", result.ReleaseSeconds, 8); !result.Passed {
+		t.Errorf("the run failed: %v", result.FailedExpectations)
+	}
+	for index := range r.HostStatuses {
+		r.HostStatuses[index].Released = false
+	}
+	if failures := r.checkHistory().FailedExpectations; len(failures) != 1 || !strings.Contains(failures[0], "never released") {
+		t.Errorf("the failed expectations are %q", failures)
+	}
+}
