@@ -32,9 +32,9 @@ const (
 	packLinkTime = 100 * time.Millisecond
 	minPackBytes = 256 << 10
 	maxPackBytes = 16 << 20
-	// packTimeout bounds one transfer. After a failure, a replica is filled directly for relayPause.
-	packTimeout = 20 * time.Second
-	relayPause  = time.Minute
+	// After a failure of the store, a replica is filled directly for relayPause. The store detects its own
+	// stalls: a timeout here would also end the transfers that wait for the link.
+	relayPause = time.Minute
 
 	// fillBurstFactor is the ratio of the direct fills to other zones that a new host may make to its memory.
 	fillBurstFactor = 2
@@ -118,9 +118,7 @@ func (u *uploader) flushPack(ctx context.Context) error {
 		reference := packReference{Name: PackPrefix + rand.Text()}
 		rand.Read(reference.Key[:])
 		reference.applyCipher(data)
-		putCtx, cancel := context.WithTimeout(ctx, packTimeout)
-		defer cancel()
-		if u.manager.getObjectStore().Put(putCtx, reference.Name, data, packPriority) == nil {
+		if u.manager.getObjectStore().Put(ctx, reference.Name, data, packPriority) == nil {
 			u.pack.hasUnconfirmed = true
 			return errors.Join(u.writeUpload(ctx, kindPack, selection{}, wire.Encode(reference)), u.stream.writer.Flush())
 		}
@@ -148,7 +146,7 @@ func (s *uploadServer) storePack(payload []byte) error {
 	if err != nil || store == nil || !strings.HasPrefix(reference.Name, PackPrefix) {
 		return errors.Join(fmt.Errorf("object %.80q is no pack, or this host knows no object store", reference.Name), err)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, packTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, PackLifetime)
 	defer cancel()
 	data, err := store.Get(ctx, reference.Name, packPriority)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/network/linksched"
 )
 
 func TestFillToAnotherZoneUsesTheObjectStoreWhileItWorks(t *testing.T) {
@@ -18,7 +19,7 @@ func TestFillToAnotherZoneUsesTheObjectStoreWhileItWorks(t *testing.T) {
 			shape := clusterShape{hostCount: 3, linkRate: testLinkRate, getObjectStore: func(host *testHost) *objectstore.Store { return bucket.OpenStore(host.link) }}
 			runShapedCluster(t, shape, defaultOptions, func(t *testing.T, c *testCluster) {
 				guest := c.bootGuest(1)
-				time.Sleep(fillDuration + packTimeout)
+				time.Sleep(time.Minute)
 				holder := guest.waitUntilFilled()
 				directFraction := float64(guest.host.GetCrossZoneBytes()) / testSizeBytes
 				if name == "healthy" && (directFraction > 0.25 || len(bucket.ListObjects()) > 0) || name != "healthy" && directFraction < 0.6 {
@@ -28,6 +29,25 @@ func TestFillToAnotherZoneUsesTheObjectStoreWhileItWorks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFillThatWaitsForTheLinkStaysInTheObjectStore(t *testing.T) {
+	bucket := objectstoretest.NewBucket()
+	shape := clusterShape{hostCount: 3, linkRate: testLinkRate, getObjectStore: func(host *testHost) *objectstore.Store { return bucket.OpenStore(host.link) }}
+	runShapedCluster(t, shape, defaultOptions, func(t *testing.T, c *testCluster) {
+		guest := c.bootGuest(1)
+		guest.pauseGuest()
+		repair := guest.host.link.NewFlow(linksched.Egress, 2, linksched.ClassRepair)
+		for start := time.Now(); time.Since(start) < time.Minute; {
+			quantumBytes := repair.GetLimits().QuantumBytes
+			<-repair.RequestBytes(quantumBytes)
+			repair.RecordTransfer(quantumBytes, quantumBytes)
+		}
+		guest.waitUntilFilled()
+		if directFraction := float64(guest.host.GetCrossZoneBytes()) / testSizeBytes; directFraction > 0.1 {
+			t.Errorf("%.2f of the memory crossed zones directly", directFraction)
+		}
+	})
 }
 
 func TestDirectFillsToOtherZonesStayWithinTheirBudget(t *testing.T) {
