@@ -55,7 +55,8 @@ for 15 disks. A listing every 15 s for every backed replica would cost $5 per ho
   fetch had read that byte. A drained host, or one with a small disk, now waits for one full successor. For a large disk under a deadline the risk remains.
 - In 5% of the simulation's first seeds, a recovery lost the catalog's settings, and with them the store. Backed replicas then never filled,
   and nothing said so. They now copy from full ones, and `evac status` asks for the setting.
-- A snapshot could pin a checkpoint that shared a lost object with its predecessor. A pin now lists the objects.
+- A snapshot could pin a checkpoint that shared a lost object with its predecessor. A pin now lists the objects. Seed 1218 then pinned a lost manifest
+  that the host had cached, so the check reads that again too.
 - `test/models/checkpoint.pml` has 1.0 million states with takeovers and a tail copy, and 1.5 million with two uploaders, pins, collection and a
   forced recovery. Each of 15 weakenings gives a counter-example. The two halves are not searched together.
 - A drill seeds its disks with the link caps lifted, but the agents still paced their uploads at the scaled rate: six minutes for

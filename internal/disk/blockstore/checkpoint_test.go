@@ -255,6 +255,20 @@ func TestCheckpointRepairsABlockThatIsCorruptOnEveryReplica(t *testing.T) {
 	})
 }
 
+func TestPinReplacesAManifestThatWasLostAfterItWasRead(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		expected := c.readCheckpoint(c.pinCheckpoint("first"))
+		for _, object := range c.options.bucket.ListObjects() {
+			if strings.HasSuffix(object.Name, ".manifest") {
+				c.options.bucket.EditObject(object.Name, func([]byte) []byte { return nil })
+			}
+		}
+		if !bytes.Equal(c.readCheckpoint(c.pinCheckpoint("second")), expected) {
+			t.Fatal("the second checkpoint differs from the first")
+		}
+	})
+}
+
 func TestLastFullReplicaFillsTheBackedOnesBeforeItIsResynchronized(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
 		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})

@@ -193,9 +193,12 @@ func (r *Reader) ListExtents(ctx context.Context) (extents []int64, err error) {
 	return extents, err
 }
 
-// Verify checks that the store lists every object at its size, and reads the end of the oldest one, which a
-// lifecycle rule would archive first. It does not find damaged bytes.
+// Verify reads the manifest again, checks that the store lists every object at its size, and reads the end of the
+// oldest one, which a lifecycle rule would archive first. It does not find damaged blocks.
 func (r *Reader) Verify(ctx context.Context) error {
+	if _, err := LoadManifest(ctx, r.store, r.Name, r.priority); err != nil {
+		return err
+	}
 	sizes, isListed := map[string]int64{}, map[string]bool{}
 	for _, object := range r.Manifest.Objects {
 		if directory := path.Dir(object.Name) + "/"; !isListed[directory] {
