@@ -40,3 +40,16 @@ unknown whether the stall remains on a quiet machine. A source that lacks CPU ti
 `PAGEMAP_SCAN` with protection invalidates its whole range in KVM's page tables, clean pages included. For QEMU guests the scan now only
 reports, and each written run is protected separately. A write between the two steps is safe, because the page is read after both.
 The scan of the pause protects nothing for any guest. Emulated guests use the same path so that it is tested; it has not run under KVM.
+
+## On a quiet machine
+
+The same scenario on 8 cores that nothing else used, with [fewer collections and scans](verification-speed.md). Every run passed. The first move of the first run was
+throttled, not a post-copy, because it had the time. In four of the five runs the source, itself short of processor time, left two healthy targets.
+
+| State | Longest gap, ms | Request p99, ms |
+|---|---|---|
+| Collections deferred only until the first one | 106 | 145 |
+| Deferred for the whole migration, with the limit on allocating threads | 50, 49 | 71, 37 |
+| The same, and guest threads with a time slice of 0.5 ms (`sched_setattr`) | 65, 35 | 85, 73 |
+
+The short slice should let a waking guest preempt a bulk thread. It showed no gain, and was not kept.

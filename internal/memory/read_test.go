@@ -2,6 +2,8 @@ package memory
 
 import (
 	"bytes"
+	"encoding/binary"
+	"os"
 	"slices"
 	"testing"
 
@@ -64,5 +66,42 @@ func TestSpanOutsideTheRegionIsInvalid(t *testing.T) {
 		if span.Validate(WordPages+6) == nil {
 			t.Errorf("span %+v is valid in a region of %d pages", span, WordPages+6)
 		}
+	}
+}
+
+// countMappedPages returns the number of page table entries that mapping has.
+func countMappedPages(t *testing.T, mapping []byte) (pageCount int) {
+	pagemap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pagemap.Close()
+	entries := make([]byte, len(mapping)/PageSize*8)
+	if _, err := pagemap.ReadAt(entries, int64(getAddress(mapping)/PageSize*8)); err != nil {
+		t.Fatal(err)
+	}
+	for entry := range slices.Chunk(entries, 8) {
+		pageCount += int(binary.NativeEndian.Uint64(entry) >> 63)
+	}
+	return pageCount
+}
+
+func TestReadMappingIsPopulatedUntilItsRelease(t *testing.T) {
+	region, err := NewRegion("test", 4*WordPages*PageSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer region.Close()
+	pages := []uint32{0, 70, 255}
+	if err := region.InstallPages(pages, make([]byte, len(pages)*PageSize)); err != nil {
+		t.Fatal(err)
+	}
+	release, mappedCount := region.MapForReading(), 0
+	region.PopulateReadMapping(t.Context())
+	if region.viewMapping(func(mapping []byte) { mappedCount = countMappedPages(t, mapping) }); mappedCount != len(pages) {
+		t.Errorf("%d pages are mapped, expected %d", mappedCount, len(pages))
+	}
+	if release(); region.viewMapping(func([]byte) {}) {
+		t.Error("the mapping has outlived its last user")
 	}
 }
