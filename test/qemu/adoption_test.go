@@ -112,3 +112,34 @@ func TestOrphanEndsAfterItsFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamedGuestOutlivesItsAgentsBeforeTheCommit(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		f := startFixture(t, gigabit, false)
+		g := f.startRedisGuests(1, workload{filled: 32, workingSet: 8, perSecond: 1}, "--option=migration=qemu")[0]
+		source := sourceHost
+		for _, phase := range []string{"precopy", "cutover"} {
+			f.startHeldMigration(g.vm.Spec.Name, source, phase)
+			f.restartAgents(allHosts...)
+			source = f.requireSameBoot(g).Host
+		}
+		f.runEvac(0, "vm", "migrate", g.vm.Spec.Name)
+		f.restartAgents(allHosts...)
+		f.requireSameBoot(g)
+		g.requireAcknowledgedKeys()
+	})
+}
+
+func TestGuestThatPowersOffWithoutAnAgentStaysStopped(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		f := startFixture(t, gigabit, false)
+		f.createGuest("leaving", "guest_disk=none")
+		f.typeLine("leaving", "echo typed-$((1+1)); sleep 2; poweroff -f")
+		f.waitForConsole("leaving", `(typed-2)`)
+		// No failover happens while all agents are down.
+		restart := f.killAgents(allHosts...)
+		time.Sleep(5 * time.Second) // QEMU does not exit until its devices are served.
+		requireNoError(t, restart())
+		f.waitForVM("leaving", "is stopped", func(vm *evacv1.VM) bool { return vm.State == evacv1.VMState_VM_STATE_STOPPED })
+	})
+}
