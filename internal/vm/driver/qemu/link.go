@@ -24,7 +24,10 @@ const (
 	// inputBufferBytes limits the unread frames in the socket to fewer than historyLength: the
 	// kernel doubles it and charges at least 512 bytes for a datagram.
 	inputBufferBytes = 64 << 10
-	historyLength    = 512
+	// teardownBufferBytes lets a few teardown frames into the socket, where no other can overtake them. A busy QEMU
+	// reads only hundreds of frames per second. Each read wakes the writer.
+	teardownBufferBytes = 4 << 10
+	historyLength       = 512
 	// outputBufferBytes keeps QEMU from queueing the guest's output, which it discards at a stop.
 	outputBufferBytes = 8 << 20
 	receiveBatchSize  = 32
@@ -114,6 +117,9 @@ func (l *link) flushOrNotifyLocked() {
 // flushLocked returns false if the socket is full.
 func (l *link) flushLocked(descriptor uintptr) bool {
 	for queue := l.queue.selectQueue(); l.isOpen && queue != nil; queue = l.queue.selectQueue() {
+		if queue == &l.queue.teardown && getUnreadBytes(descriptor) > teardownBufferBytes {
+			return false
+		}
 		frame := queue.frames[0]
 		_, err := unix.Write(int(descriptor), frame)
 		if errors.Is(err, unix.EAGAIN) {
@@ -212,12 +218,18 @@ func (l *link) closeInput() {
 		}
 		l.mu.Unlock()
 		for deadline := time.Now().Add(inputDrainTimeout); time.Now().Before(deadline); {
-			if unreadBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ); err != nil || unreadBytes == 0 {
+			if getUnreadBytes(descriptor) == 0 {
 				return
 			}
 			sleepBriefly()
 		}
 	})
+}
+
+// getUnreadBytes returns the kernel memory of the frames that QEMU has not read, or 0 after an error.
+func getUnreadBytes(descriptor uintptr) int {
+	unreadBytes, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	return unreadBytes
 }
 
 // sleepBriefly avoids time.Sleep, which takes at least a millisecond in an idle process.
