@@ -298,6 +298,12 @@ type VMSpec struct {
 	Probe         *Probe            `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How long the VM's host may be silent before the VM restarts elsewhere: 4 s to 24 h. Zero selects 4 s.
 	FailoverTimeout *durationpb.Duration `protobuf:"bytes,260,opt,name=failover_timeout,json=failoverTimeout,proto3" json:"failover_timeout,omitempty"`
+	// Up to 512 rules such as "tcp/80", "udp/7000-7100 from 10.0.0.0/8" or "tcp/2379 from app=etcd".
+	// Without any, every packet is admitted; "none" admits nothing.
+	Ingress []string `protobuf:"bytes,261,rep,name=ingress,proto3" json:"ingress,omitempty"`
+	// An IPv4 address in the VM network, or empty for any. After the VM's deletion, it is kept for 30 days
+	// for a VM that names it. An update can only name the VM's current address, or none.
+	Address string `protobuf:"bytes,262,opt,name=address,proto3" json:"address,omitempty"`
 	// The image with which the disk starts. It cannot change. A VM that awaits an import only records the name.
 	Image            string            `protobuf:"bytes,180,opt,name=image,proto3" json:"image,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `protobuf:"bytes,181,opt,name=snapshot_schedule,json=snapshotSchedule,proto3" json:"snapshot_schedule,omitempty"`
@@ -403,6 +409,20 @@ func (x *VMSpec) GetFailoverTimeout() *durationpb.Duration {
 		return x.FailoverTimeout
 	}
 	return nil
+}
+
+func (x *VMSpec) GetIngress() []string {
+	if x != nil {
+		return x.Ingress
+	}
+	return nil
+}
+
+func (x *VMSpec) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 func (x *VMSpec) GetImage() string {
@@ -1560,7 +1580,8 @@ type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// VM events: created, started, restarted, migrated (live), migration_aborted, evicted, stopped,
-	// deleted, capacity_needed, disk_lost, recovered, conflict. Host events: host_revoked,
+	// deleted, capacity_needed, disk_lost, recovered, conflict, move_coming, restart_expected.
+	// Host events: host_revoked,
 	// host_notice_ended, host_draining, host_drain_ended, host_released, host_down, host_degraded,
 	// host_recovered, disk_damaged. Others: api_change, catalog_recovered.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
@@ -1580,7 +1601,12 @@ type Event struct {
 	// Equal wherever and however often the event is delivered.
 	Id string `protobuf:"bytes,30,opt,name=id,proto3" json:"id,omitempty"`
 	// Tells apart the VMs that have had the name.
-	VmId          string `protobuf:"bytes,31,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	VmId string `protobuf:"bytes,31,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	// Those of the VM at the time. The labels are left out if they exceed 2 KiB.
+	Address string            `protobuf:"bytes,261,opt,name=address,proto3" json:"address,omitempty"`
+	Labels  map[string]string `protobuf:"bytes,262,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For restart_expected: when the guest will be stopped.
+	RestartTime   *timestamppb.Timestamp `protobuf:"bytes,263,opt,name=restart_time,json=restartTime,proto3" json:"restart_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1716,27 @@ func (x *Event) GetVmId() string {
 		return x.VmId
 	}
 	return ""
+}
+
+func (x *Event) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Event) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Event) GetRestartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestartTime
+	}
+	return nil
 }
 
 // A join token or the bearer token of credentials, without its secret.
@@ -7351,7 +7398,7 @@ var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x05\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x05\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -7363,7 +7410,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x06driver\x18\a \x01(\tR\x06driver\x12I\n" +
 	"\x0edriver_options\x18\b \x03(\v2\".evac.v1.VMSpec.DriverOptionsEntryR\rdriverOptions\x12$\n" +
 	"\x05probe\x18\t \x01(\v2\x0e.evac.v1.ProbeR\x05probe\x12E\n" +
-	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12\x15\n" +
+	"\x10failover_timeout\x18\x84\x02 \x01(\v2\x19.google.protobuf.DurationR\x0ffailoverTimeout\x12\x19\n" +
+	"\aingress\x18\x85\x02 \x03(\tR\aingress\x12\x19\n" +
+	"\aaddress\x18\x86\x02 \x01(\tR\aaddress\x12\x15\n" +
 	"\x05image\x18\xb4\x01 \x01(\tR\x05image\x12G\n" +
 	"\x11snapshot_schedule\x18\xb5\x01 \x01(\v2\x19.evac.v1.SnapshotScheduleR\x10snapshotSchedule\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -7492,7 +7541,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x18\n" +
-	"\arunning\x18\x05 \x01(\bR\arunning\"\x98\x02\n" +
+	"\arunning\x18\x05 \x01(\bR\arunning\"\xe3\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -7504,7 +7553,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\t \x01(\tR\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x1e \x01(\tR\x02id\x12\x13\n" +
-	"\x05vm_id\x18\x1f \x01(\tR\x04vmId\"\xd7\x02\n" +
+	"\x05vm_id\x18\x1f \x01(\tR\x04vmId\x12\x19\n" +
+	"\aaddress\x18\x85\x02 \x01(\tR\aaddress\x123\n" +
+	"\x06labels\x18\x86\x02 \x03(\v2\x1a.evac.v1.Event.LabelsEntryR\x06labels\x12>\n" +
+	"\frestart_time\x18\x87\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrestartTime\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd7\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -8007,7 +8062,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -8124,199 +8179,202 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	nil,                             // 112: evac.v1.VMSpec.LabelsEntry
 	nil,                             // 113: evac.v1.VMSpec.DriverOptionsEntry
 	nil,                             // 114: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                             // 115: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 116: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 117: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 118: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 119: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 120: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 121: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 122: google.protobuf.Timestamp
+	nil,                             // 115: evac.v1.Event.LabelsEntry
+	nil,                             // 116: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 117: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 118: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 119: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 120: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                             // 121: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 122: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 123: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
 	112, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
 	113, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	121, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	122, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
 	88,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	121, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	121, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	122, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	122, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	122, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	123, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	2,   // 13: evac.v1.Host.state:type_name -> evac.v1.HostState
-	121, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	121, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	121, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	122, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	122, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	122, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	11,  // 17: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	122, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	123, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	9,   // 19: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	3,   // 20: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	13,  // 21: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	121, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	122, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
 	114, // 23: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	122, // 24: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	122, // 25: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	122, // 26: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	122, // 27: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	121, // 28: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 29: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	15,  // 30: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	122, // 31: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	22,  // 32: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 33: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 34: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	4,   // 35: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 36: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 37: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	115, // 38: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 39: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,   // 40: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,   // 41: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 42: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 43: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 44: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 45: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	121, // 46: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 47: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 48: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	121, // 49: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	121, // 50: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 51: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 52: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12,  // 53: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	121, // 54: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 55: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 56: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 57: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	121, // 58: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	73,  // 59: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	121, // 60: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	121, // 61: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	74,  // 62: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	75,  // 63: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	74,  // 64: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	116, // 65: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	117, // 66: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	118, // 67: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	83,  // 68: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	82,  // 69: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	119, // 70: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 71: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	122, // 72: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14,  // 73: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	121, // 74: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	121, // 75: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	122, // 76: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	89,  // 77: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	89,  // 78: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	6,   // 79: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	122, // 80: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	98,  // 81: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	98,  // 82: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	75,  // 83: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 84: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	98,  // 85: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	75,  // 86: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 87: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	122, // 88: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	121, // 89: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	111, // 90: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	120, // 91: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	31,  // 92: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	33,  // 93: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	35,  // 94: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	37,  // 95: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	39,  // 96: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	41,  // 97: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	43,  // 98: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	45,  // 99: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	47,  // 100: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	49,  // 101: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	51,  // 102: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	53,  // 103: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	55,  // 104: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	57,  // 105: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	59,  // 106: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	90,  // 107: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	92,  // 108: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	94,  // 109: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	96,  // 110: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	99,  // 111: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	101, // 112: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	103, // 113: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	105, // 114: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	107, // 115: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	61,  // 116: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	63,  // 117: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	65,  // 118: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	67,  // 119: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	69,  // 120: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	71,  // 121: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	80,  // 122: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	109, // 123: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	76,  // 124: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	78,  // 125: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	84,  // 126: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	16,  // 127: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	18,  // 128: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	20,  // 129: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	23,  // 130: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	25,  // 131: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	27,  // 132: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	29,  // 133: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	86,  // 134: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	32,  // 135: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	34,  // 136: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	36,  // 137: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	38,  // 138: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	40,  // 139: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	42,  // 140: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	44,  // 141: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	46,  // 142: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	48,  // 143: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	50,  // 144: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	52,  // 145: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	54,  // 146: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	56,  // 147: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	58,  // 148: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	60,  // 149: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	91,  // 150: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	93,  // 151: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	95,  // 152: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	97,  // 153: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	100, // 154: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	102, // 155: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	104, // 156: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	106, // 157: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	108, // 158: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	62,  // 159: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	64,  // 160: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	66,  // 161: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	68,  // 162: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	70,  // 163: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	72,  // 164: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	81,  // 165: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	110, // 166: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	77,  // 167: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	79,  // 168: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	85,  // 169: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	17,  // 170: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	19,  // 171: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	21,  // 172: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	24,  // 173: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	26,  // 174: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	28,  // 175: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	30,  // 176: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	87,  // 177: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	135, // [135:178] is the sub-list for method output_type
-	92,  // [92:135] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	123, // 24: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	115, // 25: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	123, // 26: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	123, // 27: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	123, // 28: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	123, // 29: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	122, // 30: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 31: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	15,  // 32: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	123, // 33: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	22,  // 34: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 35: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	22,  // 36: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	4,   // 37: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 38: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 39: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	116, // 40: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 41: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,   // 42: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,   // 43: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 44: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,   // 45: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 46: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 47: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	122, // 48: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 49: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 50: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	122, // 51: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	122, // 52: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 53: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 54: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	12,  // 55: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	122, // 56: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 57: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 58: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 59: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	122, // 60: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	73,  // 61: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	122, // 62: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	122, // 63: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	74,  // 64: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	75,  // 65: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	74,  // 66: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	117, // 67: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	118, // 68: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	119, // 69: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	83,  // 70: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	82,  // 71: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	120, // 72: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 73: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	123, // 74: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	14,  // 75: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	122, // 76: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	122, // 77: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	123, // 78: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	89,  // 79: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	89,  // 80: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	6,   // 81: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	123, // 82: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	98,  // 83: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	98,  // 84: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	75,  // 85: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 86: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	98,  // 87: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	75,  // 88: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 89: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	123, // 90: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	122, // 91: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	111, // 92: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	121, // 93: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	31,  // 94: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	33,  // 95: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	35,  // 96: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	37,  // 97: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	39,  // 98: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	41,  // 99: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	43,  // 100: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	45,  // 101: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	47,  // 102: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	49,  // 103: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	51,  // 104: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	53,  // 105: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	55,  // 106: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	57,  // 107: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	59,  // 108: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	90,  // 109: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	92,  // 110: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	94,  // 111: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	96,  // 112: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	99,  // 113: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	101, // 114: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	103, // 115: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	105, // 116: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	107, // 117: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	61,  // 118: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	63,  // 119: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	65,  // 120: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	67,  // 121: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	69,  // 122: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	71,  // 123: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	80,  // 124: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	109, // 125: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	76,  // 126: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	78,  // 127: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	84,  // 128: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	16,  // 129: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	18,  // 130: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	20,  // 131: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	23,  // 132: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	25,  // 133: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	27,  // 134: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	29,  // 135: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	86,  // 136: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	32,  // 137: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	34,  // 138: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	36,  // 139: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	38,  // 140: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	40,  // 141: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	42,  // 142: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	44,  // 143: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	46,  // 144: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	48,  // 145: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	50,  // 146: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	52,  // 147: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	54,  // 148: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	56,  // 149: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	58,  // 150: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	60,  // 151: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	91,  // 152: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	93,  // 153: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	95,  // 154: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	97,  // 155: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	100, // 156: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	102, // 157: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	104, // 158: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	106, // 159: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	108, // 160: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	62,  // 161: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	64,  // 162: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	66,  // 163: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	68,  // 164: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	70,  // 165: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	72,  // 166: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	81,  // 167: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	110, // 168: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	77,  // 169: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	79,  // 170: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	85,  // 171: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	17,  // 172: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	19,  // 173: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	21,  // 174: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	24,  // 175: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	26,  // 176: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	28,  // 177: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	30,  // 178: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	87,  // 179: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	137, // [137:180] is the sub-list for method output_type
+	94,  // [94:137] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8331,7 +8389,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   117,
+			NumMessages:   118,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,6 +86,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	var found differences
 	found.compareField("memory", old.MemoryBytes == spec.MemoryBytes, units.FormatBytes(old.MemoryBytes), units.FormatBytes(spec.MemoryBytes))
 	found.compareField("disk", old.DiskBytes == spec.DiskBytes, units.FormatBytes(old.DiskBytes), units.FormatBytes(spec.DiskBytes))
+	found.compareField("address", spec.Address == "" || spec.Address == old.Address || spec.Address == existing.Address, existing.Address, spec.Address)
 	found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`)
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
 	found.compareField("options", maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption), formatPairs(old.DriverOptions), formatPairs(spec.DriverOptions))
@@ -96,7 +97,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	desired.Spec = &evacv1.VMSpec{
 		Name: old.Name, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Driver: old.Driver, DriverOptions: old.DriverOptions,
 		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Probe: spec.Probe, FailoverTimeout: spec.FailoverTimeout,
-		Image: old.Image, SnapshotSchedule: spec.SnapshotSchedule,
+		Image: old.Image, SnapshotSchedule: spec.SnapshotSchedule, Ingress: spec.Ingress, Address: spec.Address,
 	}
 	oldProbe, probe := apiserver.ParseProbe(old.Probe), apiserver.ParseProbe(spec.Probe)
 	found.compareField("probe", oldProbe == probe, oldProbe, probe)
@@ -104,6 +105,8 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("failover_timeout", oldTimeout == timeout, oldTimeout, timeout)
 	oldSchedule, schedule := apiserver.ParseSnapshotSchedule(old.SnapshotSchedule), apiserver.ParseSnapshotSchedule(spec.SnapshotSchedule)
 	found.compareField("snapshot_schedule", oldSchedule == schedule, oldSchedule, schedule)
+	found.compareField("ingress", slices.Equal(old.Ingress, spec.Ingress), fmt.Sprintf("%q", old.Ingress), fmt.Sprintf("%q", spec.Ingress))
+	found.compareField("address", old.Address == spec.Address, `"`+old.Address+`"`, `"`+spec.Address+`"`)
 	found.compareField("priority", old.Priority == spec.Priority, old.Priority, spec.Priority)
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)

@@ -65,6 +65,8 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		"driver":              func(v yamlfile.Value) { spec.Driver = parser.ParseText(v) },
 		"options":             func(v yamlfile.Value) { spec.DriverOptions, optionsLine = parsePairs(parser, v), v.Node.Line },
 		"probe":               func(v yamlfile.Value) { spec.Probe = parseProbe(parser, v) },
+		"ingress":             func(v yamlfile.Value) { spec.Ingress = parseIngress(parser, v) },
+		"address":             func(v yamlfile.Value) { spec.Address = parser.ParseText(v) },
 		"failover_timeout": func(v yamlfile.Value) {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(parser.ParseDuration(v))
 		},
@@ -75,7 +77,7 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		},
 	}, "name", "memory", "disk")
 	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
-	record.FailoverTimeout = spec.FailoverTimeout.AsDuration()
+	record.FailoverTimeout, record.Ingress, record.Address = spec.FailoverTimeout.AsDuration(), spec.Ingress, spec.Address
 	if err := record.Validate(); err != nil {
 		parser.RecordError(item.Node.Line, "%v", err)
 	} else if spec.Driver == defaultDriver {

@@ -41,6 +41,7 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
 		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
 		FailoverTimeout: message.GetFailoverTimeout().AsDuration(),
+		Ingress:         vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(),
 	}
 	if err := spec.Validate(); err != nil {
 		return spec, err

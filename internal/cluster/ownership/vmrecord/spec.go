@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
 	"time"
 
 	"evac/internal/cluster/liveness"
@@ -43,6 +44,10 @@ type Spec struct {
 	SnapshotSchedule SnapshotSchedule `cbor:"19,keyasint,omitzero"`
 	// FailoverTimeout is zero for the default. See GetFailoverTimeout.
 	FailoverTimeout time.Duration `cbor:"260,keyasint,omitempty"`
+	// Ingress holds the rules of ParseIngress. Without any, every packet is admitted.
+	Ingress []string `cbor:"261,keyasint,omitempty"`
+	// Address is the requested Record.Address, or empty.
+	Address string `cbor:"262,keyasint,omitempty"`
 }
 
 // GetFailoverTimeout returns the silence of its owner after which the VM is evicted.
@@ -89,7 +94,7 @@ func (s Spec) findViolation() error {
 			return err
 		}
 	}
-	if err := cmp.Or(s.Probe.Validate(), s.SnapshotSchedule.Validate()); err != nil {
+	if err := cmp.Or(s.validateNetwork(), s.Probe.Validate(), s.SnapshotSchedule.Validate()); err != nil {
 		return err
 	}
 	if err := validateMap("labels", s.Labels); err != nil {
@@ -119,5 +124,6 @@ func (s Spec) HasEqualResources(other Spec) bool {
 // Equal reports whether all fields are equal.
 func (s Spec) Equal(other Spec) bool {
 	return s.HasEqualResources(other) && s.Priority == other.Priority && s.Probe == other.Probe && s.SnapshotSchedule == other.SnapshotSchedule && s.FailoverTimeout == other.FailoverTimeout &&
+		slices.Equal(s.Ingress, other.Ingress) && s.Address == other.Address &&
 		s.AntiAffinityGroup == other.AntiAffinityGroup && maps.Equal(s.Labels, other.Labels)
 }
