@@ -12,6 +12,8 @@ const (
 	minScanInterval = time.Second
 	// scanIntervalPerRewrite keeps faults of 1.5 us below 2.5% of one guest thread.
 	scanIntervalPerRewrite = 60 * time.Microsecond
+	// Without a Tracker, scans serve only the profile, and the faults get untrackedScanFactor times less.
+	untrackedScanFactor = 8
 	// scanIntervalPerPage keeps a walk of 2 ns per page below 0.1% of one core.
 	scanIntervalPerPage = 2 * time.Microsecond
 	// A guest is idle if a scan finds less than one page in idlePageRatio written. A walk takes about
@@ -125,6 +127,9 @@ func (r *Region) runBackgroundScan() {
 	r.updateProfile()
 	r.mu.Lock()
 	interval := max(computeScanInterval(r.pageCount, r.history.lastRewriteCount), computeIdleScanInterval(r.pageCount, r.history.idleScanCount))
+	if len(r.trackers) == 0 {
+		interval = max(interval, computeUntrackedScanInterval(r.history.lastRewriteCount))
+	}
 	r.mu.Unlock()
 	r.scheduleScan(alignScanInterval(interval))
 }
@@ -143,4 +148,8 @@ func computeIdleScanInterval(pageCount uint32, idleScanCount int) time.Duration 
 
 func computeScanInterval(pageCount uint32, rewriteCount int) time.Duration {
 	return max(minScanInterval, time.Duration(pageCount)*scanIntervalPerPage, time.Duration(rewriteCount)*scanIntervalPerRewrite)
+}
+
+func computeUntrackedScanInterval(rewriteCount int) time.Duration {
+	return min(time.Duration(rewriteCount)*scanIntervalPerRewrite*untrackedScanFactor, dirtyRateTimeConstant)
 }
