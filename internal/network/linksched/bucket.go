@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	targetUtilization = 0.97
+	// targetUtilization leaves room for the checksum, preamble and gap of full Ethernet frames, which take 1.6%.
+	targetUtilization = 0.98
 
 	// burstDuration is the link time that a bucket accumulates, so that a late timer loses nothing. A
 	// host that is short of processor time adds estimator.getStallAllowance to it, and to windowDuration.

@@ -140,7 +140,10 @@ func (e *estimator) updateRate(now time.Time, observed observation) (drainDurati
 	e.lossFraction += (observed.lossFraction - e.lossFraction) * float64(roundsPerInterval*probeInterval) / float64(averageTimeConstant)
 	switch {
 	case (observed.standingDelay > threshold || e.lossFraction > policedLossFraction) && isThroughputValid:
-		e.lossFraction = 0
+		if e.lossFraction = 0; observed.standingDelay <= threshold {
+			// An interval of a slow link counts one or two whole quanta, and losses outlast their cause.
+			throughput += minQuantumBytes / 2 / now.Sub(e.intervalStart).Seconds()
+		}
 		e.rate = min(e.rate, max(throughput*decreaseMargin, e.rate/maxDecreaseFactor, e.configuredRate*minRateFraction))
 		e.growth, e.confirmedTime = minGrowth, now
 		drainDuration = min(observed.latestDelay, maxDrainDuration)

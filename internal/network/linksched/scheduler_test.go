@@ -48,8 +48,8 @@ func TestHighestClassGetsWhatUnpacedTrafficLeaves(t *testing.T) {
 				scheduler.RecordSent(ClassGuestIO, 1, int(unpacedFraction*testRate/1000))
 			}
 			flows.Wait()
-			if total := float64(scheduler.SumSentBytes(ClassStandby)) / testRate; total < 0.96 || total > 0.98 {
-				t.Errorf("utilization is %.3f, expected 0.97", total)
+			if total := float64(scheduler.SumSentBytes(ClassStandby)) / testRate; total < 0.97 || total > 0.99 {
+				t.Errorf("utilization is %.3f, expected 0.98", total)
 			}
 			for _, class := range classes {
 				if share := float64(scheduler.GetSentBytes(class)) / testRate; share == 0 || class != highest && share > 0.02 {
