@@ -31,8 +31,8 @@ type Action struct {
 	VM   *VM
 	// IsEarly marks an ActionStart before the VM's turn.
 	IsEarly bool
-	// BusyTargets holds, for an ActionStart, the hosts whose links other transfers will still fill after its setup.
-	BusyTargets []ids.HostID
+	// BusyTargets holds, for an ActionStart, the wire bytes of the transfers that will still fill a host's link after its setup.
+	BusyTargets map[ids.HostID]int64
 	Reason      error
 }
 
@@ -180,13 +180,14 @@ func (d *decider) startTransfer() (isLinkUnclaimed bool) {
 	return isLinkUnclaimed
 }
 
-func (d *decider) listBusyTargets() (hosts []ids.HostID) {
+func (d *decider) listBusyTargets() map[ids.HostID]int64 {
+	byteCounts := map[ids.HostID]int64{}
 	for _, transfer := range d.order {
 		if vm := transfer.state; vm.isTransferring() && computeLinkTime(transfer.Bytes, vm.Target.Rate) > safetyFactor*d.setupTime {
-			hosts = append(hosts, vm.Target.Host)
+			byteCounts[vm.Target.Host] += transfer.Bytes
 		}
 	}
-	return hosts
+	return byteCounts
 }
 
 // compareCandidates puts last the VMs whose cutover has to wait for pages, and prefers an unused target.

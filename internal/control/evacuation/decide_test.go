@@ -217,7 +217,7 @@ func TestThrottlingIsChosenIfPostcopyIsSlowOrRiskyAndTimeAllows(t *testing.T) {
 func TestDecisionNamesBusyTargetsAndRemoteHolders(t *testing.T) {
 	loading := newVM(3, 9, addCopy(9, 1), setQueued)
 	decision := Decide(newSnapshot(time.Hour, newVM(1, 5, setStarted, setTarget(1, 0.5)), newVM(2, 6), loading))
-	if !slices.Equal(decision.Actions[0].BusyTargets, []ids.HostID{1}) || decision.Assignments[loading.Key].Lease.Sender != 9 {
+	if busy := decision.Actions[0].BusyTargets; len(busy) != 1 || busy[1] < 5*testRate || decision.Assignments[loading.Key].Lease.Sender != 9 {
 		t.Errorf("the decision is %+v, expected the busy target 1 and a lease for holder 9", decision)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -50,7 +49,7 @@ func (e *Evacuator) requestLease(target vmrecord.Owner, request leaseRequest, ti
 // selectTarget returns the reserved target of vm, or a host that can receive it sooner. The host that it
 // returns holds the VM's only reservation. Reservations cannot show which links are free, because they are
 // made long before their transfers. The search is short enough that the previous transfer still fills the link.
-func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets []ids.HostID) vmrecord.Owner {
+func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[ids.HostID]int64) vmrecord.Owner {
 	record, best := vm.Record, vm.Target.Owner
 	// Placement has a reason for these targets that outweighs the rate.
 	if record.Spec.AntiAffinityGroup != "" || vm.Standby.IsHolder(best.Host) {
@@ -61,13 +60,13 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets []ids.
 		searchTime = safetyFactor * minSetupTime // A load takes the target's link for seconds, and the local link does not wait.
 	}
 	askTarget := func(target vmrecord.Owner) (leaseReply, error) {
-		request, shareCount := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1)}, int64(1)
+		request := leaseRequest{Lease: assigned.Lease, MinRate: max(int64(assigned.MinRate), 1)}
 		// An offer ignores the transfers of this host.
-		if slices.Contains(busyTargets, target.Host) {
-			request.MinRate, shareCount = math.MaxInt64, 2
+		if busyTargets[target.Host] > 0 {
+			request.MinRate = math.MaxInt64
 		}
 		reply, err := e.requestLease(target, request, searchTime)
-		reply.Offer.Rate /= shareCount
+		reply.Offer.Delay += computeLinkTime(busyTargets[target.Host], float64(min(reply.Offer.Rate, assigned.Lease.MaxRate)))
 		return reply, err
 	}
 	startTime := time.Now()
