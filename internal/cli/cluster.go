@@ -71,11 +71,11 @@ func newClusterSetCommand() *cobra.Command {
 }
 
 func printSettings(table io.Writer, settings *evacv1.Settings) {
-	printLine(table, "Group size:\t%d", settings.GetGroupSize())
-	printLine(table, "Accept disk risk:\t%t", settings.GetAcceptDiskRisk())
-	printLine(table, "Pause rebalancing:\t%t", settings.GetPauseRebalancing())
-	printLine(table, "Object store:\t%s", cmp.Or(settings.GetObjectStoreUrl(), "none"))
+	printRow(table, "Group size:", settings.GetGroupSize())
+	printRow(table, "Accept disk risk:", settings.GetAcceptDiskRisk())
+	printRow(table, "Pause rebalancing:", settings.GetPauseRebalancing())
+	printRow(table, "Object store:", cmp.Or(settings.GetObjectStoreUrl(), "none"))
 	if settings.GetObjectStoreUrl() != "" {
-		printLine(table, "Object store fetch rate:\t%s", units.FormatRate(settings.ObjectStoreFetchRate))
+		printRow(table, "Object store fetch rate:", units.FormatRate(settings.ObjectStoreFetchRate))
 	}
 }

@@ -89,10 +89,13 @@ func newCostCommand() *cobra.Command {
 		result := map[string]any{"items": items, "dollars_per_day": totalDollars, "host_count": usage.HostCount, "mean_uptime_seconds": uptime.Seconds()}
 		return s.printResult(result, func(table io.Writer) {
 			printRow(table, "ITEM", "QUANTITY", "$ PER DAY", "$ PER HOST AND DAY")
-			for _, item := range items {
-				printLine(table, "%s\t%s\t%.2f\t%.2f", item.Item, item.formatQuantity(), item.DollarsPerDay, item.DollarsPerDay/hostCount)
+			printItem := func(item, quantity string, dollars float64) {
+				printRow(table, item, quantity, fmt.Sprintf("%.2f", dollars), fmt.Sprintf("%.2f", dollars/hostCount))
 			}
-			printLine(table, "total\t%d hosts, counted for %v\t%.2f\t%.2f", usage.HostCount, uptime.Round(time.Second), totalDollars, totalDollars/hostCount)
+			for _, item := range items {
+				printItem(item.Item, item.formatQuantity(), item.DollarsPerDay)
+			}
+			printItem("total", fmt.Sprintf("%d hosts, counted for %v", usage.HostCount, uptime.Round(time.Second)), totalDollars)
 		})
 	})
 }

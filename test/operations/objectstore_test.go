@@ -216,7 +216,7 @@ func (c *cluster) checkImagesSnapshotsAndRecovery() {
 	c.Logf("snapshot s0 has write %d of %d; the bounds were %v", restoredValue, acknowledged.Load(), bounds)
 	c.runEvac(0, "vm", "snapshot", "delete", "writer", "s0")
 	c.expectOutput(3, "no snapshot", "vm", "snapshot", "restore", "writer", "s0")
-	c.expectOutput(0, "object store size", "cost")
+	c.expectOutput(0, "object store size  ", "cost")
 	c.expectNoSecretOnHosts(keyPath)
 
 	recovery := []string{"cluster", "restore", "--object-store", storeURL, "--object-store-key", keyPath}

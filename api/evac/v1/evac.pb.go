@@ -1312,7 +1312,8 @@ type HostDetail struct {
 	// Wire bytes to and from the object store. The uploads are also part of the totals above.
 	ObjectStoreSentBytes     int64 `protobuf:"varint,180,opt,name=object_store_sent_bytes,json=objectStoreSentBytes,proto3" json:"object_store_sent_bytes,omitempty"`
 	ObjectStoreReceivedBytes int64 `protobuf:"varint,181,opt,name=object_store_received_bytes,json=objectStoreReceivedBytes,proto3" json:"object_store_received_bytes,omitempty"`
-	// Keyed by "cross_zone_CLASS_bytes", for the classes of the metrics, and by "object_store_OPERATION_requests".
+	// Keyed by "cross_zone_CLASS_bytes", for the classes of the metrics, by "object_store_OPERATION_requests",
+	// and by "object_store_throttled_requests", which those include.
 	BilledTotals map[string]int64 `protobuf:"bytes,182,rep,name=billed_totals,json=billedTotals,proto3" json:"billed_totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An estimate of what the host's disk replicas have beyond their checkpoints. Zero without an object store.
 	CheckpointTailBytes int64 `protobuf:"varint,185,opt,name=checkpoint_tail_bytes,json=checkpointTailBytes,proto3" json:"checkpoint_tail_bytes,omitempty"`

@@ -8,7 +8,7 @@ import (
 // addBilledTotals fills in the bytes sent to other zones, and the use of the object store.
 func (c *Controller) addBilledTotals(detail *Detail) {
 	statistics := c.Objects.GetStatistics()
-	detail.ObjectStoreBytes, detail.BilledTotals = statistics.SumWireBytes(), map[string]int64{}
+	detail.ObjectStoreBytes, detail.BilledTotals = statistics.SumWireBytes(), map[string]int64{"object_store_throttled_requests": statistics.ThrottledCount}
 	for operation, count := range statistics.RequestCounts {
 		detail.BilledTotals["object_store_"+objectstore.Operation(operation).String()+"_requests"] = count
 	}

@@ -62,6 +62,9 @@ func ListConvergenceProblems(groupSize int, state *history.FinalState) []string 
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.agents)) {
 		v.checkLeaks(v.agents[name])
+		if count := v.agents[name].BackedReplicaCount; count > 0 {
+			v.addProblem("host %s has %d replicas that still fetch from the object store", name, count)
+		}
 	}
 	if cluster := state.Cluster; !cluster.IsFullyRedundant() {
 		v.addProblem("the cluster reports %d degraded disks, %d VMs with degraded groups, %d degraded catalog shards, and %d of %d shards available",

@@ -299,3 +299,11 @@ func TestReleaseTimeFailsForAHostThatWasNeverReleased(t *testing.T) {
 		t.Errorf("the failed expectations are %q", failures)
 	}
 }
+
+func TestBackedReplicaIsNotConverged(t *testing.T) {
+	r := newTestRun()
+	r.Final.Hosts[0].BackedReplicaCount = 1
+	if result := r.checkHistory(); !hasViolation(result, PromiseConvergence) {
+		t.Errorf("the violations are %q", result.Violations)
+	}
+}

@@ -31,6 +31,7 @@ type HostStatus struct {
 	StandbyCopies      []string    `json:"standby_copies,omitempty"`
 	Counters           Counters    `json:"counters"`
 
+	BackedReplicaCount      int              `json:"backed_replica_count,omitempty"`
 	Billed                  map[string]int64 `json:"billed,omitempty"`
 	ProjectedEvacuationTime time.Duration    `json:"projected_evacuation_time,omitempty"`
 	// CommitLatencyCounts[i] counts the commits of at most FirstCommitLatencyBound << i that no
@@ -100,6 +101,7 @@ func NewHostStatus(replyTime Time, response *evacv1.GetHostResponse) HostStatus 
 			StalePacketsRejected: detail.GetStalePacketsRejected(), Elections: detail.GetElectionCount(),
 		},
 		Billed:                  detail.GetBilledTotals(),
+		BackedReplicaCount:      int(detail.GetBackedReplicaCount()),
 		ProjectedEvacuationTime: host.GetProjectedEvacuationTime().AsDuration(),
 		CommitLatencyCounts:     detail.GetCommitLatencyCounts(),
 	}
