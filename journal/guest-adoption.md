@@ -60,8 +60,10 @@ A throttled QEMU is stopped by SIGSTOP, and the kernel sends SIGHUP to a stopped
 - Adoption removed the eviction at each restart, which had also been the way out of a crash loop. The guest's shared words now count adoptions.
 - The first scenario killed an agent for good while the deadline of one of its VMs' former hosts was still open, which the live fraction rightly counted.
   It also had the default pause limit of 200 ms, although a pause contained the 1 s without an agent. All promises held in that run. The kill now comes first.
-- The start was expected to be independent of the host's size. A holder of one 8 GiB standby copy took 1.4 s against 0.2 s. The removal of its file was
-  the suspect, so old files are now unlinked while open, and closed in the background. It then took 1.8 and 1.5 s, so that was not the cause.
+- The start was expected to be independent of the host's size. A holder of one 8 GiB standby copy took 1.4 s against 0.2 s. Stack samples showed the
+  `unlink` of its file. Old files are now unlinked while open, and closed in the background. The first version of that changed `standby.Start` and gained
+  nothing (1.8 and 1.5 s), because `datadir.Open` removes them earlier. The second took 0.8 s in its one run. Larger copies were not measured; their discards
+  compete with the syncs of the start.
 - A seed that is down costs the start another second, the timeout of the identity claim. That leaves about 2 s for the exit and the restart.
 
 ## Results

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -55,17 +56,40 @@ func (d Disposable) TruncateFile(file vfs.File, sizeBytes int64) error {
 	return truncateFile(file, sizeBytes)
 }
 
-// RemoveFiles removes the files of the class from directory, if it exists, and keeps all others.
+// maxFreeingDelay keeps the start of an agent with large standby files within the failure timeout, in which it must
+// adopt its guests.
+const maxFreeingDelay = 100 * time.Millisecond
+
+// RemoveFiles removes the files of the class from directory, if it exists, and keeps all others. After maxFreeingDelay
+// their blocks are freed in the background.
 func (d Disposable) RemoveFiles(files vfs.FS, directory string) error {
 	names, err := files.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	var opened []vfs.File
 	for _, name := range names {
 		path := files.PathJoin(directory, name)
 		if info, statErr := files.Stat(path); statErr == nil && !info.IsDir() && d.validateName(name) == nil {
+			// An open file keeps its blocks until it is closed.
+			if info.Mode().IsRegular() {
+				if file, err := files.Open(path); err == nil {
+					opened = append(opened, file)
+				}
+			}
 			err = errors.Join(err, removeFile(files, path))
 		}
+	}
+	freed := make(chan struct{})
+	go func() {
+		defer close(freed)
+		for _, file := range opened {
+			_ = file.Close()
+		}
+	}()
+	select {
+	case <-freed:
+	case <-time.After(maxFreeingDelay):
 	}
 	return err
 }

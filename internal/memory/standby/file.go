@@ -49,29 +49,11 @@ type pageFile struct {
 	file vfs.File
 }
 
-// resetDirectory removes the files of an earlier agent. They are open meanwhile, so that freeing their blocks does not
-// delay the start, and with it the adoption of guests, beyond the failure timeout.
 func resetDirectory(files vfs.FS, directory string) error {
 	if err := files.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	names, err := files.List(directory)
-	var opened []vfs.File
-	for _, name := range names {
-		path := files.PathJoin(directory, name)
-		if info, err := files.Stat(path); err == nil && info.Mode().IsRegular() {
-			if file, err := files.Open(path); err == nil {
-				opened = append(opened, file)
-			}
-		}
-	}
-	err = errors.Join(err, removal.StandbyFiles.RemoveFiles(files, directory))
-	go func() {
-		for _, file := range opened {
-			_ = file.Close()
-		}
-	}()
-	return err
+	return removal.StandbyFiles.RemoveFiles(files, directory)
 }
 
 func createPageFile(files vfs.FS, path string, pageCount uint32) (*pageFile, error) {
