@@ -15,20 +15,24 @@ import (
 )
 
 // reserveOnHolders asks the standby holders of each VM that has no reservation. A holder that is the target has the
-// pages without any link. The survivors of a wave lack room for some VMs, so those that lose little in another zone go last.
+// pages without any link. The survivors of a wave lack room for some VMs, so those that lose most elsewhere go first:
+// a VM with one holder would load all pages over one link, and one with a fallback in another zone loses little.
 func (r *reservations) reserveOnHolders(ctx context.Context, waiting []vmrecord.Record) {
-	first, last := holderPreferences{}, holderPreferences{}
+	oneHolder, severalHolders, withFallback := holderPreferences{}, holderPreferences{}, holderPreferences{}
 	for _, record := range waiting {
 		switch status, err := r.evacuator.Supervisor.GetInstanceStatus(migration.Key{VM: record.ID, Epoch: record.Epoch}); {
 		case err != nil || !hasSubstantialCopy(status):
 		case status.Standby.HasRemoteFallback:
-			last[record.ID] = status.Standby.Targets
+			withFallback[record.ID] = status.Standby.Targets
+		case status.Standby.Targets[1] == 0:
+			oneHolder[record.ID] = status.Standby.Targets
 		default:
-			first[record.ID] = status.Standby.Targets
+			severalHolders[record.ID] = status.Standby.Targets
 		}
 	}
-	r.reserveByPreference(ctx, waiting, first)
-	r.reserveByPreference(ctx, waiting, last)
+	for _, holders := range [...]holderPreferences{oneHolder, severalHolders, withFallback} {
+		r.reserveByPreference(ctx, waiting, holders)
+	}
 }
 
 // holderPreferences holds the standby.Status.Targets of some VMs.

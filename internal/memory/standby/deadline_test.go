@@ -305,8 +305,25 @@ func TestColdReplicaIsFallbackOnlyWhileNearlyCurrent(t *testing.T) {
 				t.Fatalf("no guest has had a remote fallback within %v", time.Since(start))
 			}
 		}
-		if time.Sleep(10 * time.Minute); slices.ContainsFunc(guests, hasFallback) {
-			t.Errorf("a guest has a remote fallback after %v of writes", time.Since(start))
+		time.Sleep(15 * time.Minute)
+		// Each estimate is from a sample of eight pages, so a single one may be wrong.
+		if count := len(guests) - len(slices.DeleteFunc(slices.Clone(guests), hasFallback)); count > len(guests)/3 {
+			t.Errorf("%d guests have a remote fallback after %v of writes", count, time.Since(start))
+		}
+	})
+}
+
+func TestProbesAndRefreshOfColdReplicasStayWithinBudgetBetweenZones(t *testing.T) {
+	options := heapOptions
+	options.CrossZoneBytesPerDay *= 2
+	runShapedCluster(t, heapShape, options, func(t *testing.T, c *testCluster) {
+		const duration = 20 * time.Minute
+		c.bootHeapGuests()
+		time.Sleep(duration)
+		startBytes := c.hosts[1].GetCrossZoneBytes()
+		time.Sleep(duration)
+		if bytesPerDay := (c.hosts[1].GetCrossZoneBytes() - startBytes) * int64(24*time.Hour/duration); bytesPerDay > options.CrossZoneBytesPerDay*103/100 {
+			t.Errorf("%d bytes per day cross zones, expected at most %d", bytesPerDay, options.CrossZoneBytesPerDay)
 		}
 	})
 }

@@ -25,8 +25,8 @@ const (
 	estimateLifetime = 15 * time.Minute
 	// remoteProbeFraction is the part of the budget between zones that probes may use.
 	remoteProbeFraction = 0.25
-	// probeBytesPerPage covers a query, and a reply in a packet of its own.
-	probeBytesPerPage = messageHeaderBytes + messageOverheadBytes + pagedelta.SignatureBytes
+	// probeBytesPerPage is what countMessage charges for a query and its reply.
+	probeBytesPerPage = 2*messageOverheadBytes + pagedelta.SignatureBytes*wireOverhead
 	// Stale pages count as whole while they are less than 1 page in negligibleDivisor.
 	negligibleDivisor = 64
 	// Where patches do not pay, the next probe waits until 1 stale page in turnoverDivisor may be new.
@@ -112,6 +112,10 @@ func (u *uploader) probePatches(ctx context.Context, sampleCount int) error {
 	sample := u.sampleStalePages(sampleCount)
 	if len(sample) == 0 {
 		return nil
+	}
+	// A replica's first probe is outside the budget, as its fill is.
+	if !u.isInZone && !u.getPatchEstimate().probeTime.IsZero() {
+		u.manager.probeDebtBytes.Add(int64(float64(len(sample)) * probeBytesPerPage))
 	}
 	for _, page := range sample {
 		if err := u.writeUpload(ctx, kindProbe, page, nil); err != nil {

@@ -90,29 +90,28 @@ func divideBudget(demands []*refreshDemand, budgetBytes float64) (grantedBytes f
 	return min(budgetBytes, eligibleBytes)
 }
 
-// grantRefresh divides the budget of one interval. fixedBudget is Options.RefreshBudget.
-func grantRefresh(guests []guestDemand, model *deadlineModel, fixedBudget float64) {
+// grantRefresh divides the budget of one interval. fixedBudget is Options.RefreshBudget, and crossZoneBytes is what
+// probes have left of the budget between zones.
+func grantRefresh(guests []guestDemand, model *deadlineModel, fixedBudget, crossZoneBytes float64) {
 	var soleRemote, inZone, cold []*refreshDemand
-	var probeBytes, remoteProbeBytes float64
+	var probeBytes float64
 	for _, guest := range guests {
 		hasZoneReplica := slices.ContainsFunc(guest.replicas, func(d *refreshDemand) bool { return d.replica.isInZone && d.replica.hasBeenFilled() })
 		for _, demand := range guest.replicas {
-			demandProbeBytes := float64(demand.grant.probePageCount) * probeBytesPerPage
-			probeBytes += demandProbeBytes
+			probeBytes += float64(demand.grant.probePageCount) * probeBytesPerPage
 			switch {
 			case demand.replica.isInZone:
 				inZone = append(inZone, demand)
 			case hasZoneReplica:
-				cold, remoteProbeBytes = append(cold, demand), remoteProbeBytes+demandProbeBytes
+				cold = append(cold, demand)
 			default:
-				soleRemote, remoteProbeBytes = append(soleRemote, demand), remoteProbeBytes+demandProbeBytes
+				soleRemote = append(soleRemote, demand)
 			}
 		}
 	}
 	// The fixed budget counts a patch as a whole page, because it takes as much processor and disk time.
 	rate := max(model.computeRefreshRate(), fixedBudget*model.linkRate*computePatchRatio(slices.Concat(soleRemote, inZone)))
 	budgetBytes := rate*maintenanceInterval.Seconds() - probeBytes
-	crossZoneBytes := model.crossZoneRate*maintenanceInterval.Seconds() - remoteProbeBytes
 	remoteBytes := divideBudget(soleRemote, min(budgetBytes, crossZoneBytes))
 	remoteBytes += divideBudget(cold, min(coldBudgetFraction*budgetBytes, crossZoneBytes)-remoteBytes)
 	divideBudget(inZone, budgetBytes-remoteBytes)
@@ -133,7 +132,10 @@ func (m *Manager) planRefresh() {
 		guests[index] = c.measureDemand(model.crossZoneRate / float64(len(copies)))
 		model.addGuest(guests[index].exposure)
 	}
-	grantRefresh(guests, &model, m.config.RefreshBudget)
+	crossZoneBytes := model.crossZoneRate * maintenanceInterval.Seconds()
+	repaidBytes := min(m.probeDebtBytes.Load(), int64(crossZoneBytes))
+	m.probeDebtBytes.Add(-repaidBytes)
+	grantRefresh(guests, &model, m.config.RefreshBudget, crossZoneBytes-float64(repaidBytes))
 	for index, guest := range guests {
 		copies[index].applyModel(&model, guest)
 		for _, demand := range guest.replicas {

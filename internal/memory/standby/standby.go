@@ -138,6 +138,8 @@ type Manager struct {
 	probe          readProbe
 	regions        regionSet
 	crossZoneBytes atomic.Int64
+	// probeDebtBytes counts the probes in other zones that no interval has paid for yet. They come in bursts.
+	probeDebtBytes atomic.Int64
 	fillLimiter    *rate.Limiter
 
 	sendThrottle, fillThrottle, memoryThrottle, storeThrottle throttle
