@@ -65,6 +65,8 @@ func TestTargetAdoptsResidentCopyWithoutItsDisk(t *testing.T) {
 		for range 2 {
 			holder := guest.waitUntilFilled()
 			guest.requireResident(true)
+			// A failed write-back of the fill would drop the copy.
+			time.Sleep(2 * writebackCheckInterval)
 			holder.isDiskFailing.Store(true)
 			requireOnlyHotPagesSent(t, guest.startAttempt(holder).finishAttempt())
 			holder.isDiskFailing.Store(false)
