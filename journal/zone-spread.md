@@ -30,3 +30,9 @@ pre-copy rounds. Waiting at the pause itself would have added everything written
 
 Only the eviction waits longer. Suspicion, the suspension of the address and the removal of the host's disk replicas are unchanged, because they cost
 nothing that a returning host cannot take up again, and no fence depends on the timeout.
+
+## Result
+
+In the simulation, with nine hosts in three zones (`EVAC_SIMULATION_GROUP_COUNT=100`, one run), 100 groups of three had no majority in one zone at creation,
+nor at any check after waves of one and two of a zone's three hosts. After each of two waves that took a whole zone, all 100 had one, and the repair ended 102 s
+and 92 s after the replacements had joined. No VM restarted. The repair moves one VM per host at a time, each after its announcement of 3 s, and that is its limit.
