@@ -61,3 +61,16 @@ for 15 disks. A listing every 15 s for every backed replica would cost $5 per ho
   forced recovery. Each of 15 weakenings gives a counter-example. The two halves are not searched together.
 - A drill seeds its disks with the link caps lifted, but the agents still paced their uploads at the scaled rate: six minutes for
   `filled-disks-short-notice` (arithmetic). The failpoint `seeding` lifts that pacing for the same phase.
+
+## Measurements and misses
+
+[The figures](../docs/performance.md#checkpoints) are from the first day of this code.
+
+- **Write p99 rose by 24%, not 10%:** 3.07, 2.44 and 2.68 ms without a store, and 3.58, 3.31 and 2.90 ms with one. The median did not change. It was not profiled.
+  Under uniform overwrites each checkpoint uploads about five times its tail, in one burst, and the benchmark's bucket shares the process. Pacing that burst is untried.
+  Drills at 800 writes per second were too noisy to say more: 9.0 and 18.1 ms without, 10.1 and 20.4 ms with.
+- **The bucket peaked at 1.86 times the live data** over four minutes and four overwrites of 1 GiB, as in one minute. Of that, 1.4 is the trigger, and the rest is the
+  budget of one compaction, which matters less on a larger disk.
+- **The time until a disk is safe still grows a little with its size,** by 0.3 s from 1 to 10 GiB. A random tail touches more extents of a larger disk, and each is one request.
+- **Seed 3 of `filled-disks-short-notice` missed its ratio.** The last three VMs of one host each loaded their standby copy from another host, in 5 to 7 s. One migration was then
+  aborted for a slow target just after its load, and repeated it. Whether third copies or fetches took a part of that target's link was not established.
