@@ -101,3 +101,23 @@ for convergence, which counted only disk bytes as progress. A target now takes o
 memory too. No wait can exclude a move during the final checks, because hosts look again every 30 to 60 s. Cordoning every host
 would, but it also changes the placement of disks and voters. The drill therefore uses a cluster setting that pauses
 rebalancing, which an operator needs for a change freeze anyway.
+
+## Slow links again
+
+At 2 to 5 MB/s (`EVAC_SIMULATION_MIN_LINK_RATE=2000000`), 16 of 40 fleets still missed. The bound was not at fault: for eleven later misses, a search over all
+assignments of VMs to targets found one that meets it. The sets of seeds differ, and a run is not deterministic.
+
+| Cause | Change | Misses afterwards |
+|---|---|---|
+| Floods kept 12 to 25% of the link, and all of it until a target was found | A share's floor is at most 1% of the link, and guests yield from the notice on | 4 of 16, from 8 |
+| A guest of 2 MB resent a fifth of its pages to measure patches | That round is limited to 8% of the guest | 8 of 60, against 18 in a similar build without it |
+| A VM at risk, or behind a higher priority, waited while a slow target left the link half idle | It starts at the lowest rank, or leads if every VM fits. A transfer is critical once it would outlast the plan | 12 of 100; no gain shown alone |
+| A fast target that was busy with a small VM counted as half as fast | It counts as delayed by those bytes | 6 of 100 |
+
+Most misses that remain are a large VM on a slow target, after a smaller one or the other source took the fast one. Avoiding that needs one assignment for all VMs of a wave.
+
+The scheduler now admits 98% of the link instead of 97%. In alternating runs `mixed-hosts` had 1.166 and 1.132, against 1.183 between them. Its slowest host sends 1.063 wire bytes
+per byte of memory, and 5% of its uplink goes to guests, control traffic and disks with two leaving replicas. The change exposed that the estimate under a policer at
+3 Mbit/s followed whether an interval held one quantum or two.
+
+The named constants of `linksched` were not reduced, and [yielding CPU time](cpu-shortage.md) added two. Merging those that happen to be equal would only have hidden them.
