@@ -26,6 +26,11 @@ func (c *Client) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*ev
 	return sendChange(ctx, c, request, c.EvacServiceClient.StopVM)
 }
 
+// RestartVM is the API call with its preconditions filled in.
+func (c *Client) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest) (*evacv1.RestartVMResponse, error) {
+	return sendChange(ctx, c, request, c.EvacServiceClient.RestartVM)
+}
+
 // MigrateVM is the API call with its preconditions filled in.
 func (c *Client) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest) (*evacv1.MigrateVMResponse, error) {
 	return sendChange(ctx, c, request, c.EvacServiceClient.MigrateVM)

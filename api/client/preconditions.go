@@ -36,6 +36,8 @@ func getPreconditions(request any) preconditions {
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.StartVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
+	case *evacv1.RestartVMRequest:
+		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.StopVMRequest:
 		return preconditions{name: r.Name, vmID: &r.VmId, revision: &r.Revision}
 	case *evacv1.ImportDiskRequest:

@@ -307,8 +307,13 @@ type VMSpec struct {
 	// The image with which the disk starts. It cannot change. A VM that awaits an import only records the name.
 	Image            string            `protobuf:"bytes,180,opt,name=image,proto3" json:"image,omitempty"`
 	SnapshotSchedule *SnapshotSchedule `protobuf:"bytes,181,opt,name=snapshot_schedule,json=snapshotSchedule,proto3" json:"snapshot_schedule,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For cloud-init in a qemu guest: lines of an authorized_keys file, and user data. Each has at most 16 KiB.
+	SshKeys  []string `protobuf:"bytes,200,rep,name=ssh_keys,json=sshKeys,proto3" json:"ssh_keys,omitempty"`
+	UserData string   `protobuf:"bytes,201,opt,name=user_data,json=userData,proto3" json:"user_data,omitempty"`
+	// At most 3 IPv4 addresses, which a qemu guest gets by DHCP.
+	DnsServers    []string `protobuf:"bytes,202,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VMSpec) Reset() {
@@ -439,6 +444,27 @@ func (x *VMSpec) GetSnapshotSchedule() *SnapshotSchedule {
 	return nil
 }
 
+func (x *VMSpec) GetSshKeys() []string {
+	if x != nil {
+		return x.SshKeys
+	}
+	return nil
+}
+
+func (x *VMSpec) GetUserData() string {
+	if x != nil {
+		return x.UserData
+	}
+	return ""
+}
+
+func (x *VMSpec) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
 // The agent connects to the guest every 2 s from 169.254.0.1, and restarts it if that keeps failing.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -529,10 +555,12 @@ type VM struct {
 	// The VM, disk and address groups. ListVMs reports the VM group only.
 	Groups     []*Group               `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
 	CreateTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	// Starts at 1, and increases with each update, start, stop and import. Migrations and restarts
-	// leave it alone.
-	Revision      uint64      `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
-	ImportState   ImportState `protobuf:"varint,21,opt,name=import_state,json=importState,proto3,enum=evac.v1.ImportState" json:"import_state,omitempty"`
+	// Starts at 1, and increases with each update, start, stop, import and RestartVM. Migrations and
+	// other restarts leave it alone.
+	Revision    uint64      `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	ImportState ImportState `protobuf:"varint,21,opt,name=import_state,json=importState,proto3,enum=evac.v1.ImportState" json:"import_state,omitempty"`
+	// Set while the guest runs with other resources than those of spec, until its next restart.
+	ActiveSpec    *VMSpec `protobuf:"bytes,200,opt,name=active_spec,json=activeSpec,proto3" json:"active_spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +698,13 @@ func (x *VM) GetImportState() ImportState {
 		return x.ImportState
 	}
 	return ImportState_IMPORT_STATE_UNSPECIFIED
+}
+
+func (x *VM) GetActiveSpec() *VMSpec {
+	if x != nil {
+		return x.ActiveSpec
+	}
+	return nil
 }
 
 type DiskReplica struct {
@@ -918,9 +953,14 @@ type Host struct {
 	// Set while the host is down.
 	DownTime *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=down_time,json=downTime,proto3" json:"down_time,omitempty"`
 	// Under notice: the VMs that will not leave in time, and those that the deadline has stopped.
-	VmsAtRisk     []string         `protobuf:"bytes,81,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
-	StoppedVms    []string         `protobuf:"bytes,82,rep,name=stopped_vms,json=stoppedVms,proto3" json:"stopped_vms,omitempty"`
-	Conditions    []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	VmsAtRisk  []string         `protobuf:"bytes,81,rep,name=vms_at_risk,json=vmsAtRisk,proto3" json:"vms_at_risk,omitempty"`
+	StoppedVms []string         `protobuf:"bytes,82,rep,name=stopped_vms,json=stoppedVms,proto3" json:"stopped_vms,omitempty"`
+	Conditions []*HostCondition `protobuf:"bytes,70,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// The virtual CPUs of qemu guests: how many new VMs may fill, and how many are in use.
+	CpuCapacity  int32 `protobuf:"varint,200,opt,name=cpu_capacity,json=cpuCapacity,proto3" json:"cpu_capacity,omitempty"`
+	CpuUsedCount int32 `protobuf:"varint,201,opt,name=cpu_used_count,json=cpuUsedCount,proto3" json:"cpu_used_count,omitempty"`
+	// Unset if the host cannot run qemu guests.
+	Platform      *Platform `protobuf:"bytes,202,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1219,113 @@ func (x *Host) GetConditions() []*HostCondition {
 	return nil
 }
 
+func (x *Host) GetCpuCapacity() int32 {
+	if x != nil {
+		return x.CpuCapacity
+	}
+	return 0
+}
+
+func (x *Host) GetCpuUsedCount() int32 {
+	if x != nil {
+		return x.CpuUsedCount
+	}
+	return 0
+}
+
+func (x *Host) GetPlatform() *Platform {
+	if x != nil {
+		return x.Platform
+	}
+	return nil
+}
+
+// A guest moves live only between hosts that agree in the first four fields and have its CPU model.
+type Platform struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accelerator   string                 `protobuf:"bytes,1,opt,name=accelerator,proto3" json:"accelerator,omitempty"`
+	FirmwareBytes int64                  `protobuf:"varint,2,opt,name=firmware_bytes,json=firmwareBytes,proto3" json:"firmware_bytes,omitempty"`
+	// These two are set only under KVM.
+	CpuVendor     string   `protobuf:"bytes,3,opt,name=cpu_vendor,json=cpuVendor,proto3" json:"cpu_vendor,omitempty"`
+	TscKilohertz  int64    `protobuf:"varint,4,opt,name=tsc_kilohertz,json=tscKilohertz,proto3" json:"tsc_kilohertz,omitempty"`
+	QemuVersion   string   `protobuf:"bytes,5,opt,name=qemu_version,json=qemuVersion,proto3" json:"qemu_version,omitempty"`
+	CpuModels     []string `protobuf:"bytes,6,rep,name=cpu_models,json=cpuModels,proto3" json:"cpu_models,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Platform) Reset() {
+	*x = Platform{}
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Platform) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Platform) ProtoMessage() {}
+
+func (x *Platform) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Platform.ProtoReflect.Descriptor instead.
+func (*Platform) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Platform) GetAccelerator() string {
+	if x != nil {
+		return x.Accelerator
+	}
+	return ""
+}
+
+func (x *Platform) GetFirmwareBytes() int64 {
+	if x != nil {
+		return x.FirmwareBytes
+	}
+	return 0
+}
+
+func (x *Platform) GetCpuVendor() string {
+	if x != nil {
+		return x.CpuVendor
+	}
+	return ""
+}
+
+func (x *Platform) GetTscKilohertz() int64 {
+	if x != nil {
+		return x.TscKilohertz
+	}
+	return 0
+}
+
+func (x *Platform) GetQemuVersion() string {
+	if x != nil {
+		return x.QemuVersion
+	}
+	return ""
+}
+
+func (x *Platform) GetCpuModels() []string {
+	if x != nil {
+		return x.CpuModels
+	}
+	return nil
+}
+
 type Migration struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vm     string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -1197,7 +1344,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1356,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[7]
+	mi := &file_evac_v1_evac_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1369,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{7}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Migration) GetVm() string {
@@ -1325,7 +1472,7 @@ type HostDetail struct {
 
 func (x *HostDetail) Reset() {
 	*x = HostDetail{}
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1484,7 @@ func (x *HostDetail) String() string {
 func (*HostDetail) ProtoMessage() {}
 
 func (x *HostDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[8]
+	mi := &file_evac_v1_evac_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1497,7 @@ func (x *HostDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDetail.ProtoReflect.Descriptor instead.
 func (*HostDetail) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{8}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostDetail) GetInstances() []*Instance {
@@ -1507,14 +1654,16 @@ type Instance struct {
 	Pid         int32                  `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
 	MemoryBytes int64                  `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// False while the guest is paused or arriving.
-	Running       bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
+	Running bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
+	// The latest attempt of the VM's probe has passed.
+	ProbePassed   bool `protobuf:"varint,200,opt,name=probe_passed,json=probePassed,proto3" json:"probe_passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1675,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[9]
+	mi := &file_evac_v1_evac_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1688,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{9}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Instance) GetVm() string {
@@ -1577,6 +1726,13 @@ func (x *Instance) GetRunning() bool {
 	return false
 }
 
+func (x *Instance) GetProbePassed() bool {
+	if x != nil {
+		return x.ProbePassed
+	}
+	return false
+}
+
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -1592,7 +1748,7 @@ type Event struct {
 	PreviousHost string `protobuf:"bytes,5,opt,name=previous_host,json=previousHost,proto3" json:"previous_host,omitempty"`
 	// For evicted and restarted: host_failure, agent_restart, missed_deadline, guest_exit,
 	// guest_panic, guest_watchdog, guest_unresponsive, probe_failure, postcopy_failure, start_failure,
-	// disk_failure or recovery. For capacity_needed: create_refused if the VM was not created.
+	// disk_failure, recovery or requested. For capacity_needed: create_refused if the VM was not created.
 	// For host_down: host_failure if an agent was not leaving.
 	// For host_degraded and host_recovered: the kind of the condition.
 	Cause   string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -1614,7 +1770,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1782,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[10]
+	mi := &file_evac_v1_evac_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1795,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{10}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetTime() *timestamppb.Timestamp {
@@ -1762,7 +1918,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1930,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[11]
+	mi := &file_evac_v1_evac_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1943,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{11}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Token) GetId() string {
@@ -1873,7 +2029,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2041,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[12]
+	mi := &file_evac_v1_evac_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2054,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{12}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -1935,7 +2091,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2103,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[13]
+	mi := &file_evac_v1_evac_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2116,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{13}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateTokenResponse) GetId() string {
@@ -1999,7 +2155,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2167,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[14]
+	mi := &file_evac_v1_evac_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2180,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{14}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
 }
 
 type ListTokensResponse struct {
@@ -2036,7 +2192,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2204,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[15]
+	mi := &file_evac_v1_evac_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2217,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{15}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2080,7 +2236,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2248,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[16]
+	mi := &file_evac_v1_evac_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2261,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{16}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2124,7 +2280,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2292,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[17]
+	mi := &file_evac_v1_evac_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2305,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{17}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeTokenResponse) GetToken() *Token {
@@ -2174,7 +2330,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2342,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[18]
+	mi := &file_evac_v1_evac_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2355,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{18}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Key) GetId() string {
@@ -2245,7 +2401,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2413,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[19]
+	mi := &file_evac_v1_evac_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2426,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{19}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
 }
 
 type ListKeysResponse struct {
@@ -2285,7 +2441,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2453,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[20]
+	mi := &file_evac_v1_evac_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2466,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{20}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2335,7 +2491,7 @@ type RotateKeysRequest struct {
 
 func (x *RotateKeysRequest) Reset() {
 	*x = RotateKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2503,7 @@ func (x *RotateKeysRequest) String() string {
 func (*RotateKeysRequest) ProtoMessage() {}
 
 func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[21]
+	mi := &file_evac_v1_evac_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2516,7 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{21}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
 }
 
 type RotateKeysResponse struct {
@@ -2372,7 +2528,7 @@ type RotateKeysResponse struct {
 
 func (x *RotateKeysResponse) Reset() {
 	*x = RotateKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2540,7 @@ func (x *RotateKeysResponse) String() string {
 func (*RotateKeysResponse) ProtoMessage() {}
 
 func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[22]
+	mi := &file_evac_v1_evac_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2553,7 @@ func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{22}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RotateKeysResponse) GetKeys() []*Key {
@@ -2415,7 +2571,7 @@ type RetireKeysRequest struct {
 
 func (x *RetireKeysRequest) Reset() {
 	*x = RetireKeysRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2583,7 @@ func (x *RetireKeysRequest) String() string {
 func (*RetireKeysRequest) ProtoMessage() {}
 
 func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[23]
+	mi := &file_evac_v1_evac_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2596,7 @@ func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
 func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{23}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
 }
 
 type RetireKeysResponse struct {
@@ -2452,7 +2608,7 @@ type RetireKeysResponse struct {
 
 func (x *RetireKeysResponse) Reset() {
 	*x = RetireKeysResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2620,7 @@ func (x *RetireKeysResponse) String() string {
 func (*RetireKeysResponse) ProtoMessage() {}
 
 func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[24]
+	mi := &file_evac_v1_evac_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2633,7 @@ func (x *RetireKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireKeysResponse.ProtoReflect.Descriptor instead.
 func (*RetireKeysResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{24}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireKeysResponse) GetKeys() []*Key {
@@ -2497,7 +2653,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2665,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[25]
+	mi := &file_evac_v1_evac_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2678,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{25}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveHostRequest) GetHost() string {
@@ -2541,7 +2697,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2709,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[26]
+	mi := &file_evac_v1_evac_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2722,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{26}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveHostResponse) GetHostId() string {
@@ -2590,7 +2746,7 @@ type CreateVMRequest struct {
 
 func (x *CreateVMRequest) Reset() {
 	*x = CreateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2758,7 @@ func (x *CreateVMRequest) String() string {
 func (*CreateVMRequest) ProtoMessage() {}
 
 func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[27]
+	mi := &file_evac_v1_evac_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2771,7 @@ func (x *CreateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{27}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateVMRequest) GetSpec() *VMSpec {
@@ -2650,7 +2806,7 @@ type CreateVMResponse struct {
 
 func (x *CreateVMResponse) Reset() {
 	*x = CreateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2818,7 @@ func (x *CreateVMResponse) String() string {
 func (*CreateVMResponse) ProtoMessage() {}
 
 func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[28]
+	mi := &file_evac_v1_evac_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2831,7 @@ func (x *CreateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{28}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateVMResponse) GetVm() *VM {
@@ -2701,7 +2857,7 @@ type GetVMRequest struct {
 
 func (x *GetVMRequest) Reset() {
 	*x = GetVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2869,7 @@ func (x *GetVMRequest) String() string {
 func (*GetVMRequest) ProtoMessage() {}
 
 func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[29]
+	mi := &file_evac_v1_evac_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2882,7 @@ func (x *GetVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMRequest.ProtoReflect.Descriptor instead.
 func (*GetVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{29}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetVMRequest) GetName() string {
@@ -2745,7 +2901,7 @@ type GetVMResponse struct {
 
 func (x *GetVMResponse) Reset() {
 	*x = GetVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2913,7 @@ func (x *GetVMResponse) String() string {
 func (*GetVMResponse) ProtoMessage() {}
 
 func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[30]
+	mi := &file_evac_v1_evac_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2926,7 @@ func (x *GetVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVMResponse.ProtoReflect.Descriptor instead.
 func (*GetVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{30}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetVMResponse) GetVm() *VM {
@@ -2796,7 +2952,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2964,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[31]
+	mi := &file_evac_v1_evac_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2977,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{31}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListVMsRequest) GetHost() string {
@@ -2870,7 +3026,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3038,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[32]
+	mi := &file_evac_v1_evac_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3051,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{32}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -2923,7 +3079,7 @@ type UpdateVMRequest struct {
 
 func (x *UpdateVMRequest) Reset() {
 	*x = UpdateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3091,7 @@ func (x *UpdateVMRequest) String() string {
 func (*UpdateVMRequest) ProtoMessage() {}
 
 func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[33]
+	mi := &file_evac_v1_evac_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3104,7 @@ func (x *UpdateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{33}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateVMRequest) GetSpec() *VMSpec {
@@ -2981,7 +3137,7 @@ type UpdateVMResponse struct {
 
 func (x *UpdateVMResponse) Reset() {
 	*x = UpdateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3149,7 @@ func (x *UpdateVMResponse) String() string {
 func (*UpdateVMResponse) ProtoMessage() {}
 
 func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[34]
+	mi := &file_evac_v1_evac_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3162,7 @@ func (x *UpdateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVMResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{34}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateVMResponse) GetVm() *VM {
@@ -3028,7 +3184,7 @@ type ReplaceVMRequest struct {
 
 func (x *ReplaceVMRequest) Reset() {
 	*x = ReplaceVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3196,7 @@ func (x *ReplaceVMRequest) String() string {
 func (*ReplaceVMRequest) ProtoMessage() {}
 
 func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[35]
+	mi := &file_evac_v1_evac_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3209,7 @@ func (x *ReplaceVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{35}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceVMRequest) GetSpec() *VMSpec {
@@ -3093,7 +3249,7 @@ type ReplaceVMResponse struct {
 
 func (x *ReplaceVMResponse) Reset() {
 	*x = ReplaceVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3261,7 @@ func (x *ReplaceVMResponse) String() string {
 func (*ReplaceVMResponse) ProtoMessage() {}
 
 func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[36]
+	mi := &file_evac_v1_evac_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3274,7 @@ func (x *ReplaceVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceVMResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{36}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceVMResponse) GetVm() *VM {
@@ -3139,7 +3295,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3307,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[37]
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3320,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{37}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -3196,7 +3352,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3364,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3377,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
 }
 
 type StartVMRequest struct {
@@ -3235,7 +3391,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3403,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3416,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -3293,7 +3449,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3461,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3474,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -3343,7 +3499,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3511,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3524,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -3417,7 +3573,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3585,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3598,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -3453,6 +3609,135 @@ func (x *StopVMResponse) GetVm() *VM {
 }
 
 func (x *StopVMResponse) GetShutdownTimedOut() bool {
+	if x != nil {
+		return x.ShutdownTimedOut
+	}
+	return false
+}
+
+type RestartVMRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in StopVMRequest.
+	Force           bool                 `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,3,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
+	VmId            string               `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
+	Revision        uint64               `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RestartVMRequest) Reset() {
+	*x = RestartVMRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartVMRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartVMRequest) ProtoMessage() {}
+
+func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
+func (*RestartVMRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RestartVMRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestartVMRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *RestartVMRequest) GetShutdownTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ShutdownTimeout
+	}
+	return nil
+}
+
+func (x *RestartVMRequest) GetVmId() string {
+	if x != nil {
+		return x.VmId
+	}
+	return ""
+}
+
+func (x *RestartVMRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type RestartVMResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Vm               *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	ShutdownTimedOut bool                   `protobuf:"varint,2,opt,name=shutdown_timed_out,json=shutdownTimedOut,proto3" json:"shutdown_timed_out,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RestartVMResponse) Reset() {
+	*x = RestartVMResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartVMResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartVMResponse) ProtoMessage() {}
+
+func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
+func (*RestartVMResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RestartVMResponse) GetVm() *VM {
+	if x != nil {
+		return x.Vm
+	}
+	return nil
+}
+
+func (x *RestartVMResponse) GetShutdownTimedOut() bool {
 	if x != nil {
 		return x.ShutdownTimedOut
 	}
@@ -3472,7 +3757,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3769,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3782,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -3541,7 +3826,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3838,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3851,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -3608,7 +3893,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3905,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3918,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -3665,7 +3950,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3962,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3975,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 type RecoverGroupsRequest struct {
@@ -3706,7 +3991,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +4003,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +4016,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -3767,7 +4052,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4064,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4077,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -3833,7 +4118,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +4130,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +4143,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -3911,7 +4196,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4208,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4221,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 type ExportDiskRequest struct {
@@ -3951,7 +4236,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4248,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4261,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -4011,7 +4296,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4308,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4321,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -4065,7 +4350,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4362,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4375,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -4126,7 +4411,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4423,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4436,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -4187,7 +4472,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4484,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4497,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -4244,7 +4529,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4541,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4554,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 type ListHostsRequest struct {
@@ -4280,7 +4565,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4577,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4590,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 type ListHostsResponse struct {
@@ -4317,7 +4602,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4614,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4627,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -4362,7 +4647,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4659,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4672,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -4407,7 +4692,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4704,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4717,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -4462,7 +4747,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4759,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4772,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -4527,7 +4812,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4824,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4837,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -4572,7 +4857,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4869,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4882,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -4623,7 +4908,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +4920,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +4933,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -4669,7 +4954,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4966,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4979,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -4727,7 +5012,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +5024,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +5037,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -4774,7 +5059,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +5071,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +5084,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -4839,7 +5124,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +5136,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +5149,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -4917,7 +5202,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5214,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5227,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -5006,7 +5291,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5303,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5316,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -5086,7 +5371,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5383,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5396,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -5157,7 +5442,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5454,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5467,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 type GetSettingsResponse struct {
@@ -5194,7 +5479,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5491,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5504,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -5246,7 +5531,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5543,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5556,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -5318,7 +5603,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5615,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5628,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -5361,7 +5646,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5658,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5671,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 type GetStatusResponse struct {
@@ -5431,7 +5716,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5728,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5741,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5632,7 +5917,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5929,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5942,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Problem) GetKind() string {
@@ -5721,7 +6006,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +6018,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +6031,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -5804,7 +6089,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5816,7 +6101,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5829,7 +6114,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -5868,7 +6153,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +6165,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6178,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -5942,7 +6227,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +6239,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5967,7 +6252,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -6013,7 +6298,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6310,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6323,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -6054,7 +6339,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6351,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6364,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -6111,7 +6396,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6123,7 +6408,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6136,7 +6421,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6179,7 +6464,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6191,7 +6476,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6204,7 +6489,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -6237,7 +6522,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6249,7 +6534,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6262,7 +6547,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -6281,7 +6566,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6578,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6591,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -6327,7 +6612,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6339,7 +6624,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6352,7 +6637,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6383,7 +6668,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6395,7 +6680,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6408,7 +6693,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -6455,7 +6740,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6467,7 +6752,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6480,7 +6765,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -6503,7 +6788,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6515,7 +6800,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6528,7 +6813,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -6567,7 +6852,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6579,7 +6864,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6592,7 +6877,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 type Image struct {
@@ -6609,7 +6894,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6621,7 +6906,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6634,7 +6919,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Image) GetId() string {
@@ -6688,7 +6973,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6985,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +6998,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -6767,7 +7052,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +7064,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +7077,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -6810,7 +7095,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6822,7 +7107,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6835,7 +7120,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 type ListImagesResponse struct {
@@ -6847,7 +7132,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6859,7 +7144,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6872,7 +7157,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -6893,7 +7178,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6905,7 +7190,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6918,7 +7203,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -6943,7 +7228,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6955,7 +7240,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6968,7 +7253,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 type ListBackupsRequest struct {
@@ -6980,7 +7265,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6992,7 +7277,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7005,7 +7290,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -7026,7 +7311,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7038,7 +7323,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7051,7 +7336,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -7082,7 +7367,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7094,7 +7379,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7107,7 +7392,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -7152,7 +7437,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7164,7 +7449,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7177,7 +7462,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -7209,7 +7494,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7221,7 +7506,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7234,7 +7519,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 type GetUsageResponse struct {
@@ -7255,7 +7540,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7267,7 +7552,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7280,7 +7565,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -7346,7 +7631,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7358,7 +7643,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7371,7 +7656,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -7399,7 +7684,7 @@ var File_evac_v1_evac_proto protoreflect.FileDescriptor
 
 const file_evac_v1_evac_proto_rawDesc = "" +
 	"\n" +
-	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x05\n" +
+	"\x12evac/v1/evac.proto\x12\aevac.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x06\n" +
 	"\x06VMSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
@@ -7415,7 +7700,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\aingress\x18\x85\x02 \x03(\tR\aingress\x12\x19\n" +
 	"\aaddress\x18\x86\x02 \x01(\tR\aaddress\x12\x15\n" +
 	"\x05image\x18\xb4\x01 \x01(\tR\x05image\x12G\n" +
-	"\x11snapshot_schedule\x18\xb5\x01 \x01(\v2\x19.evac.v1.SnapshotScheduleR\x10snapshotSchedule\x1a9\n" +
+	"\x11snapshot_schedule\x18\xb5\x01 \x01(\v2\x19.evac.v1.SnapshotScheduleR\x10snapshotSchedule\x12\x1a\n" +
+	"\bssh_keys\x18\xc8\x01 \x03(\tR\asshKeys\x12\x1c\n" +
+	"\tuser_data\x18\xc9\x01 \x01(\tR\buserData\x12 \n" +
+	"\vdns_servers\x18\xca\x01 \x03(\tR\n" +
+	"dnsServers\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
@@ -7426,7 +7715,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xa8\x04\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xdb\x04\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -7444,7 +7733,9 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\vcreate_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x127\n" +
-	"\fimport_state\x18\x15 \x01(\x0e2\x14.evac.v1.ImportStateR\vimportState\"Q\n" +
+	"\fimport_state\x18\x15 \x01(\x0e2\x14.evac.v1.ImportStateR\vimportState\x121\n" +
+	"\vactive_spec\x18\xc8\x01 \x01(\v2\x0f.evac.v1.VMSpecR\n" +
+	"activeSpec\"Q\n" +
 	"\vDiskReplica\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
@@ -7458,8 +7749,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
 	"\bseverity\x18\x03 \x01(\tR\bseverity\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x9b\n" +
-	"\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x96\v\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -7499,7 +7789,19 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"stoppedVms\x126\n" +
 	"\n" +
 	"conditions\x18F \x03(\v2\x16.evac.v1.HostConditionR\n" +
-	"conditions\"\xec\x01\n" +
+	"conditions\x12\"\n" +
+	"\fcpu_capacity\x18\xc8\x01 \x01(\x05R\vcpuCapacity\x12%\n" +
+	"\x0ecpu_used_count\x18\xc9\x01 \x01(\x05R\fcpuUsedCount\x12.\n" +
+	"\bplatform\x18\xca\x01 \x01(\v2\x11.evac.v1.PlatformR\bplatform\"\xd9\x01\n" +
+	"\bPlatform\x12 \n" +
+	"\vaccelerator\x18\x01 \x01(\tR\vaccelerator\x12%\n" +
+	"\x0efirmware_bytes\x18\x02 \x01(\x03R\rfirmwareBytes\x12\x1d\n" +
+	"\n" +
+	"cpu_vendor\x18\x03 \x01(\tR\tcpuVendor\x12#\n" +
+	"\rtsc_kilohertz\x18\x04 \x01(\x03R\ftscKilohertz\x12!\n" +
+	"\fqemu_version\x18\x05 \x01(\tR\vqemuVersion\x12\x1d\n" +
+	"\n" +
+	"cpu_models\x18\x06 \x03(\tR\tcpuModels\"\xec\x01\n" +
 	"\tMigration\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -7536,13 +7838,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\x1a?\n" +
 	"\x11BilledTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa3\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x18\n" +
-	"\arunning\x18\x05 \x01(\bR\arunning\"\xe3\x03\n" +
+	"\arunning\x18\x05 \x01(\bR\arunning\x12\"\n" +
+	"\fprobe_passed\x18\xc8\x01 \x01(\bR\vprobePassed\"\xe3\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -7668,6 +7971,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"[\n" +
 	"\x0eStopVMResponse\x12\x1b\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12,\n" +
+	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\"\xb3\x01\n" +
+	"\x10RestartVMRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12D\n" +
+	"\x10shutdown_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\x13\n" +
+	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"^\n" +
+	"\x11RestartVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12,\n" +
 	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\"r\n" +
 	"\x10MigrateVMRequest\x12\x12\n" +
@@ -7994,7 +8306,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xe8\x18\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xac\x19\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
@@ -8004,6 +8316,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bDeleteVM\x12\x18.evac.v1.DeleteVMRequest\x1a\x19.evac.v1.DeleteVMResponse\x12<\n" +
 	"\aStartVM\x12\x17.evac.v1.StartVMRequest\x1a\x18.evac.v1.StartVMResponse\x129\n" +
 	"\x06StopVM\x12\x16.evac.v1.StopVMRequest\x1a\x17.evac.v1.StopVMResponse\x12B\n" +
+	"\tRestartVM\x12\x19.evac.v1.RestartVMRequest\x1a\x1a.evac.v1.RestartVMResponse\x12B\n" +
 	"\tMigrateVM\x12\x19.evac.v1.MigrateVMRequest\x1a\x1a.evac.v1.MigrateVMResponse\x12T\n" +
 	"\x0fCancelMigration\x12\x1f.evac.v1.CancelMigrationRequest\x1a .evac.v1.CancelMigrationResponse\x12N\n" +
 	"\rRecoverGroups\x12\x1d.evac.v1.RecoverGroupsRequest\x1a\x1e.evac.v1.RecoverGroupsResponse\x12G\n" +
@@ -8063,7 +8376,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -8076,306 +8389,315 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*Group)(nil),                   // 8: evac.v1.Group
 	(*HostCondition)(nil),           // 9: evac.v1.HostCondition
 	(*Host)(nil),                    // 10: evac.v1.Host
-	(*Migration)(nil),               // 11: evac.v1.Migration
-	(*HostDetail)(nil),              // 12: evac.v1.HostDetail
-	(*Instance)(nil),                // 13: evac.v1.Instance
-	(*Event)(nil),                   // 14: evac.v1.Event
-	(*Token)(nil),                   // 15: evac.v1.Token
-	(*CreateTokenRequest)(nil),      // 16: evac.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 17: evac.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 18: evac.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 19: evac.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 20: evac.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 21: evac.v1.RevokeTokenResponse
-	(*Key)(nil),                     // 22: evac.v1.Key
-	(*ListKeysRequest)(nil),         // 23: evac.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 24: evac.v1.ListKeysResponse
-	(*RotateKeysRequest)(nil),       // 25: evac.v1.RotateKeysRequest
-	(*RotateKeysResponse)(nil),      // 26: evac.v1.RotateKeysResponse
-	(*RetireKeysRequest)(nil),       // 27: evac.v1.RetireKeysRequest
-	(*RetireKeysResponse)(nil),      // 28: evac.v1.RetireKeysResponse
-	(*RemoveHostRequest)(nil),       // 29: evac.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),      // 30: evac.v1.RemoveHostResponse
-	(*CreateVMRequest)(nil),         // 31: evac.v1.CreateVMRequest
-	(*CreateVMResponse)(nil),        // 32: evac.v1.CreateVMResponse
-	(*GetVMRequest)(nil),            // 33: evac.v1.GetVMRequest
-	(*GetVMResponse)(nil),           // 34: evac.v1.GetVMResponse
-	(*ListVMsRequest)(nil),          // 35: evac.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),         // 36: evac.v1.ListVMsResponse
-	(*UpdateVMRequest)(nil),         // 37: evac.v1.UpdateVMRequest
-	(*UpdateVMResponse)(nil),        // 38: evac.v1.UpdateVMResponse
-	(*ReplaceVMRequest)(nil),        // 39: evac.v1.ReplaceVMRequest
-	(*ReplaceVMResponse)(nil),       // 40: evac.v1.ReplaceVMResponse
-	(*DeleteVMRequest)(nil),         // 41: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 42: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 43: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 44: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 45: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 46: evac.v1.StopVMResponse
-	(*MigrateVMRequest)(nil),        // 47: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 48: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 49: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 50: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 51: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 52: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 53: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 54: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 55: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 56: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 57: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 58: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 59: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 60: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 61: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 62: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 63: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 64: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 65: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 66: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 67: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 68: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 69: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 70: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 71: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 72: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 73: evac.v1.HostPlan
-	(*Settings)(nil),                // 74: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),       // 75: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),      // 76: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 77: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 78: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 79: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 80: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 81: evac.v1.GetStatusResponse
-	(*Problem)(nil),                 // 82: evac.v1.Problem
-	(*VersionStatus)(nil),           // 83: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 84: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 85: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 86: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 87: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),        // 88: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                // 89: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 90: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),  // 91: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),    // 92: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),   // 93: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),  // 94: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil), // 95: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),   // 96: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),  // 97: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                   // 98: evac.v1.Image
-	(*ImportImageRequest)(nil),      // 99: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),     // 100: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),       // 101: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 102: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),      // 103: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),     // 104: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),      // 105: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),     // 106: evac.v1.ListBackupsResponse
-	(*RestoreBackupRequest)(nil),    // 107: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),   // 108: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),         // 109: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),        // 110: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                 // 111: evac.v1.Traffic
-	nil,                             // 112: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 113: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 114: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                             // 115: evac.v1.Event.LabelsEntry
-	nil,                             // 116: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 117: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 118: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 119: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 120: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 121: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 122: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 123: google.protobuf.Timestamp
+	(*Platform)(nil),                // 11: evac.v1.Platform
+	(*Migration)(nil),               // 12: evac.v1.Migration
+	(*HostDetail)(nil),              // 13: evac.v1.HostDetail
+	(*Instance)(nil),                // 14: evac.v1.Instance
+	(*Event)(nil),                   // 15: evac.v1.Event
+	(*Token)(nil),                   // 16: evac.v1.Token
+	(*CreateTokenRequest)(nil),      // 17: evac.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 18: evac.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 19: evac.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 20: evac.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 21: evac.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 22: evac.v1.RevokeTokenResponse
+	(*Key)(nil),                     // 23: evac.v1.Key
+	(*ListKeysRequest)(nil),         // 24: evac.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 25: evac.v1.ListKeysResponse
+	(*RotateKeysRequest)(nil),       // 26: evac.v1.RotateKeysRequest
+	(*RotateKeysResponse)(nil),      // 27: evac.v1.RotateKeysResponse
+	(*RetireKeysRequest)(nil),       // 28: evac.v1.RetireKeysRequest
+	(*RetireKeysResponse)(nil),      // 29: evac.v1.RetireKeysResponse
+	(*RemoveHostRequest)(nil),       // 30: evac.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),      // 31: evac.v1.RemoveHostResponse
+	(*CreateVMRequest)(nil),         // 32: evac.v1.CreateVMRequest
+	(*CreateVMResponse)(nil),        // 33: evac.v1.CreateVMResponse
+	(*GetVMRequest)(nil),            // 34: evac.v1.GetVMRequest
+	(*GetVMResponse)(nil),           // 35: evac.v1.GetVMResponse
+	(*ListVMsRequest)(nil),          // 36: evac.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),         // 37: evac.v1.ListVMsResponse
+	(*UpdateVMRequest)(nil),         // 38: evac.v1.UpdateVMRequest
+	(*UpdateVMResponse)(nil),        // 39: evac.v1.UpdateVMResponse
+	(*ReplaceVMRequest)(nil),        // 40: evac.v1.ReplaceVMRequest
+	(*ReplaceVMResponse)(nil),       // 41: evac.v1.ReplaceVMResponse
+	(*DeleteVMRequest)(nil),         // 42: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),        // 43: evac.v1.DeleteVMResponse
+	(*StartVMRequest)(nil),          // 44: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),         // 45: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),           // 46: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),          // 47: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),        // 48: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),       // 49: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),        // 50: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),       // 51: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),  // 52: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil), // 53: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),    // 54: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),   // 55: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),       // 56: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 57: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 58: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 59: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 60: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 61: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 62: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 63: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 64: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 65: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 66: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 67: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 68: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 69: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 70: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 71: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 72: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 73: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 74: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 75: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 76: evac.v1.HostPlan
+	(*Settings)(nil),                // 77: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),       // 78: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),      // 79: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 80: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 81: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 82: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 83: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 84: evac.v1.GetStatusResponse
+	(*Problem)(nil),                 // 85: evac.v1.Problem
+	(*VersionStatus)(nil),           // 86: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 87: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 88: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 89: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 90: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),        // 91: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                // 92: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 93: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),  // 94: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),    // 95: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 96: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),  // 97: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil), // 98: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),   // 99: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),  // 100: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                   // 101: evac.v1.Image
+	(*ImportImageRequest)(nil),      // 102: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),     // 103: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),       // 104: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 105: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),      // 106: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),     // 107: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),      // 108: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),     // 109: evac.v1.ListBackupsResponse
+	(*RestoreBackupRequest)(nil),    // 110: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),   // 111: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),         // 112: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),        // 113: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                 // 114: evac.v1.Traffic
+	nil,                             // 115: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 116: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 117: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                             // 118: evac.v1.Event.LabelsEntry
+	nil,                             // 119: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 120: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 121: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 122: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 123: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                             // 124: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 125: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 126: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	112, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	113, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	115, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	116, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	122, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	88,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	122, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	122, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	125, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	91,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	125, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	125, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	123, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	126, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
-	2,   // 13: evac.v1.Host.state:type_name -> evac.v1.HostState
-	122, // 14: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	122, // 15: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	122, // 16: evac.v1.Host.slack:type_name -> google.protobuf.Duration
-	11,  // 17: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	123, // 18: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
-	9,   // 19: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
-	3,   // 20: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
-	13,  // 21: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	122, // 22: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	114, // 23: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	123, // 24: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	115, // 25: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	123, // 26: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	123, // 27: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	123, // 28: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	123, // 29: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	122, // 30: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 31: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
-	15,  // 32: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	123, // 33: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
-	22,  // 34: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 35: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
-	22,  // 36: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
-	4,   // 37: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 38: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 39: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	116, // 40: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
-	0,   // 41: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
-	6,   // 42: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
-	4,   // 43: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 44: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
-	4,   // 45: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
-	6,   // 46: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 47: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	122, // 48: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 49: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 50: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	122, // 51: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	122, // 52: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 53: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 54: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	12,  // 55: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	122, // 56: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 57: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 58: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 59: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	122, // 60: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	73,  // 61: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	122, // 62: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	122, // 63: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	74,  // 64: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	75,  // 65: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	74,  // 66: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	117, // 67: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	118, // 68: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	119, // 69: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	83,  // 70: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	82,  // 71: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	120, // 72: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 73: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	123, // 74: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	14,  // 75: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	122, // 76: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	122, // 77: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	123, // 78: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	89,  // 79: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	89,  // 80: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	6,   // 81: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	123, // 82: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	98,  // 83: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	98,  // 84: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	75,  // 85: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 86: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	98,  // 87: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	75,  // 88: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 89: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	123, // 90: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	122, // 91: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	111, // 92: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	121, // 93: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	31,  // 94: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	33,  // 95: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	35,  // 96: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	37,  // 97: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	39,  // 98: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	41,  // 99: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	43,  // 100: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	45,  // 101: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	47,  // 102: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	49,  // 103: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	51,  // 104: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	53,  // 105: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	55,  // 106: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	57,  // 107: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	59,  // 108: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	90,  // 109: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	92,  // 110: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	94,  // 111: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	96,  // 112: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	99,  // 113: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	101, // 114: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	103, // 115: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	105, // 116: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	107, // 117: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	61,  // 118: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	63,  // 119: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	65,  // 120: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	67,  // 121: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	69,  // 122: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	71,  // 123: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	80,  // 124: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	109, // 125: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	76,  // 126: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	78,  // 127: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	84,  // 128: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	16,  // 129: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	18,  // 130: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	20,  // 131: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	23,  // 132: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	25,  // 133: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	27,  // 134: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	29,  // 135: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	86,  // 136: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	32,  // 137: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	34,  // 138: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	36,  // 139: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	38,  // 140: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	40,  // 141: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	42,  // 142: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	44,  // 143: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	46,  // 144: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	48,  // 145: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	50,  // 146: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	52,  // 147: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	54,  // 148: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	56,  // 149: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	58,  // 150: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	60,  // 151: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	91,  // 152: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	93,  // 153: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	95,  // 154: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	97,  // 155: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	100, // 156: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	102, // 157: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	104, // 158: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	106, // 159: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	108, // 160: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	62,  // 161: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	64,  // 162: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	66,  // 163: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	68,  // 164: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	70,  // 165: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	72,  // 166: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	81,  // 167: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	110, // 168: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	77,  // 169: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	79,  // 170: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	85,  // 171: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	17,  // 172: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	19,  // 173: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	21,  // 174: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	24,  // 175: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	26,  // 176: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	28,  // 177: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	30,  // 178: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	87,  // 179: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	137, // [137:180] is the sub-list for method output_type
-	94,  // [94:137] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	4,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
+	2,   // 14: evac.v1.Host.state:type_name -> evac.v1.HostState
+	125, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	125, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	125, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	12,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
+	126, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	9,   // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
+	11,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
+	3,   // 22: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
+	14,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
+	125, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	117, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	126, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	118, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	126, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	126, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	126, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	126, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	125, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	16,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
+	16,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
+	126, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	23,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
+	23,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
+	23,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
+	4,   // 39: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 40: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 41: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
+	119, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	0,   // 43: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
+	6,   // 44: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
+	4,   // 45: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 46: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
+	4,   // 47: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 49: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	125, // 50: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 51: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	125, // 52: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 53: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 54: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	125, // 55: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	125, // 56: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 57: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 58: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	13,  // 59: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	125, // 60: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 61: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 62: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 63: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	125, // 64: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	76,  // 65: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	125, // 66: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	125, // 67: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	77,  // 68: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	78,  // 69: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	77,  // 70: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	120, // 71: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	121, // 72: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	122, // 73: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	86,  // 74: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	85,  // 75: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	123, // 76: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 77: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	126, // 78: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	15,  // 79: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	125, // 80: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	125, // 81: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	126, // 82: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	92,  // 83: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	92,  // 84: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	6,   // 85: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	126, // 86: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	101, // 87: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	101, // 88: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	78,  // 89: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 90: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	101, // 91: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	78,  // 92: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 93: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	126, // 94: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	125, // 95: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	114, // 96: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	124, // 97: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 98: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 99: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 100: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 101: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 102: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 103: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	44,  // 104: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	46,  // 105: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	48,  // 106: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	50,  // 107: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	52,  // 108: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	54,  // 109: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	56,  // 110: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	58,  // 111: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	60,  // 112: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	62,  // 113: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	93,  // 114: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	95,  // 115: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	97,  // 116: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	99,  // 117: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	102, // 118: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	104, // 119: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	106, // 120: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	108, // 121: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	110, // 122: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	64,  // 123: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	66,  // 124: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	68,  // 125: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	70,  // 126: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	72,  // 127: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	74,  // 128: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	83,  // 129: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	112, // 130: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	79,  // 131: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	81,  // 132: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	87,  // 133: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 134: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 135: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 136: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 137: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 138: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 139: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 140: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	89,  // 141: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 142: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 143: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 144: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 145: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 146: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 147: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	45,  // 148: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	47,  // 149: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	49,  // 150: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	51,  // 151: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	53,  // 152: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	55,  // 153: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	57,  // 154: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	59,  // 155: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	61,  // 156: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	63,  // 157: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	94,  // 158: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	96,  // 159: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	98,  // 160: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	100, // 161: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	103, // 162: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	105, // 163: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	107, // 164: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	109, // 165: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	111, // 166: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	65,  // 167: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	67,  // 168: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	69,  // 169: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	71,  // 170: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	73,  // 171: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	75,  // 172: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	84,  // 173: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	113, // 174: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	80,  // 175: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	82,  // 176: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	88,  // 177: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 178: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 179: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 180: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 181: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 182: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 183: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 184: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	90,  // 185: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	142, // [142:186] is the sub-list for method output_type
+	98,  // [98:142] is the sub-list for method input_type
+	98,  // [98:98] is the sub-list for extension type_name
+	98,  // [98:98] is the sub-list for extension extendee
+	0,   // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8383,14 +8705,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[74].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   118,
+			NumMessages:   121,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,8 +73,8 @@ func loadObject[Value any](ctx context.Context, store *objectstore.Store, name s
 func (s *Service) buildDocument(record vmrecord.Record) Document {
 	disk, _, hasDisk := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
 	return Document{
-		Version: formatVersion, ID: record.ID, Spec: record.Spec, Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
-		IsRunning: record.Intent == vmrecord.IntentRunning, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
+		Version: formatVersion, ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
+		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
 		IsEmpty: hasDisk && disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone,
 	}
 }

@@ -109,6 +109,13 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, sta
 	if err != nil {
 		return result, err
 	}
+	if manifest.Name != "" { // The document can be older than the disk's growth.
+		reader, err := s.openCheckpoint(ctx, source, manifest.Name)
+		if err != nil {
+			return result, err
+		}
+		document.Spec.DiskBytes = max(document.Spec.DiskBytes, reader.Manifest.SizeBytes)
+	}
 	p := s.Provisioner
 	if result.Entry, _, err = p.CreateVM(ctx, provision.Request{Spec: document.Spec, AwaitsImport: true}); err != nil {
 		return result, err

@@ -86,7 +86,7 @@ func (p *Provisioner) CreateVM(ctx context.Context, request Request) (entry cata
 			return entry, false, err
 		case entry.State != catalog.EntryActive || entry.Record.Intent == vmrecord.IntentDeleted:
 			refusal, err = nil, fmt.Errorf("another creation or a deletion of VM %s is still in progress", name)
-		case entry.Record.Spec.Equal(request.Spec):
+		case entry.Record.GetDesiredSpec().Equal(request.Spec):
 			return entry, false, nil
 		default:
 			return entry, false, fmt.Errorf("VM %s: %w", name, ErrExists)

@@ -132,7 +132,7 @@ type Precondition func(vmrecord.Record) error
 func (p *Provisioner) SetIntentIf(ctx context.Context, lastKnown vmrecord.Record, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
 	vm := lastKnown.ID
 	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
-		if record.Intent != intent || shutdownTimeout < record.ShutdownTimeout {
+		if record.Intent != intent || record.IsRestarting || shutdownTimeout < record.ShutdownTimeout {
 			err = precondition(record)
 		}
 		command = vmrecord.SetIntent(record.Revision, intent)

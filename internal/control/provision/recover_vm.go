@@ -105,7 +105,7 @@ func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summa
 	if summary.Record.Booted {
 		attachedEpoch = summary.Record.Epoch
 	}
-	disk, err := p.Disks.ReconstructRecord(ctx, summary.Record.ID, summary.Record.Spec.DiskBytes, attachedEpoch)
+	disk, err := p.Disks.ReconstructRecord(ctx, summary.Record.ID, summary.Record.GetDesiredSpec().DiskBytes, attachedEpoch)
 	if err != nil {
 		return disk, fmt.Errorf("%w; start one of the hosts %v with its data directory", err, membership.ListNames(p.Placer.Members, summary.ListCompleteHosts()))
 	}

@@ -78,8 +78,8 @@ func (i *instance) keepGuest() (err error) {
 		return nil
 	}
 	record := i.getRecord()
-	// Labels can be large, and the adopting agent reads them from the group.
-	record.Spec.Labels = nil
+	// These can be large. The adopting agent reads the labels from the group, and the guest has its cloud-init drive.
+	record.Spec.Labels, record.Spec.Boot.SSHKeys, record.Spec.Boot.UserData = nil, nil, ""
 	description := guestDescription{
 		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},

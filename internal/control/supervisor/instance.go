@@ -171,7 +171,8 @@ func (i *instance) markSuperseded() { i.dispatchEvent(lifecycle.Event{Kind: life
 func (i *instance) updateRecord(record vmrecord.Record) {
 	i.mu.Lock()
 	if record.Revision > i.record.Revision || record.LastEpoch > i.record.LastEpoch {
-		if !record.Spec.Equal(i.record.Spec) {
+		// The resources of a later epoch are not those of this guest.
+		if record.Spec = record.Spec.WithResources(i.record.Spec); !record.Spec.Equal(i.record.Spec) {
 			i.Ledger.UpdateAllocations(GetDemand(record, false))
 			i.OnChange()
 		}

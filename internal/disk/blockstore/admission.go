@@ -53,7 +53,7 @@ type prepareRequest struct {
 // admission holds the state by which a host accepts replicas. The zero value is ready for use.
 type admission struct {
 	mu sync.Mutex
-	// pending holds the admitted replicas whose creation has not returned.
+	// pending holds the admitted replicas whose creation has not returned, and the reserved growths.
 	pending        []*pendingReplica
 	storageBackoff backoff
 }
@@ -61,6 +61,7 @@ type admission struct {
 type pendingReplica struct {
 	disk      ids.VMID
 	sizeBytes int64
+	isGrowth  bool
 }
 
 func (a *admission) recordStorageFailure() {
@@ -85,6 +86,7 @@ func (s *Store) registerReplicaSetHandlers() {
 	placement.DiskLoadMethod.Handle(t, s.handleDiskLoad)
 	createMethod.Handle(t, s.handleCreate)
 	prepareMethod.Handle(t, s.handlePrepare)
+	reserveGrowthMethod.Handle(t, s.handleReserveGrowth)
 	backlogMethod.Handle(t, s.handleBacklog)
 	claimMethod.Handle(t, s.handleClaim)
 	t.GetScheduler().SetLocalLeases(s.listLeases)
@@ -104,9 +106,7 @@ func (s *Store) getReserveBytes() int64 {
 func (s *Store) getUsedBytesLocked() int64 {
 	var pendingBytes int64
 	for _, pending := range s.admission.pending {
-		if _, err := s.engine.GetReplica(pending.disk); err != nil {
-			pendingBytes += pending.sizeBytes
-		}
+		pendingBytes += s.getMissingBytes(pending)
 	}
 	return pendingBytes + s.engine.GetUsedBytes()
 }
@@ -139,8 +139,8 @@ func (s *Store) admitReplica(pending *pendingReplica, reserveBytes int64, isUrge
 	a := &s.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, err := s.engine.GetReplica(pending.disk); err != nil && !isUrgent {
-		if err := s.validateSpaceLocked(pending.sizeBytes, reserveBytes); err != nil {
+	if missingBytes := s.getMissingBytes(pending); missingBytes > 0 && !isUrgent {
+		if err := s.validateSpaceLocked(missingBytes, reserveBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -179,7 +179,7 @@ func validateUnused(status replicastore.Status) error {
 }
 
 func (s *Store) handleCreate(ctx context.Context, _ ids.HostID, request createRequest) (struct{}, error) {
-	release, err := s.admitReplica(&pendingReplica{request.Disk, request.SizeBytes}, s.getReserveBytes(), false)
+	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes}, s.getReserveBytes(), false)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -236,13 +236,16 @@ func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (dis
 	if isWholeCopy(status) && !request.MayOverwrite {
 		return status.Progress, errHoldsCopy
 	}
+	if err := s.admitOutgrownCopy(replica, request); err != nil {
+		return status.Progress, err
+	}
 	s.config.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)
 	s.startWorker(request.Disk)
 	return status.Progress, replica.BeginRebuild(ctx, request.Version)
 }
 
 func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequest) error {
-	release, err := s.admitReplica(&pendingReplica{request.Disk, request.SizeBytes}, 0, request.IsUrgent)
+	release, err := s.admitReplica(&pendingReplica{disk: request.Disk, sizeBytes: request.SizeBytes}, 0, request.IsUrgent)
 	if err != nil {
 		return err
 	}

@@ -146,9 +146,13 @@ type fetchedBlocks struct {
 }
 
 func (w *replicaWorker) fetchExtents(ctx context.Context, first, end int64, priority objectstore.Priority) (fetched fetchedBlocks, err error) {
+	replica, err := w.store.engine.GetReplica(w.disk)
+	if err != nil {
+		return fetched, err
+	}
 	err = w.readCheckpoint(ctx, priority, func(reader *checkpoint.Reader) (err error) {
 		fetched.stamp = reader.Manifest.Stamp
-		fetched.blocks, err = reader.ReadExtents(ctx, first, end)
+		fetched.blocks, err = reader.WithSize(replica.GetSizeBytes()).ReadExtents(ctx, first, end)
 		return err
 	})
 	return fetched, err

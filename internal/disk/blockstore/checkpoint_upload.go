@@ -210,7 +210,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 	if !member.Complete || record.Deleted || checkpoints.IsSuspended() && member.IsBacked() {
 		return latest, false, fmt.Errorf("host %s has no replica from which a checkpoint can be made: %w", s.host, replicastore.ErrIncomplete)
 	}
-	a := &upload{worker: w, replica: replica, member: member, manifest: checkpoint.Manifest{SizeBytes: record.SizeBytes}}
+	a := &upload{worker: w, replica: replica, member: member}
 	isRewritten := latest.Version == 0 || checkpoints.NeedsRewrite && !member.IsBacked()
 	if !isRewritten {
 		if err := w.loadManifest(ctx, latest); err != nil {
@@ -230,6 +230,8 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		Store: store, Prefix: checkpoint.GetDiskPrefix(w.disk), Version: checkpoints.GetNextVersion(), Priority: a.getPriority,
 		ObjectBytes: int(computeLinkBytes(s.getLinkRate(), objectLinkTime, checkpoint.MaxObjectBytes)),
 	})
+	replica.Grow(max(record.SizeBytes, a.manifest.SizeBytes))
+	a.manifest.SizeBytes = replica.GetSizeBytes()
 	parent := a.manifest
 	err = a.runPasses(compaction, latest.Stamp)
 	if isUnchanged := !isRewritten && a.manifest.Stamp == parent.Stamp && slices.Equal(a.manifest.ListObjectNames(), parent.ListObjectNames()); err == nil && isUnchanged {
@@ -299,6 +301,9 @@ func (a *upload) runPass(plan checkpoint.Plan, minStamp diskrecord.Stamp) error 
 	status := pin.GetStatus()
 	if !status.Verified || status.Progress.IsBefore(minStamp) || a.pin != nil && status.Generation != a.pin.GetStatus().Generation {
 		return fmt.Errorf("the replica at %s may have been rolled back or rebuilt: %w", status.Progress, replicastore.ErrChanged)
+	}
+	if sizeBytes := a.replica.GetSizeBytes(); sizeBytes > a.manifest.SizeBytes {
+		return fmt.Errorf("the disk has grown to %d bytes: %w", sizeBytes, replicastore.ErrChanged)
 	}
 	a.pin, a.pinTime = pin, time.Now()
 	for _, extent := range pin.ListExtents() {

@@ -52,8 +52,13 @@ func (d *Device) commitAttachment() error {
 	for {
 		record, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.Attach(d.store.host, d.epoch, attachID, attachCount))
 		switch {
-		case err == nil && record.SizeBytes != d.sizeBytes:
-			return fmt.Errorf("disk %s has size %d, not %d: %w", d.disk, record.SizeBytes, d.sizeBytes, ErrInvalidArgument)
+		case err == nil && record.SizeBytes < d.sizeBytes: // A forced recovery has lost a growth.
+			if err = replicastore.ValidateSize(d.sizeBytes); err != nil {
+				return err
+			}
+			if _, err = d.store.proposeCommand(d.ctx, d.disk, diskrecord.Grow(record.GetVersion(), d.sizeBytes)); err == nil {
+				continue
+			}
 		case err == nil:
 			d.mu.Lock()
 			d.record = record

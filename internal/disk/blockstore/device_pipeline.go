@@ -131,7 +131,7 @@ func (p *pipeline) countBlocksInFlight() (blockCount int) {
 
 // startRound copies the data of batch.
 func (p *pipeline) startRound(batch replicastore.Batch) *round {
-	r := &round{pipeline: p, request: writeRequest{Disk: p.device.disk, Batch: batch}, startTime: time.Now(), deliveries: make(map[replicaKey]*delivery)}
+	r := &round{pipeline: p, request: writeRequest{Disk: p.device.disk, Batch: batch, SizeBytes: p.device.sizeBytes}, startTime: time.Now(), deliveries: make(map[replicaKey]*delivery)}
 	r.ctx, r.cancel = context.WithCancel(p.device.ctx)
 	if !batch.IsProbe() {
 		p.sent = batch.Stamp

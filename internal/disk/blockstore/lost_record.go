@@ -58,7 +58,7 @@ func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, a
 	if bestHost == 0 {
 		return record, false
 	}
-	record = diskrecord.NewRecord(sizeBytes, []ids.HostID{bestHost})
+	record = diskrecord.NewRecord(getLargestSize(sizeBytes, statuses), []ids.HostID{bestHost})
 	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
 	record.RemovalVersion = record.SetVersion
 	_ = diskrecord.Apply(&record, diskrecord.SuspendCheckpoints(time.Now())) // It is never rejected.

@@ -66,6 +66,7 @@ func (a *rebuildAttempt) selectSources(ctx context.Context, record diskrecord.Re
 	s := a.worker.store
 	// After the seal, no write is acknowledged without the local replica.
 	result := s.surveyReplicas(ctx, a.worker.disk, record, record.GetVersion())
+	a.replica.Grow(getLargestSize(record.SizeBytes, result.statuses))
 	a.hasLaggingReplica = len(result.trusted) > 0 && len(result.listLaggingHosts()) > 0
 	a.hasSilentReplica = a.hasLaggingReplica || len(subtractHosts(record.ListCompleteHosts(), slices.Concat(result.current, result.invalid)...)) > 0
 	a.record, a.isIrreparable = record, result.isIrreparable(s.host)
@@ -225,6 +226,7 @@ func (a *rebuildAttempt) promoteReplica(ctx context.Context, localGeneration uin
 		if _, _, err = a.catchUp(ctx, sources, record.GetVersion()); err != nil {
 			return err
 		}
+		a.replica.Grow(record.SizeBytes)
 		if err = a.replica.FinishRebuild(ctx, localGeneration); err != nil {
 			return err
 		}

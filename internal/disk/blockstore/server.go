@@ -59,6 +59,8 @@ type writeRequest struct {
 	Batch   replicastore.Batch `cbor:"3,keyasint"`
 	// RebuildingHosts are those whose replicas are not complete under Version.
 	RebuildingHosts []ids.HostID `cbor:"4,keyasint,omitempty"`
+	// SizeBytes is that of the device.
+	SizeBytes int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // readRequest is answered with a replicastore.Status and the blocks.
@@ -122,7 +124,7 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	if err != nil || !predatesJoin(status, request.JoinVersion) {
 		status, err = replica.Seal(ctx, request.Version)
 	}
-	if !status.Verified {
+	if status.SizeBytes = replica.GetSizeBytes(); !status.Verified {
 		status.Witness = witness
 	}
 	if worker := s.getWorker(request.Disk); worker != nil {
@@ -173,6 +175,7 @@ func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte
 		return nil, err
 	}
 	request.Batch.Blocks = blocks
+	replica.Grow(request.SizeBytes)
 	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
 		err = replica.WriteBatch(ctx, request.Version, request.Batch, !slices.Contains(request.RebuildingHosts, s.host))
 		s.witness.changed.Notify()

@@ -184,6 +184,7 @@ func (w *replicaWorker) maintainReplica(ctx context.Context, replica *replicasto
 	if !isMember || member.Complete {
 		w.watches.setHosts(s.config.Liveness, nil)
 	}
+	replica.Grow(record.SizeBytes)
 	w.setQuarantined(!isMember && !record.Deleted && !slices.Contains(record.FormerHosts, s.host) && isWholeCopy(status))
 	switch {
 	case record.Deleted:

@@ -28,7 +28,7 @@ type Plan struct {
 // GetAfter returns the stamp after which the blocks of extent are uploaded.
 func (p Plan) GetAfter(extent int64) diskrecord.Stamp {
 	index, _ := slices.BinarySearchFunc(p.Spans, extent+1, func(span Span, end int64) int { return int(span.End - end) })
-	return p.Spans[index].After
+	return p.Spans[min(index, len(p.Spans)-1)].After // The disk may have grown since the plan.
 }
 
 // Compaction describes what an upload may add to the changed blocks. The zero value adds nothing.

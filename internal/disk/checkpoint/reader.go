@@ -107,6 +107,13 @@ func (r *Reader) readObject(ctx context.Context, object Object, first, end int64
 	return blocks, nil
 }
 
+// WithSize returns a reader that shares the cache of r, for the disk at another size. Its new blocks were never written.
+func (r *Reader) WithSize(sizeBytes int64) *Reader {
+	resized := r.WithPriority(r.priority)
+	resized.Manifest.SizeBytes = sizeBytes
+	return resized
+}
+
 // ReadExtents returns every block of the extents from first up to end. One that was never written has no stamp.
 func (r *Reader) ReadExtents(ctx context.Context, first, end int64) ([]replicastore.Block, error) {
 	if first < 0 || first >= end || end > min(r.Manifest.getExtentCount(), first+MaxReadExtentCount) {

@@ -4,6 +4,9 @@ import "iter"
 
 // applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
 func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
+	if err := r.applyGrowthLocked(c.GrownBytes); err != nil {
+		return nil, err
+	}
 	if c.State.Base != r.state.Base && !c.State.Base.IsZero() {
 		r.tail = tailMeter{} // The batches in the gap were not counted.
 	} else if c.State.Progress != r.state.Progress {

@@ -111,6 +111,7 @@ func (r *Replica) validateOpenLocked() error {
 // enqueueChangeLocked requires r.submitMu. status is the result of c.
 func (r *Replica) enqueueChangeLocked(c *change, status Status) error {
 	c.record.Number, c.record.State, c.generation = r.submittedNumber+1, status.State, status.Generation
+	c.record.GrownBytes = r.GetGrownBytes()
 	err := r.journal.enqueue(journalEntry{
 		fileID: r.identity.FileID, header: AppendHeader(nil, &c.record), body: c.record.data,
 		complete: func(err error, applied *sync.WaitGroup) {

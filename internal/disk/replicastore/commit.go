@@ -91,7 +91,7 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 		}
 		r.describedNumber = number
 	}
-	return snapshot, syncFiles(r.files.all)
+	return snapshot, syncFiles(r.files.listFiles())
 }
 
 func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
@@ -100,7 +100,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 	if err := r.getError(); err != nil || r.recordNumber == 0 {
 		return nil, err
 	}
-	snapshot := &tableSnapshot{description: manifestReplica{Identity: r.identity, State: r.state, RecordNumber: r.recordNumber}, retiredSlots: r.retiredSlots}
+	snapshot := &tableSnapshot{description: manifestReplica{Identity: r.identity, State: r.state, RecordNumber: r.recordNumber, GrownBytes: r.recordedBytes}, retiredSlots: r.retiredSlots}
 	r.retiredSlots = nil
 	for extent, cached := range r.pages {
 		if cached.isDirty {
@@ -118,7 +118,8 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 		if c.isDirty {
 			content := c.encodeRows()
 			c.isDirty, c.reference.IsAlternate, c.reference.Digest = false, !c.reference.IsAlternate, computeDigest(content)
-			snapshot.writes = append(snapshot.writes, pageWrite{r.files.index, getChunkOffset(c.reference), content})
+			file, offset := r.files.locateChunk(c.reference)
+			snapshot.writes = append(snapshot.writes, pageWrite{file, offset, content})
 		}
 		snapshot.description.Chunks = append(snapshot.description.Chunks, c.reference)
 	}

@@ -18,31 +18,44 @@ const (
 	descriptionChunkBytes = 20
 )
 
+func getDescriptionBytes(chunkCount int64) int64 {
+	return (descriptionBaseBytes + descriptionChunkBytes*chunkCount + BlockSize - 1) &^ (BlockSize - 1)
+}
+
 // locateDescription returns the whole blocks that follow the table chunks.
 func (f *replicaFiles) locateDescription() (offset, length int64) {
-	return (1 + 2*f.chunkCount) * BlockSize, (descriptionBaseBytes + descriptionChunkBytes*f.chunkCount + BlockSize - 1) &^ (BlockSize - 1)
+	return (1 + 2*f.chunkCount) * BlockSize, getDescriptionBytes(f.chunkCount)
 }
 
 // writeDescription does not sync.
 func (f *replicaFiles) writeDescription(description manifestReplica) error {
 	encoded := encodeManifest(manifest{Replicas: []manifestReplica{description}})
 	data := append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	data = append(data, make([]byte, -len(data)&(BlockSize-1))...)
+	if description.GrownBytes > 0 {
+		return f.extension.Load().writeRange(data, 0)
+	}
 	offset, _ := f.locateDescription()
-	return f.index.writeRange(append(data, make([]byte, -len(data)&(BlockSize-1))...), offset)
+	return f.index.writeRange(data, offset)
 }
 
-// readDescription returns ErrNotFound unless the description is intact and has identity.
-func (f *replicaFiles) readDescription(identity replicaIdentity) (manifestReplica, error) {
-	offset, length := f.locateDescription()
-	data := make([]byte, length)
-	if err := f.index.readRange(data, offset); err != nil {
+// readDescription returns ErrNotFound unless file has an intact description of at most maxLength bytes at offset.
+func readDescription(file *storageFile, offset, maxLength int64) (manifestReplica, error) {
+	data := make([]byte, BlockSize)
+	if err := file.readRange(data, offset); err != nil {
 		return manifestReplica{}, err
 	}
-	end := min(descriptionLengthSize+int64(binary.LittleEndian.Uint32(data)), length)
-	if _, encoded, err := unpackManifest(data[descriptionLengthSize:end]); err == nil {
-		if stored, err := wire.Decode[manifest](encoded); err == nil && len(stored.Replicas) == 1 && stored.Replicas[0].Identity == identity {
-			return stored.Replicas[0], nil
+	end := descriptionLengthSize + int64(binary.LittleEndian.Uint32(data))
+	if end <= maxLength && binary.LittleEndian.Uint32(data[descriptionLengthSize:]) == formatVersion {
+		data = make([]byte, (end+BlockSize-1)&^(BlockSize-1))
+		if err := file.readRange(data, offset); err != nil {
+			return manifestReplica{}, err
+		}
+		if _, encoded, err := unpackManifest(data[descriptionLengthSize:end]); err == nil {
+			if stored, err := wire.Decode[manifest](encoded); err == nil && len(stored.Replicas) == 1 {
+				return stored.Replicas[0], nil
+			}
 		}
 	}
-	return manifestReplica{}, fmt.Errorf("%s does not describe a disk of %d bytes: %w", f.index.name, identity.SizeBytes, ErrNotFound)
+	return manifestReplica{}, fmt.Errorf("%s has no description at offset %d: %w", file.name, offset, ErrNotFound)
 }

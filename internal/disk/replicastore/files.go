@@ -20,7 +20,7 @@ const (
 	indexNamePrefix   = "index-"
 )
 
-var replicaNamePattern = regexp.MustCompile(`^(?:` + replicaNamePrefix + `([0-9a-f]{16})(?:\.[1-7])?|` + indexNamePrefix + `([0-9a-f]{16})-([0-9a-f]{16}))$`)
+var replicaNamePattern = regexp.MustCompile(`^(?:` + replicaNamePrefix + `([0-9a-f]{16})(?:\.[1-8])?|` + indexNamePrefix + `([0-9a-f]{16})-([0-9a-f]{16}))$`)
 
 // fileID distinguishes the files of a replica from those of any other, also of the same disk.
 type fileID uint64
@@ -75,7 +75,7 @@ func (d directory) replaceFile(name string, data []byte) error {
 
 // removeReplicaFiles removes the index file last, because its name identifies the disk of the others.
 func (d directory) removeReplicaFiles(permit removal.Permit, id fileID, disk ids.VMID) error {
-	for file := range maxDataFileCount {
+	for file := range extensionFileNumber + 1 {
 		if err := permit.RemoveFile(d.fs, d.getPath(getDataName(id, file))); err != nil {
 			return err
 		}

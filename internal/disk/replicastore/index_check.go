@@ -18,7 +18,7 @@ func (r *Replica) VerifyIndex() error {
 	if !isCreated {
 		return nil
 	}
-	for index := range r.files.chunkCount {
+	for index := range countChunks(r.GetExtentCount()) {
 		r.verifyChunk(index)
 	}
 	header := make([]byte, BlockSize)
@@ -42,7 +42,7 @@ func (r *Replica) verifyChunk(index int64) {
 	}
 	r.mu.RUnlock()
 	content := new(page)
-	if reference.Digest == 0 || r.files.index.readRange(content[:], getChunkOffset(reference)) == nil && computeDigest(content) == reference.Digest {
+	if file, offset := r.files.locateChunk(reference); reference.Digest == 0 || file.readRange(content[:], offset) == nil && computeDigest(content) == reference.Digest {
 		return
 	}
 	r.mu.Lock()

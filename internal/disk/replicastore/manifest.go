@@ -41,6 +41,8 @@ type manifestReplica struct {
 	Chunks       []chunkReference `cbor:"4,keyasint,omitempty"`
 	// FileLengths are lower bounds on the lengths of the data files and then of the index file.
 	FileLengths []int64 `cbor:"5,keyasint,omitempty"`
+	// GrownBytes, unless zero, replaces Identity.SizeBytes as the size of the disk.
+	GrownBytes int64 `cbor:"6,keyasint,omitempty"`
 }
 
 func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {

@@ -28,6 +28,8 @@ type record struct {
 	IsConditional bool `cbor:"8,keyasint,omitempty"`
 	// Nonce is the initial AES-CTR counter of data.
 	Nonce []byte `cbor:"9,keyasint,omitempty"`
+	// GrownBytes, unless zero, is the size of the disk. It takes effect first.
+	GrownBytes int64 `cbor:"10,keyasint,omitempty"`
 
 	// data is the body of the record: the ciphertext of those Blocks that have data.
 	data []byte

@@ -73,6 +73,7 @@ func (r *recovery) installReplicas(orphans []Orphan) {
 	for _, previous := range previousReplicas {
 		if replica := r.replicas[previous.identity.FileID]; replica != nil {
 			replica.inheritState(previous)
+			replica.Grow(previous.GetSizeBytes())
 		}
 	}
 	e.mu.Lock()
@@ -197,13 +198,17 @@ func (r *recovery) openReplica(identity replicaIdentity, state State) (*Replica,
 // loadTable makes all extents of a chunk damaged if it does not have the digest in the manifest.
 func (r *Replica) loadTable(description manifestReplica) error {
 	r.recordNumber, r.describedNumber = description.RecordNumber, description.RecordNumber
+	if err := r.applyGrowthLocked(description.GrownBytes); err != nil { // No other goroutine has the replica.
+		return err
+	}
 	lostRow, content := newUniformRow(entry{Stamp: r.state.Progress, State: stateDamaged}), new(page)
 	_ = r.files.index.Prefetch(0, (1+2*r.files.chunkCount)*BlockSize) // It only merges the reads.
 	for _, reference := range description.Chunks {
-		if !isRangeValid(reference.Index, 1, r.files.chunkCount) {
-			return fmt.Errorf("table chunk %d is not from 0 up to %d: %w", reference.Index, r.files.chunkCount, ErrInvalidArgument)
+		if !isRangeValid(reference.Index, 1, int64(len(r.table.chunks))) {
+			return fmt.Errorf("table chunk %d is not from 0 up to %d: %w", reference.Index, len(r.table.chunks), ErrInvalidArgument)
 		}
-		if err := r.files.index.readRange(content[:], getChunkOffset(reference)); err != nil {
+		file, offset := r.files.locateChunk(reference)
+		if err := file.readRange(content[:], offset); err != nil {
 			return fmt.Errorf("read table chunk %d: %w", reference.Index, err)
 		}
 		isLost := computeDigest(content) != reference.Digest

@@ -122,7 +122,7 @@ func (r *Replica) replayRecords(records []*record) (hasGap bool, err error) {
 			r.recordNumber = records[len(records)-1].Number
 			return true, nil
 		}
-		if err := replayed.validateRecord(r.getBlockCount()); err != nil {
+		if err := replayed.validateRecord(max(r.getBlockCount(), replayed.GrownBytes/BlockSize)); err != nil {
 			return false, err
 		}
 		skippedRows, err := r.applyRecordLocked(replayed) // No other goroutine has the replica.

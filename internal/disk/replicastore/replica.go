@@ -25,6 +25,9 @@ type Replica struct {
 	slots    slotAllocator
 	health   extentHealth
 
+	// sizeBytes changes under mu, after table.
+	sizeBytes atomic.Int64
+
 	isVerified atomic.Bool
 	// needsSalvage repeats state.NeedsSalvage for callers that must not wait for a write.
 	needsSalvage atomic.Bool
@@ -57,7 +60,9 @@ type Replica struct {
 	state        State
 	generation   uint64
 	recordNumber uint64
-	table        table
+	// recordedBytes is the GrownBytes of the applied records.
+	recordedBytes int64
+	table         table
 	// pages has the entry pages that are about to change or are not yet stored.
 	pages        map[int64]*cachedPage
 	retiredSlots []retiredSlot
@@ -78,6 +83,7 @@ func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state St
 		engine: e, journal: journal, identity: identity, state: state, generation: ids.New[uint64](),
 		slots: slotAllocator{files: make([]slotSet, identity.DataFileCount)}, pages: make(map[int64]*cachedPage),
 	}
+	r.sizeBytes.Store(identity.SizeBytes)
 	r.table = newTable(r.GetExtentCount())
 	r.submitted = Status{State: state, Generation: r.generation}
 	return r
@@ -87,12 +93,12 @@ func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state St
 func (r *Replica) GetDisk() ids.VMID { return r.identity.Disk }
 
 // GetSizeBytes returns the size of the disk.
-func (r *Replica) GetSizeBytes() int64 { return r.identity.SizeBytes }
+func (r *Replica) GetSizeBytes() int64 { return r.sizeBytes.Load() }
 
 // GetExtentCount returns the number of extents of the disk.
 func (r *Replica) GetExtentCount() int64 { return countExtents(r.getBlockCount()) }
 
-func (r *Replica) getBlockCount() int64 { return r.identity.SizeBytes / BlockSize }
+func (r *Replica) getBlockCount() int64 { return r.GetSizeBytes() / BlockSize }
 
 // getExtentBounds returns the indexes of the first block of extent and of the block after its last.
 func (r *Replica) getExtentBounds(extent int64) (first, end int64) {
@@ -174,7 +180,7 @@ func (r *Replica) acquireFiles() error {
 }
 
 func (r *Replica) openFiles(d directory) (err error) {
-	r.files, err = d.openReplicaFiles(r.identity.FileID, r.GetDisk(), r.identity.DataFileCount, len(r.table.chunks))
+	r.files, err = d.openReplicaFiles(r.identity.FileID, r.GetDisk(), r.identity.DataFileCount, int(countChunks(countExtents(r.identity.SizeBytes/BlockSize))))
 	return err
 }
 

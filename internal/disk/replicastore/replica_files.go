@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -16,11 +17,13 @@ const (
 	// A replica has one data file per dataFileShareBytes of its size, and at most maxDataFileCount.
 	dataFileShareBytes = 256 << 20
 	maxDataFileCount   = 8
+	// The extension file is named like a further data file.
+	extensionFileNumber = maxDataFileCount
 	// The first block of an index file is: journal key (journalKeySize) | XXH3 of the key (8).
 	journalKeySize = 16
 )
 
-// replicaFiles are the open files of one replica. The fields do not change after openReplicaFiles.
+// replicaFiles are the open files of one replica. The other fields than extension do not change after openReplicaFiles.
 type replicaFiles struct {
 	// all has the data files and then the index file.
 	all, data  []*storageFile
@@ -28,7 +31,10 @@ type replicaFiles struct {
 	chunkCount int64
 	journalKey cipher.Block
 	// header is the first block of index.
-	header []byte
+	header    []byte
+	directory directory
+	// extension is set once, before a record or a manifest with a larger size takes effect.
+	extension atomic.Pointer[storageFile]
 }
 
 func selectDataFileCount(sizeBytes int64) int {
@@ -37,7 +43,7 @@ func selectDataFileCount(sizeBytes int64) int {
 
 // openReplicaFiles creates the files that are missing. The caller syncs the directory.
 func (d directory) openReplicaFiles(id fileID, disk ids.VMID, dataFileCount, chunkCount int) (*replicaFiles, error) {
-	f := &replicaFiles{chunkCount: int64(chunkCount)}
+	f := &replicaFiles{chunkCount: int64(chunkCount), directory: d}
 	for number := range dataFileCount + 1 {
 		name := getIndexName(id, disk)
 		if number < dataFileCount {
@@ -88,7 +94,7 @@ func (f *replicaFiles) applyKeystream(data, nonce []byte) {
 }
 
 func (f *replicaFiles) closeFiles() {
-	for _, file := range f.all {
+	for _, file := range f.listFiles() {
 		_ = file.Close() // The journal still holds whatever has not been synced.
 	}
 }

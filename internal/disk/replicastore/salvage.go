@@ -86,8 +86,13 @@ func (e *Engine) selectOrphan(disk ids.VMID, sizeBytes int64) (selected replicaI
 		if orphan.Disk != disk {
 			continue
 		}
-		identity, unused := newReplicaIdentity(orphan.fileID, disk, sizeBytes), new(journal)
-		replica, err := e.loadOrphan(directory{overlayFS{e.directory.fs, unused}, e.directory.path}, unused, identity)
+		var replica *Replica
+		unused := new(journal)
+		overlay := directory{overlayFS{e.directory.fs, unused}, e.directory.path}
+		identity, err := overlay.findIdentity(orphan, sizeBytes)
+		if err == nil {
+			replica, err = e.loadOrphan(overlay, unused, identity)
+		}
 		if errors.Is(err, ErrNotFound) {
 			continue
 		} else if err != nil {
@@ -117,7 +122,7 @@ func (e *Engine) loadOrphan(d directory, current *journal, identity replicaIdent
 	if err := replica.openFiles(d); err != nil {
 		return nil, err
 	}
-	description, err := replica.files.readDescription(identity)
+	description, err := replica.readLatestDescription()
 	if err != nil {
 		return nil, err
 	}

@@ -60,8 +60,10 @@ type table struct {
 }
 
 func newTable(extentCount int64) table {
-	return table{chunks: make([]*chunk, (extentCount+chunkRowCount-1)/chunkRowCount), extentCount: extentCount}
+	return table{chunks: make([]*chunk, countChunks(extentCount)), extentCount: extentCount}
 }
+
+func countChunks(extentCount int64) int64 { return (extentCount + chunkRowCount - 1) / chunkRowCount }
 
 func (t *table) getRow(extent int64) row {
 	if c := t.chunks[extent/chunkRowCount]; c != nil {

@@ -137,7 +137,8 @@ type Status struct {
 	// IsBackingUnconfirmed reports absent blocks whose checkpoint the host has not lately been able to read.
 	IsBackingUnconfirmed bool `cbor:"11,keyasint,omitempty"`
 	// HasUploadFailed reports that the host's last upload of a checkpoint has failed.
-	HasUploadFailed bool `cbor:"12,keyasint,omitempty"`
+	HasUploadFailed bool  `cbor:"12,keyasint,omitempty"`
+	SizeBytes       int64 `cbor:"13,keyasint,omitempty"`
 }
 
 // Witness is what a host has recorded, outside the files of a replica, of that replica's State.

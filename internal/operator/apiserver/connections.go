@@ -88,7 +88,7 @@ func (c *connection) recordSpecRead(record vmrecord.Record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reads := slices.DeleteFunc(c.specReads, func(read specRead) bool { return read.vm == record.ID })
-	c.specReads = append(reads[max(0, len(reads)+1-maxSpecReadCount):], specRead{vm: record.ID, spec: record.Spec, time: time.Now()})
+	c.specReads = append(reads[max(0, len(reads)+1-maxSpecReadCount):], specRead{vm: record.ID, spec: record.GetDesiredSpec(), time: time.Now()})
 }
 
 // takeSpecRead returns and forgets the spec of vm that GetVM last returned on the connection.

@@ -29,6 +29,7 @@ func convertSpec(spec vmrecord.Spec) *evacv1.VMSpec {
 		Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Driver: spec.Driver, DriverOptions: spec.DriverOptions,
 		Probe: ConvertProbe(spec.Probe), FailoverTimeout: ConvertOptionalDuration(spec.FailoverTimeout), Ingress: spec.Ingress, Address: spec.Address,
 		Image: spec.Image, SnapshotSchedule: ConvertSnapshotSchedule(spec.SnapshotSchedule),
+		SshKeys: spec.Boot.SSHKeys, UserData: spec.Boot.UserData, DnsServers: spec.Boot.DNSServers,
 	}
 }
 
@@ -43,13 +44,16 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	}
 	record := summary.Record
 	vm := &evacv1.VM{
-		Id: record.ID.String(), Spec: convertSpec(record.Spec),
+		Id: record.ID.String(), Spec: convertSpec(record.GetDesiredSpec()),
 		State: clusterstate.GetVMState(&summary, outage), StateReason: clusterstate.GetStateReason(&summary, outage),
 		Host: record.Owner.Name, Epoch: uint64(record.Epoch), BootId: ids.FormatOptional(record.BootID),
 		StandbyHolder: s.getHostName(record.StandbyHolder), CreateTime: timestamppb.New(record.CreateTime),
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
+	if record.NextSpec != nil {
+		vm.ActiveSpec = convertSpec(record.Spec)
+	}
 	if record.Address.IsValid() {
 		vm.Address = record.Address.String()
 	}

@@ -16,7 +16,7 @@ import (
 
 // unboundedProcedures are the unary calls to which requestTimeout does not apply.
 var unboundedProcedures = []string{
-	evacv1connect.EvacServiceStopVMProcedure, evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
+	evacv1connect.EvacServiceStopVMProcedure, evacv1connect.EvacServiceRestartVMProcedure, evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
 	evacv1connect.EvacServiceCreateSnapshotProcedure, evacv1connect.EvacServiceRestoreSnapshotProcedure,
 	evacv1connect.EvacServiceListBackupsProcedure, evacv1connect.EvacServiceRestoreBackupProcedure,
 }

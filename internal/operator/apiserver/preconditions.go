@@ -140,7 +140,7 @@ func requireRevision(ctx context.Context, expected uint64) provision.Preconditio
 func requireUnchangedSpec(ctx context.Context, vm ids.VMID, expectedRevision uint64) provision.Precondition {
 	readSpec, wasRead := getArrival(ctx).connection.takeSpecRead(vm)
 	return func(record vmrecord.Record) error {
-		if expectedRevision == 0 && wasRead && !record.Spec.Equal(readSpec) {
+		if expectedRevision == 0 && wasRead && !record.GetDesiredSpec().Equal(readSpec) {
 			return newRefusal(connect.CodeAborted, client.RefusalOutdated, "VM %s was updated after this client read it; the request was not executed", record.Spec.Name)
 		}
 		return requireRevision(ctx, expectedRevision)(record)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
@@ -45,4 +46,28 @@ func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*ev
 		return !record.HasOwner()
 	})
 	return response, err
+}
+
+// RestartVM implements the API call of the same name.
+func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest) (*evacv1.RestartVMResponse, error) {
+	timeout, err := getShutdownTimeout(&evacv1.StopVMRequest{Force: request.Force, ShutdownTimeout: request.ShutdownTimeout})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+timeout)
+	defer cancel()
+	entry, err := s.readTargetVM(ctx, request.Name, request.VmId)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.Provisioner.BeginRestart(ctx, entry.Record, timeout, requireRevision(ctx, request.Revision))
+	for err == nil && (record.IsRestarting || record.Intent == vmrecord.IntentRunning && !hasStartEnded(record)) {
+		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
+			record, err = vmrecord.Type.Read(ctx, s.Groups, record.ID)
+		}
+	}
+	if entry.Record = record; err != nil {
+		return nil, err
+	}
+	return &evacv1.RestartVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut}, nil
 }

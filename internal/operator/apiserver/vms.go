@@ -40,8 +40,8 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 		Priority: message.GetPriority(), Labels: message.GetLabels(), AntiAffinityGroup: message.GetAntiAffinityGroup(),
 		Driver: cmp.Or(message.GetDriver(), defaultDriver), DriverOptions: message.GetDriverOptions(), Probe: ParseProbe(message.GetProbe()),
 		Image: message.GetImage(), SnapshotSchedule: ParseSnapshotSchedule(message.GetSnapshotSchedule()),
-		FailoverTimeout: message.GetFailoverTimeout().AsDuration(),
-		Ingress:         vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(),
+		FailoverTimeout: message.GetFailoverTimeout().AsDuration(), Boot: ParseBootData(message),
+		Ingress: vmrecord.NormalizeIngress(message.GetIngress()), Address: message.GetAddress(),
 	}
 	if err := spec.Validate(); err != nil {
 		return spec, err
@@ -51,10 +51,18 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 	if !ok {
 		return spec, fmt.Errorf("%w: driver %.40q is not one of %v", vmrecord.ErrInvalidSpec, spec.Driver, slices.Sorted(maps.Keys(s.Drivers)))
 	}
+	if spec.Driver == defaultDriver && !spec.Boot.IsZero() {
+		return spec, fmt.Errorf("%w: SSH keys, user data and DNS servers need the qemu driver", vmrecord.ErrInvalidSpec)
+	}
 	if err := guestDriver.ValidateOptions(spec.MemoryBytes, spec.DriverOptions); err != nil {
 		return spec, fmt.Errorf("%w: %w", vmrecord.ErrInvalidSpec, err)
 	}
 	return spec, s.validateSchedulable(ctx, spec)
+}
+
+// ParseBootData returns the fields of message from which the guest configures itself.
+func ParseBootData(message *evacv1.VMSpec) vmrecord.BootData {
+	return vmrecord.BootData{SSHKeys: message.GetSshKeys(), UserData: message.GetUserData(), DNSServers: message.GetDnsServers()}
 }
 
 func roundUpToBlock(byteCount int64) int64 {
@@ -226,10 +234,7 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 		return nil, err
 	}
 	precondition := requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
-	entry.Record, err = s.Provisioner.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.UpdateSpec(record.Revision, spec), precondition(record)
-	})
-	if err != nil {
+	if entry.Record, err = s.Provisioner.UpdateSpec(ctx, entry, spec, precondition); err != nil {
 		return nil, err
 	}
 	return &evacv1.UpdateVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
@@ -262,10 +267,12 @@ func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, i
 
 // StartVM implements the API call of the same name.
 func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, 0, func(record vmrecord.Record) bool {
-		return record.Booted || record.WaitReason != "" || record.FailureCount > 0
-	})
+	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, 0, hasStartEnded)
 	return &evacv1.StartVMResponse{Vm: vm}, err
+}
+
+func hasStartEnded(record vmrecord.Record) bool {
+	return record.Booted || record.WaitReason != "" || record.FailureCount > 0
 }
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.

@@ -69,13 +69,13 @@ func (i *vmIndex) fetchRows(ctx context.Context) ([]byte, error) {
 }
 
 // serveDetail answers with the VM that the parameter name selects, or with an empty one. It omits the
-// driver options, which may be sensitive.
+// driver options and the user data, which may be sensitive.
 func (i *vmIndex) serveDetail(w http.ResponseWriter, request *http.Request) {
 	i.rows.serveSelection(w, request, func() ([]byte, error) {
 		vm := &evacv1.VM{}
 		if listed := (*i.byName.Load())[request.URL.Query().Get("name")]; listed.GetSpec() != nil {
 			vm = proto.CloneOf(listed)
-			vm.Spec.DriverOptions = nil
+			vm.Spec.DriverOptions, vm.Spec.UserData, vm.ActiveSpec = nil, "", nil
 		}
 		return encodeResponse(vm, nil)
 	})

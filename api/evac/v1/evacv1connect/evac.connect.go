@@ -57,6 +57,8 @@ const (
 	EvacServiceStartVMProcedure = "/evac.v1.EvacService/StartVM"
 	// EvacServiceStopVMProcedure is the fully-qualified name of the EvacService's StopVM RPC.
 	EvacServiceStopVMProcedure = "/evac.v1.EvacService/StopVM"
+	// EvacServiceRestartVMProcedure is the fully-qualified name of the EvacService's RestartVM RPC.
+	EvacServiceRestartVMProcedure = "/evac.v1.EvacService/RestartVM"
 	// EvacServiceMigrateVMProcedure is the fully-qualified name of the EvacService's MigrateVM RPC.
 	EvacServiceMigrateVMProcedure = "/evac.v1.EvacService/MigrateVM"
 	// EvacServiceCancelMigrationProcedure is the fully-qualified name of the EvacService's
@@ -150,7 +152,8 @@ type EvacServiceClient interface {
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
-	// Replaces the labels, priority, anti-affinity group, probe and failover timeout.
+	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
+	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.
@@ -158,6 +161,9 @@ type EvacServiceClient interface {
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
 	StartVM(context.Context, *v1.StartVMRequest) (*v1.StartVMResponse, error)
 	StopVM(context.Context, *v1.StopVMRequest) (*v1.StopVMResponse, error)
+	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
+	// guest still running, if no host has room for a pending change.
+	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -285,6 +291,12 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceStopVMProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("StopVM")),
+			connect.WithClientOptions(opts...),
+		),
+		restartVM: connect.NewClient[v1.RestartVMRequest, v1.RestartVMResponse](
+			httpClient,
+			baseURL+EvacServiceRestartVMProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("RestartVM")),
 			connect.WithClientOptions(opts...),
 		),
 		migrateVM: connect.NewClient[v1.MigrateVMRequest, v1.MigrateVMResponse](
@@ -521,6 +533,7 @@ type evacServiceClient struct {
 	deleteVM        *connect.Client[v1.DeleteVMRequest, v1.DeleteVMResponse]
 	startVM         *connect.Client[v1.StartVMRequest, v1.StartVMResponse]
 	stopVM          *connect.Client[v1.StopVMRequest, v1.StopVMResponse]
+	restartVM       *connect.Client[v1.RestartVMRequest, v1.RestartVMResponse]
 	migrateVM       *connect.Client[v1.MigrateVMRequest, v1.MigrateVMResponse]
 	cancelMigration *connect.Client[v1.CancelMigrationRequest, v1.CancelMigrationResponse]
 	recoverGroups   *connect.Client[v1.RecoverGroupsRequest, v1.RecoverGroupsResponse]
@@ -624,6 +637,15 @@ func (c *evacServiceClient) StartVM(ctx context.Context, req *v1.StartVMRequest)
 // StopVM calls evac.v1.EvacService.StopVM.
 func (c *evacServiceClient) StopVM(ctx context.Context, req *v1.StopVMRequest) (*v1.StopVMResponse, error) {
 	response, err := c.stopVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestartVM calls evac.v1.EvacService.RestartVM.
+func (c *evacServiceClient) RestartVM(ctx context.Context, req *v1.RestartVMRequest) (*v1.RestartVMResponse, error) {
+	response, err := c.restartVM.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -943,7 +965,8 @@ type EvacServiceHandler interface {
 	GetVM(context.Context, *v1.GetVMRequest) (*v1.GetVMResponse, error)
 	// Reads the catalog, which can lag behind the VM groups by about a second.
 	ListVMs(context.Context, *v1.ListVMsRequest) (*v1.ListVMsResponse, error)
-	// Replaces the labels, priority, anti-affinity group, probe and failover timeout.
+	// Replaces the spec, except for its image and driver. The disk can only grow, and its space is allocated
+	// at once. The guest gets its new resources at its next restart; see VM.active_spec.
 	UpdateVM(context.Context, *v1.UpdateVMRequest) (*v1.UpdateVMResponse, error)
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.
@@ -951,6 +974,9 @@ type EvacServiceHandler interface {
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
 	StartVM(context.Context, *v1.StartVMRequest) (*v1.StartVMResponse, error)
 	StopVM(context.Context, *v1.StopVMRequest) (*v1.StopVMResponse, error)
+	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
+	// guest still running, if no host has room for a pending change.
+	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
 	CancelMigration(context.Context, *v1.CancelMigrationRequest) (*v1.CancelMigrationResponse, error)
@@ -1074,6 +1100,12 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceStopVMProcedure,
 		svc.StopVM,
 		connect.WithSchema(evacServiceMethods.ByName("StopVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceRestartVMHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceRestartVMProcedure,
+		svc.RestartVM,
+		connect.WithSchema(evacServiceMethods.ByName("RestartVM")),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceMigrateVMHandler := connect.NewUnaryHandlerSimple(
@@ -1315,6 +1347,8 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceStartVMHandler.ServeHTTP(w, r)
 		case EvacServiceStopVMProcedure:
 			evacServiceStopVMHandler.ServeHTTP(w, r)
+		case EvacServiceRestartVMProcedure:
+			evacServiceRestartVMHandler.ServeHTTP(w, r)
 		case EvacServiceMigrateVMProcedure:
 			evacServiceMigrateVMHandler.ServeHTTP(w, r)
 		case EvacServiceCancelMigrationProcedure:
@@ -1424,6 +1458,10 @@ func (UnimplementedEvacServiceHandler) StartVM(context.Context, *v1.StartVMReque
 
 func (UnimplementedEvacServiceHandler) StopVM(context.Context, *v1.StopVMRequest) (*v1.StopVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.StopVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.RestartVM is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error) {

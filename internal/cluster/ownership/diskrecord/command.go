@@ -46,6 +46,7 @@ const (
 	operationRemovePin
 	operationRequestRewrite
 	operationSuspendCheckpoints
+	operationGrow
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -70,6 +71,7 @@ var operationVersions = map[Operation]version.Number{
 	operationRemovePin:            version.V2,
 	operationRequestRewrite:       version.V2,
 	operationSuspendCheckpoints:   version.V2,
+	operationGrow:                 version.V2,
 }
 
 // GetVersion implements wire.Enum.
@@ -89,6 +91,7 @@ type Command struct {
 	Checkpoint   Checkpoint   `cbor:"10,keyasint,omitzero"`
 	IsRewritten  bool         `cbor:"11,keyasint,omitempty"`
 	PinID        string       `cbor:"12,keyasint,omitempty"`
+	SizeBytes    int64        `cbor:"200,keyasint,omitempty"`
 }
 
 // Attach records the owner of epoch and registers the device attachID as the only writer. It is
@@ -148,6 +151,11 @@ func SetLost(expected Version, lost bool) Command {
 	return Command{Operation: operationSetLost, Expected: expected, Lost: lost}
 }
 
+// Grow raises Record.SizeBytes to sizeBytes, unless it is larger already.
+func Grow(expected Version, sizeBytes int64) Command {
+	return Command{Operation: operationGrow, Expected: expected, SizeBytes: sizeBytes}
+}
+
 // MarkDeleted sets Record.Deleted, after which every other command is rejected.
 func MarkDeleted() Command { return Command{Operation: operationMarkDeleted} }
 
@@ -204,6 +212,8 @@ func (r *Record) applyCommand(command Command) error {
 		r.raiseAcknowledged(command.Acknowledged)
 	case operationClearFormerHosts:
 		r.FormerHosts = nil
+	case operationGrow:
+		r.SizeBytes = max(r.SizeBytes, command.SizeBytes)
 	case operationSetLost:
 		r.Lost = command.Lost
 	default:

@@ -31,6 +31,7 @@ func Apply(record *Record, command Command) error {
 		return nil
 	case err == nil:
 		record.Revision++
+		record.prepareNextGuest(command)
 		record.reportDeletion(command.Time)
 		if command.IsCounted {
 			record.ChangeCount++
@@ -49,6 +50,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.setIntent(command)
 	case operationUpdateSpec:
 		return r.updateSpec(command)
+	case operationRestart:
+		return r.beginRestart(command)
 	case operationClaimDisk:
 		return r.claimDisk(command)
 	case operationBeginImport:
@@ -122,7 +125,7 @@ func (r *Record) bootGuest(command Command) error {
 		event = Event{Type: EventRestarted, Cause: r.RestartCause, PreviousHost: r.PreviousHost}
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
-	r.RestartCause, r.PreviousHost = "", ""
+	r.RestartCause, r.PreviousHost, r.Platform = "", "", command.Platform
 	r.appendEvent(command.Time, event)
 	return nil
 }
@@ -228,7 +231,7 @@ func (r *Record) reportWait(command Command) error {
 }
 
 func (r *Record) setIntent(command Command) error {
-	if r.Intent == command.Intent {
+	if r.Intent == command.Intent && !r.IsRestarting {
 		return r.shortenShutdown(command)
 	}
 	if r.Intent == IntentDeleted {
@@ -241,7 +244,7 @@ func (r *Record) setIntent(command Command) error {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
 	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
-	r.Conflict = ""
+	r.Conflict, r.IsRestarting = "", false
 	if r.Intent == IntentDeleted && !r.HasEventArchive() {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})
 	}
@@ -249,18 +252,24 @@ func (r *Record) setIntent(command Command) error {
 }
 
 func (r *Record) updateSpec(command Command) error {
-	if command.Spec == nil || !r.Spec.HasEqualResources(*command.Spec) {
-		return fmt.Errorf("%w: the memory, disk, image and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, r.Spec.Name)
+	if command.Spec == nil {
+		return fmt.Errorf("%w: the update of VM %s has no spec", ErrInvalidSpec, r.Spec.Name)
 	}
-	isEqual := r.Spec.Equal(*command.Spec)
-	// A command of version 1 has no ID.
+	// A command of version 1 has no ID, and changes no resources.
+	if command.UpdateID == 0 && !r.Spec.HasEqualResources(*command.Spec) {
+		return fmt.Errorf("%w: an update of version 1 cannot change the resources of VM %s", ErrInvalidSpec, r.Spec.Name)
+	}
+	isEqual := r.GetDesiredSpec().Equal(*command.Spec)
 	if slices.Contains(r.UpdateIDs, command.UpdateID) || isEqual && (command.UpdateID == 0 || r.Revision == command.Revision) {
 		return errNoChange
 	}
 	if r.Revision != command.Revision {
 		return r.newConflict("revision %d is not current", command.Revision)
 	}
-	r.Spec = *command.Spec
+	if err := r.GetDesiredSpec().ValidateUpdate(*command.Spec); err != nil {
+		return err
+	}
+	r.setDesiredSpec(*command.Spec)
 	if command.UpdateID != 0 {
 		r.UpdateIDs = append(r.UpdateIDs[max(0, len(r.UpdateIDs)+1-maxUpdateIDCount):], command.UpdateID)
 	}

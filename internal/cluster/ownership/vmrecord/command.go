@@ -36,8 +36,11 @@ const (
 	operationSetIdentity
 )
 
-// The value is part of the disk format.
-const operationEndWait operation = 45
+// The values are part of the disk format.
+const (
+	operationEndWait operation = 45
+	operationRestart operation = 200
+)
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[operation]version.Number{
@@ -59,6 +62,7 @@ var operationVersions = map[operation]version.Number{
 	operationTrimEvents:       version.V2,
 	operationSetIdentity:      version.V2,
 	operationEndWait:          version.V2,
+	operationRestart:          version.V2,
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
 }
@@ -96,6 +100,8 @@ type Command struct {
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
 	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
+	// Platform belongs to a Boot.
+	Platform Platform `cbor:"200,keyasint,omitzero"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.
@@ -162,7 +168,7 @@ func SetIntent(revision uint64, intent Intent) Command {
 	return Command{Operation: operationSetIntent, Time: time.Now(), Revision: revision, Intent: intent, IsCounted: true}
 }
 
-// UpdateSpec replaces the spec of the record with the given revision by one with equal resources.
+// UpdateSpec replaces the desired spec of the record with the given revision. A larger disk must exist already.
 func UpdateSpec(revision uint64, spec Spec) Command {
 	return Command{Operation: operationUpdateSpec, Time: time.Now(), Revision: revision, Spec: &spec, IsCounted: true, UpdateID: ids.New[UpdateID]()}
 }

@@ -64,6 +64,7 @@ const (
 	CauseStartFailure    Cause = "start_failure"
 	CauseDiskFailure     Cause = "disk_failure"
 	CauseRecovery        Cause = "recovery"
+	CauseRequested       Cause = "requested"
 	// The guest's process still existed at these failures.
 	CauseGuestPanic        Cause = "guest_panic"
 	CauseGuestWatchdog     Cause = "guest_watchdog"

@@ -56,7 +56,7 @@ func (r *Record) setIdentity(command Command) error {
 	if len(lostParts) == 0 || r.Intent == IntentDeleted {
 		return nil
 	}
-	r.Intent = IntentStopped
+	r.Intent, r.IsRestarting = IntentStopped, false
 	r.Conflict = fmt.Sprintf("a recovered catalog gave %s to another VM; this VM is stopped and keeps its disk", strings.Join(lostParts, " and "))
 	r.appendEvent(command.Time, Event{Type: EventConflict, Cause: CauseRecovery, Message: r.Conflict})
 	return nil

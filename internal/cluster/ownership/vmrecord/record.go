@@ -6,6 +6,7 @@
 //   - A migration is identified by the epoch that its target will run under. It ends by exactly
 //     one of CommitMigration, AbortMigration, a later BeginMigration or the end of Epoch.
 //   - BootID changes only together with a started or restarted event.
+//   - The resources in Spec change only while there is no owner.
 //   - Intent is not IntentRunning while an import is unfinished.
 //   - No event is removed before the catalog has it, and none follows deleted.
 //   - Unfenced is true from a forced eviction until an owner has waited out the route leases.
@@ -107,6 +108,13 @@ type Record struct {
 	ImageID ImageID `cbor:"180,keyasint,omitempty"`
 	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.
 	UpdateIDs []UpdateID `cbor:"54,keyasint,omitempty"`
+
+	// NextSpec, unless it is nil, has only the resources that replace those of Spec after the current guest.
+	NextSpec *Spec `cbor:"200,keyasint,omitempty"`
+	// IsRestarting limits IntentStopped to the current guest.
+	IsRestarting bool `cbor:"201,keyasint,omitempty"`
+	// Platform is that of the current guest.
+	Platform Platform `cbor:"202,keyasint,omitzero"`
 
 	// Generation is that of the VM group when it applied its latest command.
 	Generation multiraft.Generation `cbor:"40,keyasint,omitempty"`

@@ -42,6 +42,7 @@ type Spec struct {
 	// Image is the name that the image of Record.ImageID had when the VM was created.
 	Image            string           `cbor:"18,keyasint,omitempty"`
 	SnapshotSchedule SnapshotSchedule `cbor:"19,keyasint,omitzero"`
+	Boot             BootData         `cbor:"200,keyasint,omitzero"`
 	// FailoverTimeout is zero for the default. See GetFailoverTimeout.
 	FailoverTimeout time.Duration `cbor:"260,keyasint,omitempty"`
 	// Ingress holds the rules of ParseIngress. Without any, every packet is admitted.
@@ -94,7 +95,7 @@ func (s Spec) findViolation() error {
 			return err
 		}
 	}
-	if err := cmp.Or(s.validateNetwork(), s.Probe.Validate(), s.SnapshotSchedule.Validate()); err != nil {
+	if err := cmp.Or(s.validateNetwork(), s.Probe.Validate(), s.Boot.Validate(), s.SnapshotSchedule.Validate()); err != nil {
 		return err
 	}
 	if err := validateMap("labels", s.Labels); err != nil {
@@ -115,10 +116,10 @@ func validateMap(field string, entries map[string]string) error {
 	return nil
 }
 
-// HasEqualResources reports whether the fields that cannot change after creation are equal.
+// HasEqualResources reports whether the fields that cannot change under a running guest are equal.
 func (s Spec) HasEqualResources(other Spec) bool {
 	return s.Name == other.Name && s.MemoryBytes == other.MemoryBytes && s.DiskBytes == other.DiskBytes &&
-		s.Image == other.Image && s.Driver == other.Driver && maps.Equal(s.DriverOptions, other.DriverOptions)
+		s.Image == other.Image && s.Driver == other.Driver && maps.Equal(s.DriverOptions, other.DriverOptions) && s.Boot.Equal(other.Boot)
 }
 
 // Equal reports whether all fields are equal.

@@ -1,0 +1,75 @@
+package vmrecord
+
+import (
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/units"
+)
+
+// GetDesiredSpec returns the spec of the latest update.
+func (r *Record) GetDesiredSpec() Spec {
+	if r.NextSpec == nil {
+		return r.Spec
+	}
+	return r.Spec.WithResources(*r.NextSpec)
+}
+
+// WithResources returns s with those fields of other that can change only between two guests.
+func (s Spec) WithResources(other Spec) Spec {
+	s.MemoryBytes, s.DiskBytes, s.DriverOptions, s.Boot = other.MemoryBytes, other.DiskBytes, other.DriverOptions, other.Boot
+	return s
+}
+
+// ValidateUpdate returns ErrInvalidSpec unless a VM can change from s to next.
+func (s Spec) ValidateUpdate(next Spec) error {
+	switch {
+	case s.Name != next.Name || s.Image != next.Image || s.Driver != next.Driver:
+		return fmt.Errorf("%w: the image and driver of VM %s cannot change; delete it and create it again", ErrInvalidSpec, s.Name)
+	case next.DiskBytes < s.DiskBytes:
+		return fmt.Errorf("%w: the disk of VM %s cannot shrink from %s to %s", ErrInvalidSpec, s.Name, units.FormatBytes(s.DiskBytes), units.FormatBytes(next.DiskBytes))
+	}
+	return nil
+}
+
+func (r *Record) setDesiredSpec(desired Spec) {
+	if r.Spec, r.NextSpec = desired.WithResources(r.Spec), nil; !r.Spec.HasEqualResources(desired) {
+		r.NextSpec = new(Spec{}.WithResources(desired))
+	}
+}
+
+// Restart shuts down the guest of bootID like a stop, after which the VM is to run again. It has no effect on a later guest.
+func Restart(revision uint64, bootID ids.BootID, shutdownTimeout time.Duration) Command {
+	return Command{Operation: operationRestart, Time: time.Now(), Revision: revision, BootID: bootID, ShutdownTimeout: shutdownTimeout, IsCounted: true}
+}
+
+func (r *Record) beginRestart(command Command) error {
+	switch {
+	case r.IsRestarting:
+		return r.shortenShutdown(command)
+	case r.Intent != IntentRunning:
+		return newStateError("VM %s is not running; run evac vm start %[1]s", r.Spec.Name)
+	case !r.Booted || r.BootID != command.BootID:
+		return errNoChange
+	case r.Revision != command.Revision:
+		return r.newConflict("revision %d is not current", command.Revision)
+	}
+	r.Intent, r.IsRestarting, r.ShutdownTimeout, r.FailureCount = IntentStopped, true, command.ShutdownTimeout, 0
+	return nil
+}
+
+// prepareNextGuest follows each change. A failover boots the resources that the lost guest had, because
+// the next ones are untested and may fit nowhere.
+func (r *Record) prepareNextGuest(command Command) {
+	if r.HasOwner() {
+		return
+	}
+	if r.Intent != IntentRunning || command.Operation == operationUpdateSpec || command.Cause.IsGuestFailure() || command.Cause == CauseStartFailure {
+		r.Spec, r.NextSpec = r.GetDesiredSpec(), nil
+	}
+	if r.IsRestarting {
+		r.Intent, r.IsRestarting, r.RestartCause = IntentRunning, false, CauseRequested
+	}
+	r.Platform = Platform{}
+}
