@@ -59,6 +59,8 @@ type clusterOptions struct {
 	pinsGroups bool
 	// linkRate paces copies, in bytes per second. Zero is unlimited.
 	linkRate int64
+	// capacityBytes is that of each host. Zero selects eight times testSizeBytes.
+	capacityBytes int64
 	// directory, if set, stores the replicas in real files, which can be large and sparse.
 	directory string
 	// hasWitness records the progress beside the groups. Without it, a rollback is that of a whole data directory.
@@ -192,7 +194,7 @@ func (c *testCluster) startHost(number hostNumber) {
 	requireNoError(t, err)
 	config := Config{
 		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
-		CapacityBytes: 8 * testSizeBytes, JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
+		CapacityBytes: cmp.Or(c.options.capacityBytes, 8*testSizeBytes), JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
 		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints,
 		ReportDamage: func(context.Context, ids.VMID, int64) { host.damageReportCount.Add(1) },
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {

@@ -28,9 +28,10 @@ func TestSalvageAfterLossOfManifestKeepsAcknowledgedBatches(t *testing.T) {
 			requireNoError(t, d.fs.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))
 			engine := openEngine(t, h.memory)
 			orphan, expectedFiles := engine.ListOrphans()[0], readFiles(t, d)
-			_, err := engine.SalvageReplica(t.Context(), 1, 2*testSizeBytes, false)
+			_, err := engine.SalvageReplica(t.Context(), 2, testSizeBytes, false)
 			requireError(t, err, ErrNotFound)
-			status, err := engine.SalvageReplica(t.Context(), 1, testSizeBytes, true)
+			// The disk may have grown without this copy.
+			status, err := engine.SalvageReplica(t.Context(), 1, 1<<30, true)
 			if err != nil || status.Progress != makeStamp(head) || !maps.EqualFunc(readFiles(t, d), expectedFiles, bytes.Equal) {
 				t.Fatalf("the dry run changed files, or returned %+v and %v, expected batch %d", status, err, head)
 			}
