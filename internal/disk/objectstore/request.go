@@ -44,10 +44,12 @@ func (p Priority) isBackground() bool {
 	return class >= linksched.ClassRepair
 }
 
-// runRequest calls send until it succeeds, at most attemptCount times.
+// runRequest calls send until it succeeds, at most attemptCount times. A throttled request that is not
+// background work continues for stallTimeout, because its caller's longer backoff would lose the quota to others.
 func (s *Store) runRequest(ctx context.Context, operation Operation, name string, priority Priority, send func(*request) error) (err error) {
-	for attempt := range attemptCount {
-		if attempt > 0 && workqueue.Sleep(ctx, rand.N(retryDelay<<attempt)) != nil {
+	startTime := time.Now()
+	for attempt := 0; attempt < attemptCount || errors.Is(err, ErrThrottled) && !priority.isBackground() && time.Since(startTime) < stallTimeout; attempt++ {
+		if attempt > 0 && workqueue.Sleep(ctx, rand.N(retryDelay<<min(attempt, attemptCount))) != nil {
 			break
 		}
 		// A throttling store's quota goes to the requests that a guest or a deadline waits for.

@@ -38,7 +38,7 @@ func TestS3FailuresHaveTheirErrorClass(t *testing.T) {
 	store, server := openEmbeddedStore(t, 1000)
 	putObject(t, store, "a", bytes.Repeat([]byte{1}, 1<<20))
 	for _, expected := range []error{nil, objectstore.ErrThrottled} {
-		if _, err := store.Get(t.Context(), "a", urgent); !errors.Is(err, expected) {
+		if _, err := store.Get(t.Context(), "a", background); !errors.Is(err, expected) {
 			t.Errorf("error of a read is %v, expected %v", err, expected)
 		}
 	}

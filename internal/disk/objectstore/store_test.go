@@ -204,3 +204,16 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
+
+func TestUrgentReadOutlastsThrottling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := objectstoretest.NewBucket()
+		store := bucket.OpenStore(nil)
+		putObject(t, store, "a", nil)
+		bucket.SetFaults(objectstoretest.Faults{ThrottleFraction: 1})
+		time.AfterFunc(8*time.Second, func() { bucket.SetFaults(objectstoretest.Faults{}) })
+		if _, err := store.Get(t.Context(), "a", urgent); err != nil {
+			t.Error(err)
+		}
+	})
+}

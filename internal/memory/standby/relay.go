@@ -20,7 +20,7 @@ import (
 	"evac/internal/network/linksched"
 )
 
-// A fill to another zone travels through the object store, whose traffic is free. The owner collects
+// Whole pages for another zone travel through the object store, whose traffic is free. The owner collects
 // kindContents messages in a pack and stores it. It then sends a kindPack message, for which the holder
 // reads the pack and deletes it. journal/standby-relay.md has the reasons for these values.
 const (
@@ -28,11 +28,13 @@ const (
 	PackPrefix   = "standby/"
 	PackLifetime = 10 * time.Minute
 
-	// A pack ends at packLinkTime, within the two limits. A smaller one would cost more in requests than it saves.
+	// A pack ends at packLinkTime or maxPackBytes.
 	packLinkTime = 100 * time.Millisecond
-	minPackBytes = 256 << 10
 	maxPackBytes = 16 << 20
-	// After a failure of the store, a replica is filled directly for relayPause. The store detects its own
+	// packsPerBudget is the number of packs whose requests cost as much as Options.CrossZoneBytesPerDay. Less than
+	// that part of the budget, 264 KiB by default, is cheaper to send directly.
+	packsPerBudget = 676_000
+	// After a failure of the store, pages travel directly for relayPause. The store detects its own
 	// stalls: a timeout here would also end the transfers that wait for the link.
 	relayPause = time.Minute
 
@@ -54,10 +56,12 @@ func (r packReference) applyCipher(data []byte) {
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(data, data)
 }
 
-// pack holds the messages of a fill that have not left the owner yet.
+// pack holds the messages that have not left the owner yet.
 type pack struct {
 	bytes.Buffer
 	stream *blockStream
+	// fillBytes is the part of the messages that no grant covers.
+	fillBytes int
 	// hasUnconfirmed reports that the holder may still have to read a pack.
 	hasUnconfirmed bool
 	resumeTime     time.Time
@@ -88,33 +92,41 @@ func (u *uploader) canFill() bool {
 	return u.isInZone || u.canRelay() || u.manager.fillLimiter.Tokens() >= blockBytes
 }
 
-// fillContents sends u.contents, or adds them to the pack.
-func (u *uploader) fillContents(ctx context.Context, pages selection) error {
+// sendContents sends u.contents, or adds them to the pack.
+func (u *uploader) sendContents(ctx context.Context, pages selection, isFill bool) error {
 	if u.isInZone {
 		return u.writeUpload(ctx, kindContents, pages, u.contents)
 	}
 	if u.pack.stream == nil {
 		u.pack.stream = &blockStream{writer: bufio.NewWriterSize(&u.pack, messageHeaderBytes)}
 	}
-	if err := u.pack.stream.sendMessage(pages, u.pack.stream.compressContents(u.contents)); err != nil {
+	payload := u.pack.stream.compressContents(u.contents)
+	if u.wireBytes += estimateMessageBytes(payload); isFill {
+		u.pack.fillBytes += len(payload)
+	}
+	if err := u.pack.stream.sendMessage(pages, payload); err != nil {
 		return err
 	}
-	if limitBytes := min(max(int(float64(u.manager.getLinkRate())*packLinkTime.Seconds()), 4*minPackBytes), maxPackBytes); u.canRelay() && u.pack.Len() < limitBytes {
+	limitBytes := min(max(int64(float64(u.manager.getLinkRate())*packLinkTime.Seconds()), 4*u.manager.getMinPackBytes()), maxPackBytes)
+	if u.canRelay() && int64(u.pack.Len()) < limitBytes {
 		return nil
 	}
 	return u.flushPack(ctx)
 }
 
+func (m *Manager) getMinPackBytes() int64 { return m.config.CrossZoneBytesPerDay / packsPerBudget }
+
 // flushPack sends the messages directly unless the store takes them.
 func (u *uploader) flushPack(ctx context.Context) error {
-	data := u.pack.Bytes()
-	if u.pack.Reset(); len(data) == 0 {
+	data, fillBytes := u.pack.Bytes(), u.pack.fillBytes
+	u.pack.Reset()
+	if u.pack.fillBytes = 0; len(data) == 0 {
 		return nil
 	}
 	if err := u.openUploadStream(ctx); err != nil {
 		return err
 	}
-	if len(data) >= minPackBytes && u.canRelay() {
+	if int64(len(data)) >= u.manager.getMinPackBytes() && u.canRelay() {
 		reference := packReference{Name: PackPrefix + rand.Text()}
 		rand.Read(reference.Key[:])
 		reference.applyCipher(data)
@@ -125,8 +137,8 @@ func (u *uploader) flushPack(ctx context.Context) error {
 		u.pack.resumeTime = time.Now().Add(relayPause)
 		reference.applyCipher(data)
 	}
-	u.manager.fillLimiter.ReserveN(time.Now(), len(data))
-	u.countMessage(data)
+	u.manager.fillLimiter.ReserveN(time.Now(), fillBytes)
+	u.manager.crossZoneBytes.Add(int64(estimateMessageBytes(data)))
 	_, err := u.stream.writer.Write(data)
 	return err
 }

@@ -130,7 +130,7 @@ func (u *uploader) fillPages(ctx context.Context) error {
 				return false, err
 			}
 		}
-		return true, u.fillContents(ctx, pages)
+		return true, u.sendContents(ctx, pages, true)
 	})
 	return err
 }
@@ -238,7 +238,7 @@ func (u *uploader) uploadContents(ctx context.Context, pages selection) error {
 	if err := u.readGuestPages(ctx, pages); err != nil {
 		return err
 	}
-	return u.writeUpload(ctx, kindContents, pages, u.contents)
+	return u.sendContents(ctx, pages, false)
 }
 
 func (u *uploader) openUploadStream(ctx context.Context) (err error) {
@@ -268,8 +268,12 @@ func (u *uploader) readReply() (selection, []byte, error) {
 	return pages, payload, err
 }
 
+func estimateMessageBytes(payload []byte) float64 {
+	return messageOverheadBytes + wireOverhead*float64(len(payload))
+}
+
 func (u *uploader) countMessage(payload []byte) {
-	wireBytes := messageOverheadBytes + wireOverhead*float64(len(payload))
+	wireBytes := estimateMessageBytes(payload)
 	u.wireBytes += wireBytes
 	if !u.isInZone {
 		u.manager.crossZoneBytes.Add(int64(wireBytes))
