@@ -44,5 +44,5 @@ The file backend of gofakes3 holds one lock during an upload and ignores paging,
 
 ## SeaweedFS in the tests
 
-`go install` refuses its module, which has a replace directive. A build inside the module had downloaded 3 GB when it was stopped. Debian has no package.
+`go install` refuses its module, which has a replace directive. A build inside the module had used 3 GB of disk when it was stopped. Debian has no package.
 conda-forge's installs in 3 s, so the test uses that, and is skipped on a machine without a conda client.

@@ -155,7 +155,8 @@ func (s *session) receiveImage(ctx context.Context, vm *evacv1.VM, snapshot stri
 	if err := stream.Err(); err != nil {
 		return err
 	}
-	if writer.SizeBytes != vm.Spec.DiskBytes {
+	// A snapshot has the size that the disk had then.
+	if snapshot == "" && writer.SizeBytes != vm.Spec.DiskBytes {
 		return fmt.Errorf("the export has %d bytes, expected %d", writer.SizeBytes, vm.Spec.DiskBytes)
 	}
 	return errors.Join(writer.ExtendFile(), file.Sync())
