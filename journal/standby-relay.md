@@ -47,5 +47,5 @@ still cost $14, but a loop of lost holders can no longer multiply it.
 `throttled-store` limits the downloads of the fleet to 100 Gbit/s. Its first run saved every VM and released every host within 11.7 s, but failed its final checks:
 all 60 guests read their whole disks while replicas were still fetching, and two reads waited over 60 s. Two things changed. The drill now waits for the fetch
 before those checks, as its definition of convergence requires. And a throttled request that is not background work now repeats for 10 s, where it gave up after
-three attempts and waited for the replica's backoff. Because of the first change, no drill shows what the second gains.
-A throttled replica also copies from a full one: 226 MB per revocation at scale 2048, which is 460 GB or $9 at full size. A quota that is too low costs money.
+three attempts and waited for the replica's backoff. The second run passed, and was converged after 377 s. Because of the first change, no drill shows what the second gains.
+A throttled replica also copies from a full one: 226 and 284 MB per revocation at scale 2048, which is $9 to $12 at full size. A quota that is too low costs money.
