@@ -45,3 +45,20 @@ A host with cores of its own may differ; that was not measured.
 `postcopy-busy-cpus` asks for more than four of these cores have: gateways and clients take 1.2, guests 1.4 and agents 1.3. The agents' profile is flat,
 and page transfer is a sixth of it. When a source's link collapses on a busy machine, the estimator can still take the queue for scheduling delay; in one run
 of `busy-guests` a VM then changed its target twice.
+
+## Runs
+
+The figures in [docs/performance.md](../docs/performance.md#scheduling) are from 8ee9044 with the changes of 9e697d1 and 1a7a6b1. Builds without those two gave:
+
+| Scenario | Longest pause, ms | Other |
+|---|---|---|
+| `busy-guests` | 92, 90 | Longest disk write 544 and **1,162** ms, the latter while the link was degraded |
+| `hot-writers` | 174, **308** | Ratio 1.27 and **1.34** |
+| `wave`, two of seven machines losing over 20% to the hypervisor | 86 | Request p99 **103** ms, disk write p99 197 ms |
+| `wave-cold`, the same | **101** | Ratio 1.164 |
+
+With them, `wave` had a pause of 58 ms and a disk write p99 of 107 ms, against 41 and 114 for a4cf1d5 in the next run. From the notice on that p99 was 51 ms; the rest
+is from the first fills, although a quarter of the CPU time was idle. Queues on the links are the untested suspect.
+
+On the fleet of `filled-disks`, three hosts of one zone were empty after 8.7 s with disks 60 to 90% full, and after 8.8 s with empty disks, in one run each.
+`filled-disks` at scale 1/1536 on one machine still had a gap of **215** ms at a cutover. Both runs with full disks were ended before their final checks.
