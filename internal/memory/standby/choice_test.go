@@ -1,6 +1,22 @@
 package standby
 
-import "testing"
+import (
+	"testing"
+
+	"evac/internal/disk/blockstore"
+)
+
+func TestCopiesLeaveMarginBelowEvictionOnAnyDisk(t *testing.T) {
+	for replicaBytes, expectedBytes := range map[int64]int64{0: 800, 600: 200, 700: 100, 860: 20, 899: 0, 950: 0} {
+		var heldBytes int64
+		for hasDiskRoom(blockstore.Usage{CapacityBytes: 1000, UsedBytes: replicaBytes + heldBytes}, heldBytes, 10) {
+			heldBytes += 10
+		}
+		if heldBytes != expectedBytes {
+			t.Errorf("a disk with %d of 1000 bytes in replicas accepts %d bytes of copies, expected %d", replicaBytes, heldBytes, expectedBytes)
+		}
+	}
+}
 
 func TestHolderWithRoomForWaveBeatsOneWithFewerCopies(t *testing.T) {
 	const sizeBytes = 10

@@ -9,6 +9,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/blockstore"
 	"evac/internal/format/wire"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
@@ -18,8 +19,8 @@ import (
 const (
 	// leaseDuration is how long a holder keeps a copy after the last renewal.
 	leaseDuration = 45 * time.Second
-	// Disk replicas matter more than copies: a copy is accepted only if the disk is then at most
-	// admissionDiskFraction full, and copies are dropped above evictionDiskFraction.
+	// Disk replicas matter more than copies, which are dropped above evictionDiskFraction. They may fill the disk
+	// to admissionDiskFraction, or take half of what the replicas leave below evictionDiskFraction.
 	admissionDiskFraction = 0.8
 	evictionDiskFraction  = 0.9
 )
@@ -97,6 +98,19 @@ func (m *Manager) ListHeldCopies() []string {
 	return names
 }
 
+func (m *Manager) sumHeldBytes() (heldBytes int64) {
+	for _, held := range m.listByShare() {
+		heldBytes += held.getSizeBytes()
+	}
+	return heldBytes
+}
+
+// hasDiskRoom reports whether a disk whose usage includes copies of heldBytes has room for one of sizeBytes.
+func hasDiskRoom(usage blockstore.Usage, heldBytes, sizeBytes int64) bool {
+	usedBytes, capacityBytes := float64(usage.UsedBytes+sizeBytes), float64(usage.CapacityBytes)
+	return usedBytes <= admissionDiskFraction*capacityBytes || float64(heldBytes+sizeBytes) <= evictionDiskFraction*capacityBytes-usedBytes
+}
+
 func (m *Manager) admitCopy(request copyRequest) error {
 	usage, sizeBytes := m.config.Disks.GetUsage(), request.getSizeBytes()
 	switch {
@@ -104,7 +118,7 @@ func (m *Manager) admitCopy(request copyRequest) error {
 		return fmt.Errorf("standby copy of VM %s has the invalid page count %d", request.Name, request.PageCount)
 	case m.config.Disabled || m.config.Ledger.GetMemoryLoad().ClosedReason != "":
 		return fmt.Errorf("%w: the host accepts no standby copies", placement.ErrNoCapacity)
-	case float64(usage.UsedBytes+sizeBytes) > admissionDiskFraction*float64(usage.CapacityBytes):
+	case !hasDiskRoom(usage, m.sumHeldBytes(), sizeBytes):
 		return fmt.Errorf("%w: disk: a standby copy needs %d bytes, and %d of %d are used", placement.ErrNoCapacity, sizeBytes, usage.UsedBytes, usage.CapacityBytes)
 	}
 	return nil
