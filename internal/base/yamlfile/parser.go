@@ -175,10 +175,14 @@ func (p *Parser) ParseBoolean(v Value) bool {
 	return false
 }
 
+func convertDuration(text string) (time.Duration, error) {
+	return time.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
+}
+
 // ParseDuration ignores case and spaces.
 func (p *Parser) ParseDuration(v Value) time.Duration {
 	text := p.ParseText(v)
-	duration, err := time.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
+	duration, err := convertDuration(text)
 	if err != nil {
 		p.RecordError(v.Node.Line, "%s %q is not a duration; write a number with the unit ms, s, m or h, such as 30s", v.Key, text)
 	}

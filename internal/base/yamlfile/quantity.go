@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"evac/internal/base/units"
 )
@@ -66,6 +67,15 @@ func NewSizeQuantity(minimum, maximum float64) Quantity {
 // NewRateQuantity describes a rate with a unit, in bytes per second.
 func NewRateQuantity(minimum float64) Quantity {
 	return newUnitQuantity(units.ParseRate, units.FormatRate, minimum, 1<<40)
+}
+
+// NewDurationQuantity describes a duration with a unit, in nanoseconds.
+func NewDurationQuantity(minimum, maximum time.Duration) Quantity {
+	parse := func(text string) (int64, error) {
+		duration, err := convertDuration(text)
+		return int64(duration), err
+	}
+	return newUnitQuantity(parse, func(count int64) string { return time.Duration(count).String() }, float64(minimum), float64(maximum))
 }
 
 // ConvertNumber parses text, which is all or a part of v.

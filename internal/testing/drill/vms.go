@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
@@ -113,7 +114,7 @@ func (r *runner) createVM(ctx context.Context, vm scenario.VM) (address netip.Ad
 		Start: history.Now(), VM: vm.Name, Group: vm.Group, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Outcome: history.CreateAccepted,
 	}
 	response, err := callCluster(ctx, r, createTimeout, (*client.Client).CreateVM, &evacv1.CreateVMRequest{Spec: &evacv1.VMSpec{
-		Name: vm.Name, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Priority: vm.Priority,
+		Name: vm.Name, MemoryBytes: vm.MemoryBytes, DiskBytes: vm.DiskBytes, Priority: vm.Priority, FailoverTimeout: durationpb.New(vm.FailoverTimeout),
 		Labels: map[string]string{"group": vm.Group}, DriverOptions: vm.GetDriverOptions(),
 	}})
 	record.End = history.Now()

@@ -34,6 +34,7 @@ type vmField struct {
 var vmFields = map[string]vmField{
 	"memory":            {yamlfile.NewSizeQuantity(1<<20, maxSizeBytes), Range{4 << 30, 16 << 30}, false},
 	"priority":          {yamlfile.NewIntegerQuantity(-1e6, 1e6), Range{0, 0}, false},
+	"failover_timeout":  {yamlfile.NewDurationQuantity(4*time.Second, 24*time.Hour), Range{0, 0}, false},
 	"disk":              {yamlfile.NewSizeQuantity(pageBytes, maxSizeBytes), Range{100 << 30, 100 << 30}, false},
 	"disk_used":         {yamlfile.NewSizeQuantity(0, maxSizeBytes), Range{1 << 30, 1 << 30}, false},
 	"dirty_rate":        {yamlfile.NewRateQuantity(0), Range{10 << 20, 80 << 20}, true},

@@ -67,8 +67,10 @@ type VM struct {
 	DiskBytes     int64
 	DiskUsedBytes int64
 	Priority      int32
-	Content       Content
-	Load          Load
+	// FailoverTimeout is zero for the default.
+	FailoverTimeout time.Duration
+	Content         Content
+	Load            Load
 }
 
 // Load is the part of a VM that set_load can change.
@@ -251,14 +253,15 @@ func (r *resolver) resolveVM(group VMGroup, index int) VM {
 	}
 	diskBytes := r.scaleSize(drawValue("disk"))
 	return VM{
-		Name:          name,
-		Group:         group.Name,
-		Seed:          drawBits("seed") >> 1,
-		MemoryBytes:   r.scaleSize(drawValue("memory")),
-		DiskBytes:     diskBytes,
-		DiskUsedBytes: min(r.scaleSize(drawValue("disk_used")), diskBytes),
-		Priority:      int32(math.Round(drawValue("priority"))),
-		Content:       group.Content,
+		Name:            name,
+		Group:           group.Name,
+		Seed:            drawBits("seed") >> 1,
+		MemoryBytes:     r.scaleSize(drawValue("memory")),
+		DiskBytes:       diskBytes,
+		DiskUsedBytes:   min(r.scaleSize(drawValue("disk_used")), diskBytes),
+		Priority:        int32(math.Round(drawValue("priority"))),
+		FailoverTimeout: time.Duration(drawValue("failover_timeout")),
+		Content:         group.Content,
 		Load: Load{
 			DirtyBytesPerSecond: r.scaleNumber(drawValue("dirty_rate")),
 			MinWriteBytes:       int(group.Fields["write_size"].Min),
