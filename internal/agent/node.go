@@ -265,7 +265,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		InitialGroupSize: settings.GroupSize, InitiallyAcceptsDiskRisk: settings.AcceptsDiskRisk,
 	}
 	evacuator := evacuation.Start(evacuation.Config{
-		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
+		Supervisor: n.Supervisor, Placer: placer, Groups: n.Groups, Catalog: catalogClient, Liveness: monitor, Transport: t, Link: t.GetScheduler(),
 		IsRebalancingPaused: provisioner.IsRebalancingPaused, WakeSignal: instancesChanged, Logger: logger,
 	})
 	evacuator.StartZoneRepair(provisioner.Catalog)

@@ -268,6 +268,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 func newHTTPServer(node *Node, authority *pki.Authority, logger *slog.Logger) *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle(node.API.NewHandler())
+	node.API.AddDiscoveryHandlers(mux)
 	return &http.Server{
 		Handler: mux, TLSConfig: authority.GetAPIServerTLSConfig(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

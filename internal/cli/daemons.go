@@ -306,6 +306,7 @@ func newGatewayCommand() *cobra.Command {
 	var node nodeFlags
 	var tunName, zone string
 	var allowedTexts []string
+	var upstreamText string
 	var shutdownDelay time.Duration
 	command := &cobra.Command{
 		Use:   "gateway",
@@ -314,6 +315,10 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := node.validateFlags(); err != nil {
 				return exitError{err, exitUsage}
+			}
+			upstream, err := parseDNSUpstream(upstreamText)
+			if err != nil {
+				return err
 			}
 			var guestAllowed []netip.Prefix
 			for _, text := range allowedTexts {
@@ -346,7 +351,7 @@ func newGatewayCommand() *cobra.Command {
 			return gateway.Run(command.Context(), gateway.Config{
 				Name: node.name, Release: getVersion().Version, DataDirectory: node.dataDirectory, Address: node.address, Seeds: node.seeds,
 				Authority: authority, Zone: zone, TUNName: tunName, Drain: ctx.Done(), ShutdownDelay: shutdownDelay, Logger: logger,
-				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed,
+				Keys: join.NewKeysConfig(authority, vfs.Default, filepath.Join(node.dataDirectory, pki.GatewayFile)), GuestAllowed: guestAllowed, DNSUpstream: upstream,
 				OnStart: func(getStats func() gateway.Stats) {
 					context.AfterFunc(ctx, metricsServer.SetSource(metrics.Gateway{Name: node.name, GetStats: getStats}))
 				},
@@ -356,6 +361,7 @@ func newGatewayCommand() *cobra.Command {
 	node.registerFlags(command)
 	command.Flags().StringVar(&zone, "zone", "", "zone of this gateway, whose agents prefer it")
 	command.Flags().StringSliceVar(&allowedTexts, "guest-allow", nil, "`prefixes` that guests may reach although they are link-local or hold nodes")
+	command.Flags().StringVar(&upstreamText, "dns-upstream", "", "IP `address`, with an optional port, of the resolver for the guests' other names; without it they are refused")
 	command.Flags().StringVar(&tunName, "tun", gateway.DefaultTUNName, "name of the TUN device to create")
 	addDurationFlag(command, &shutdownDelay, "shutdown-delay", 0, "time after SIGTERM for which /readyz fails and packets are still forwarded, so that routes can move first")
 	_ = command.MarkFlagRequired("listen")

@@ -11,7 +11,7 @@ import (
 	"evac/internal/operator/apiserver"
 )
 
-// addFailureFlags returns a function that applies the given flags to the probe and the failover timeout of a spec.
+// addFailureFlags returns a function that applies the given flags to the probe, the failover timeout and the network of a spec.
 func addFailureFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
 	var given vmrecord.Probe
 	flags := command.Flags()
@@ -21,7 +21,9 @@ func addFailureFlags(command *cobra.Command) (applyFlags func(*evacv1.VMSpec)) {
 	addDurationFlag(command, &given.StartTimeout, "probe-start-timeout", vmrecord.DefaultProbeStartTimeout, "how long the probe may fail before it has passed once")
 	var failoverTimeout time.Duration
 	addDurationFlag(command, &failoverTimeout, "failover-timeout", liveness.FailureTimeout, "how long the VM's host may be silent before the VM restarts elsewhere")
+	applyNetworkFlags := addNetworkFlags(command)
 	return func(spec *evacv1.VMSpec) {
+		applyNetworkFlags(spec)
 		if flags.Changed("failover-timeout") {
 			spec.FailoverTimeout = apiserver.ConvertOptionalDuration(failoverTimeout)
 		}

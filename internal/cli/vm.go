@@ -174,6 +174,7 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Labels:", formatPairs(vm.Spec.Labels))
 	printRow(table, "Anti-affinity:", vm.Spec.AntiAffinityGroup)
 	printRow(table, "Driver:", strings.TrimSpace(vm.Spec.Driver+" "+formatPairs(vm.Spec.DriverOptions)))
+	printRow(table, "Ingress:", cmp.Or(strings.Join(vm.Spec.Ingress, "; "), "all"))
 	printRow(table, "Probe:", apiserver.ParseProbe(vm.Spec.Probe).String())
 	printRow(table, "Failover timeout:", vmrecord.Spec{FailoverTimeout: vm.Spec.FailoverTimeout.AsDuration()}.GetFailoverTimeout())
 	printRow(table, "Image:", vm.Spec.Image)
@@ -212,7 +213,7 @@ func newVMUpdateCommand() *cobra.Command {
 	addPlacementFlags(command, changes)
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout",
+	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
 		"snapshot-interval", "snapshot-keep")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {

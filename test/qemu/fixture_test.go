@@ -46,18 +46,23 @@ func startTestbed(t testing.TB) *testbed.Local {
 
 // startFixture starts four hosts in four zones, and a gateway. The sandbox ends them.
 func startFixture(t testing.TB, linkBytesPerSecond int64, hasStandby bool) *fixture {
-	f := &fixture{t: t, testbed: startTestbed(t)}
 	var hosts []scenario.Host
 	for _, zone := range []string{"d", "a", "b", "c"} {
 		hosts = append(hosts, scenario.Host{Name: zone + "-1", Zone: zone, MemoryBytes: 4 << 30, DiskBytes: 8 << 30, LinkBytesPerSecond: linkBytesPerSecond})
 	}
+	return startFixtureWithHosts(t, hosts, hasStandby)
+}
+
+// startFixtureWithHosts sends API calls to the first of hosts.
+func startFixtureWithHosts(t testing.TB, hosts []scenario.Host, hasStandby bool) *fixture {
+	f := &fixture{t: t, testbed: startTestbed(t)}
 	var err error
 	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, testbed.ClusterConfig{
 		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: sandboxtest.GetTestPath("data"),
 		GroupSize: 3, Standby: hasStandby, EnableFailpoints: true, LogLevel: "debug",
 	}, hosts, []string{gatewayName})
 	requireNoError(t, err)
-	f.api = f.cluster.GetClient(apiHost)
+	f.api = f.cluster.GetClient(hosts[0].Name)
 	return f
 }
 

@@ -6,16 +6,22 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 )
 
 // version1Claim names no VM. It belongs to the confirmed entry of the same shard that has the address.
 const version1Claim = "\x01"
 
-var errAddressTaken = wire.NewError("catalog.address_taken", "another VM has claimed the address")
+// AddressRetention is how long a requested address is kept from automatic allocation after its VM's deletion.
+const AddressRetention = 30 * 24 * time.Hour
+
+// ErrAddressTaken is the class of the rejections of a claim of a given address.
+var ErrAddressTaken = wire.NewError("catalog.address_taken", "another VM has claimed the address")
 
 // addressClaim is an address, and the generation of its shard that granted it.
 type addressClaim struct {
@@ -68,12 +74,31 @@ func (s Shard) allocatesAddress(address netip.Addr) bool {
 	return address.IsValid() && getAddressShard(address) == s
 }
 
+// ParseRequestedAddress returns an error unless text is an address that a shard allocates.
+func (c *Client) ParseRequestedAddress(text string) (netip.Addr, error) {
+	address, _ := netip.ParseAddr(text) // An invalid address is in no network.
+	first := Shard(0).getAddress(c.Network, 0)
+	if !c.Network.Contains(address) || address.Less(first) || !c.Network.Contains(address.Next()) {
+		return address, fmt.Errorf("%w: address %.40q must be in the VM network %s, from %s on, and not its last", vmrecord.ErrInvalidSpec, text, c.Network, first)
+	}
+	return address, nil
+}
+
+// ClaimRequestedAddress gives entry the address of its spec, and returns the updated entry.
+func (c *Client) ClaimRequestedAddress(ctx context.Context, entry Entry) (Entry, error) {
+	address, err := c.ParseRequestedAddress(entry.Record.Spec.Address)
+	if err != nil {
+		return Entry{}, err
+	}
+	return c.claimAddress(ctx, entry, getAddressShard(address), address)
+}
+
 // findLender returns the first shard that reports a free address.
 func (c *Client) findLender(ctx context.Context) (Shard, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	lenders, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Shard, error) {
-		if hasAddress, err := runQuery[bool](ctx, c, shard, query{FreeAddressIn: &c.Network}); !hasAddress {
+		if hasAddress, err := runQuery[bool](ctx, c, shard, query{FreeAddressIn: &c.Network, Time: time.Now()}); !hasAddress {
 			return nil, err
 		}
 		cancel()
@@ -153,7 +178,7 @@ func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
 	switch {
 	case err != nil, slices.Contains(claimed, claim.Address):
 	case claim.Address.IsValid() && s.isClaimed(claim.Address):
-		err = fmt.Errorf("address %s: %w", claim.Address, errAddressTaken)
+		err = fmt.Errorf("address %s: %w", claim.Address, ErrAddressTaken)
 	case claim.Address.IsValid():
 		s.putClaim(claim.Address, request.VM)
 	case len(claimed) > 0:
@@ -166,6 +191,15 @@ func (s shardState) claimAddress(request claimCommand) (addressClaim, error) {
 
 func (s shardState) isClaimed(address netip.Addr) bool {
 	return s.Get(addressPrefix+address.String()) != nil
+}
+
+// isFree reports whether address may go to a VM that does not request it.
+func (s shardState) isFree(address netip.Addr) bool {
+	if s.isClaimed(address) {
+		return false
+	}
+	expiry := s.getCounter(retainedPrefix + address.String())
+	return expiry == 0 || s.commandTime.Unix() > int64(expiry)
 }
 
 func (s shardState) putClaim(address netip.Addr, vm ids.VMID) {
@@ -194,7 +228,7 @@ func (s shardState) listClaimedAddresses(vm ids.VMID) (addresses []netip.Addr) {
 func (s shardState) findFreeAddress(shard Shard, network netip.Prefix) (index uint64, isFound bool) {
 	firstIndex, addressCount := s.getCounter(nextAddressKey), shard.countAddresses(network)
 	for offset := range addressCount {
-		if index = (firstIndex + offset) % addressCount; !s.isClaimed(shard.getAddress(network, index)) {
+		if index = (firstIndex + offset) % addressCount; s.isFree(shard.getAddress(network, index)) {
 			return index, true
 		}
 	}

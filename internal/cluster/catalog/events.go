@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,11 +19,16 @@ import (
 // cursorIndexBits is the number of low bits of a Cursor element that hold the index.
 const cursorIndexBits = 40
 
+const maxEventLabelBytes = 2 << 10
+
 // EventID identifies an event. An event that a recovery adds to the history again keeps its ID.
 type EventID string
 
 // NewEventID returns a random ID.
 func NewEventID() EventID { return formatEventID(ids.New[uint64]()) }
+
+// DeriveEventID returns the same ID for the same text.
+func DeriveEventID(text string) EventID { return formatEventID(xxh3.HashString(text)) }
 
 func formatEventID(value uint64) EventID { return EventID(fmt.Sprintf("%016x", value)) }
 
@@ -36,6 +42,23 @@ type Event struct {
 	// VMID or HostID identifies the subject, whose name may be reused.
 	VMID   ids.VMID   `cbor:"5,keyasint,omitempty"`
 	HostID ids.HostID `cbor:"6,keyasint,omitempty"`
+	// Address and Labels are set by the shard. Labels is left out if it exceeds maxEventLabelBytes.
+	Address netip.Addr        `cbor:"261,keyasint,omitzero"`
+	Labels  map[string]string `cbor:"262,keyasint,omitempty"`
+	// RestartTime is set for restart_expected.
+	RestartTime time.Time `cbor:"263,keyasint,omitzero"`
+}
+
+// FormatAddress returns an empty string for an event without an address.
+func (e Event) FormatAddress() string {
+	text, _ := e.Address.MarshalText() // It never fails.
+	return string(text)
+}
+
+func (e *Event) describeVM(record vmrecord.Record) {
+	if e.VMID, e.Address = record.ID, record.Address; len(wire.Encode(record.Spec.Labels)) <= maxEventLabelBytes {
+		e.Labels = record.Spec.Labels
+	}
 }
 
 // GetShard returns the shard whose history holds the events of e's VM or host.
@@ -74,7 +97,7 @@ type eventPage struct {
 	ExpiredCount uint64  `cbor:"3,keyasint,omitempty"`
 }
 
-// AppendEvent adds an event that no VM record holds: one about a host or a refused creation. If the
+// AppendEvent adds an event that no VM record holds: one about a host, a refused creation or a warning. If the
 // event has an ID, a repetition has no effect.
 func (c *Client) AppendEvent(ctx context.Context, event Event) error {
 	event.ID = cmp.Or(event.ID, NewEventID())
@@ -145,7 +168,7 @@ func (s shardState) appendEvent(event Event) {
 	s.Put(nextEventKey, wire.Encode(index+1))
 	if index >= EventRetentionCount {
 		expiredKey := formatEventKey(index - EventRetentionCount)
-		if expired, _ := wire.Decode[Event](s.Get(expiredKey)); expired.ID != "" && expired.VMID == 0 {
+		if expired, _ := wire.Decode[Event](s.Get(expiredKey)); expired.ID != "" && expired.Sequence == 0 {
 			s.Delete(eventIDPrefix + string(expired.ID))
 		}
 		s.Delete(expiredKey)
@@ -158,7 +181,8 @@ func (s shardState) appendVMEvent(record vmrecord.Record, event vmrecord.Event) 
 		converted.Demand = &Demand{MemoryBytes: record.Spec.MemoryBytes}
 	}
 	if !s.isVersion1Command() {
-		converted.ID, converted.VMID = computeVMEventID(record.ID, event), record.ID
+		converted.ID = computeVMEventID(record.ID, event)
+		converted.describeVM(record)
 	}
 	s.appendEvent(converted)
 }
@@ -169,11 +193,19 @@ func computeVMEventID(vm ids.VMID, event vmrecord.Event) EventID {
 	if event.Type == vmrecord.EventDeleted {
 		position = vmrecord.EventPosition{}
 	}
-	return formatEventID(xxh3.HashString(fmt.Sprintf("%s/%d/%d", vm, position.Generation, position.Sequence)))
+	return DeriveEventID(fmt.Sprintf("%s/%d/%d", vm, position.Generation, position.Sequence))
 }
 
 func (s shardState) appendHostEvent(event Event) error {
 	key := eventIDPrefix + string(event.ID)
+	if event.VMID != 0 {
+		// A warning must not follow the event of which it warns.
+		entry, _ := s.getEntryByID(event.VMID)
+		if entry.Record.ID == 0 || entry.Record.Epoch > event.Epoch || entry.Record.Epoch == event.Epoch && !entry.Record.HasOwner() {
+			return nil
+		}
+		event.describeVM(entry.Record)
+	}
 	if s.isVersion1Command() {
 		s.appendVersion1HostEvent(event)
 	} else if s.Get(key) == nil {

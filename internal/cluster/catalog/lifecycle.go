@@ -18,6 +18,8 @@ type entryKey struct {
 	// Name selects the shard.
 	Name string   `cbor:"1,keyasint" v1:"Name"`
 	VM   ids.VMID `cbor:"2,keyasint" v1:"VM"`
+	// RetainsAddress makes a removal start the AddressRetention.
+	RetainsAddress bool `cbor:"261,keyasint,omitempty"`
 }
 
 type registerCommand struct {
@@ -33,9 +35,9 @@ type stateCommand struct {
 }
 
 // Register claims the name in summary and allocates an address. If the name is taken, it returns
-// the other VM's entry.
+// the other VM's entry. If the spec requests an address, ClaimRequestedAddress must follow.
 func (c *Client) Register(ctx context.Context, summary Summary) (Entry, error) {
-	name, request := summary.Record.Spec.Name, registerCommand{Summary: summary, Network: c.Network}
+	name, request := summary.Record.Spec.Name, registerCommand{Summary: summary, Network: c.Network, BorrowsAddress: summary.Record.Spec.Address != ""}
 	entry, err := runCommand[Entry](ctx, c, GetShard(name), command{Register: &request})
 	if !errors.Is(err, ErrNoAddresses) {
 		return entry, err
@@ -68,7 +70,7 @@ func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID) error {
 	}
 	// The entry goes last, because only it lists the lenders.
 	for _, shard := range append(entry.Lenders, GetShard(name)) {
-		if err := c.proposeCommand(ctx, shard, command{Remove: &entryKey{Name: name, VM: vm}}); err != nil {
+		if err := c.proposeCommand(ctx, shard, command{Remove: &entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && entry.Record.Spec.Address != ""}}); err != nil {
 			return err
 		}
 	}
@@ -151,6 +153,11 @@ func (s shardState) setEntryState(request stateCommand) error {
 // removeEntry also applies to a shard that has only lent the VM an address.
 func (s shardState) removeEntry(key entryKey) error {
 	s.addTombstone(key.VM)
+	for _, address := range s.listClaimedAddresses(key.VM) {
+		if retainedKey := retainedPrefix + address.String(); key.RetainsAddress {
+			s.Put(retainedKey, wire.Encode(uint64(s.commandTime.Add(AddressRetention).Unix())))
+		}
+	}
 	s.releaseAddresses(key.VM)
 	entry, err := s.getEntryByID(key.VM)
 	if errors.Is(err, ErrNotFound) {

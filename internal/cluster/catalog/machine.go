@@ -26,6 +26,7 @@ const (
 
 	generationStartPrefix = "generation-start/" // + generation in hexadecimal: the index of its first event
 	eventIDPrefix         = "event-id/"         // + event ID: present for a retained event that no VM record holds
+	retainedPrefix        = "retained/"         // + address: the end of its AddressRetention in Unix seconds
 	hostPrefix            = "host/"             // + host ID: HostEntry
 	downHostPrefix        = "down-host/"        // + role, "/" and name: HostEntry
 	rebuiltGenerationKey  = "rebuilt-generation"
@@ -81,6 +82,8 @@ type query struct {
 
 	// Shard is the shard that is asked.
 	Shard Shard `cbor:"8,keyasint,omitempty"`
+	// Time is the caller's clock, for FreeAddressIn.
+	Time time.Time `cbor:"261,keyasint,omitzero"`
 	// Containing limits ListEntries to those whose encoding has this text, which saves decoding the others.
 	Containing string `cbor:"260,keyasint,omitempty"`
 }
@@ -152,7 +155,7 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	shard := shardState{State: state}
+	shard := shardState{State: state, commandTime: request.Time}
 	var result any
 	switch {
 	case shard.needsRebuild() && request.Events == nil && request.UndeliveredCount == 0:

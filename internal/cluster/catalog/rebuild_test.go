@@ -62,8 +62,8 @@ func TestRebuildGivesNameAndAddressToLatestVMInAnyOrder(t *testing.T) {
 			if entry.Record.ID != vm || entry.State != EntryActive {
 				t.Errorf("seed %d: VM %d has entry %+v, expected an active one of its own", seed, vm, entry)
 			}
-			if _, err := shard.claimAddress(claimCommand{VM: vm, Address: address}); !errors.Is(err, errAddressTaken) {
-				t.Errorf("seed %d: the claim of VM %d returned %v, expected errAddressTaken", seed, vm, err)
+			if _, err := shard.claimAddress(claimCommand{VM: vm, Address: address}); !errors.Is(err, ErrAddressTaken) {
+				t.Errorf("seed %d: the claim of VM %d returned %v, expected ErrAddressTaken", seed, vm, err)
 			}
 			requireNoError(t, shard.removeEntry(entryKey{Name: name, VM: vm}))
 		}

@@ -52,7 +52,7 @@ func (c *Client) confirmIdentity(ctx context.Context, summary Summary) (vmrecord
 	if address.IsValid() {
 		entry, err = c.claimAddress(ctx, restored, getAddressShard(address), address)
 	}
-	if !address.IsValid() || errors.Is(err, errAddressTaken) {
+	if !address.IsValid() || errors.Is(err, ErrAddressTaken) {
 		entry, err = c.borrowAddress(ctx, restored)
 	}
 	if errors.Is(err, ErrNoAddresses) {

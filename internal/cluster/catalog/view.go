@@ -36,8 +36,9 @@ type ShardView struct {
 	Entries []Entry `cbor:"3,keyasint,omitempty"`
 }
 
-// ServeViews answers ViewShard from the local shard replicas.
+// ServeViews answers ViewShard and ReadListing from the local shard replicas.
 func (c *Client) ServeViews() {
+	c.serveListings()
 	viewMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, request ViewRequest) (view ShardView, err error) {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
 			view = ShardView{Voters: info.Voters, Hosts: shardState{State: state}.listHosts(time.Now())}

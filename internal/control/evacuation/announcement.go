@@ -27,7 +27,11 @@ func (e *Evacuator) announceAndMove(instance supervisor.InstanceStatus, target v
 	e.mu.Lock()
 	e.announcedMoves = append(e.announcedMoves, name)
 	e.mu.Unlock()
+	e.warnGuest(instance, supervisor.Warning{IsMoveComing: true})
 	defer func() {
+		if !e.isLeaving() {
+			e.Supervisor.WarnGuest(instance.Key, supervisor.Warning{})
+		}
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		index := slices.Index(e.announcedMoves, name)

@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
@@ -26,6 +27,7 @@ type Config struct {
 	Supervisor *supervisor.Supervisor
 	Placer     *placement.Placer
 	Groups     *multiraft.Node
+	Catalog    *catalog.Client
 	Liveness   *liveness.Monitor
 	Transport  *transport.Transport
 	Link       *linksched.Scheduler
@@ -39,11 +41,12 @@ type Config struct {
 // Evacuator is idle until SetNotice is called.
 type Evacuator struct {
 	Config
-	ctx          context.Context
-	cancel       context.CancelFunc
-	group        sync.WaitGroup
-	reservations *reservations
-	reports      *workqueue.Queue[migration.Key]
+	ctx           context.Context
+	cancel        context.CancelFunc
+	group         sync.WaitGroup
+	reservations  *reservations
+	reports       *workqueue.Queue[migration.Key]
+	warningEvents *workqueue.Queue[warningEvent]
 	// instancesChanged wakes repairAntiAffinity.
 	instancesChanged workqueue.Signal
 	isMakingRoom     atomic.Bool
@@ -51,6 +54,8 @@ type Evacuator struct {
 	mu       sync.Mutex
 	leaving  bool
 	deadline time.Time
+	// noticeTime is when deadline was set.
+	noticeTime time.Time
 	// goalTime is when the transfers should end, however much of the link the guests would use.
 	goalTime time.Time
 	// linkDeadline is the placement.Demand.LinkDeadline of the latest plan.
@@ -65,6 +70,7 @@ type Evacuator struct {
 	// Only the run goroutine uses the rest.
 	lastLoadTime, lastStartTime time.Time
 	meter                       linkMeter
+	warnings                    map[migration.Key]guestWarning
 }
 
 // Start returns an idle evacuator.
@@ -76,6 +82,7 @@ func Start(config Config) *Evacuator {
 		held: map[ids.VMID]reservation{}, failures: targetFailures{}, preemptions: map[ids.VMID]preemption{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
+	e.warnings, e.warningEvents = map[migration.Key]guestWarning{}, workqueue.New(e.Logger, e.storeWarningEvent)
 	leaseMethod.Handle(e.Transport, e.handleLease)
 	placement.MakeRoomMethod.Handle(e.Transport, e.handleMakeRoom)
 	e.instancesChanged = workqueue.NewSignal()
@@ -93,6 +100,7 @@ func (e *Evacuator) Close() {
 	e.mu.Unlock()
 	e.group.Wait()
 	e.reports.Close()
+	e.warningEvents.Close()
 }
 
 // startTask runs task in the background, unless the evacuator is closed.
@@ -108,7 +116,7 @@ func (e *Evacuator) startTask(task func()) {
 func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	e.mu.Lock()
 	if !deadline.Equal(e.deadline) {
-		e.goalTime = time.Now().Add(computeTimeToGoal(time.Until(deadline)))
+		e.noticeTime, e.goalTime = time.Now(), time.Now().Add(computeTimeToGoal(time.Until(deadline)))
 	}
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.attempts)
@@ -156,9 +164,10 @@ func (e *Evacuator) run() {
 // advanceEvacuation reports whether work remains.
 func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Lock()
-	leaving, deadline := e.leaving, e.deadline
+	leaving, deadline, noticeTime := e.leaving, e.deadline, e.noticeTime
 	e.mu.Unlock()
 	if !leaving {
+		e.withdrawWarnings()
 		e.Liveness.SetMigrating(false)
 		e.reservations.setWaiting(nil, nil)
 		e.instancesChanged.Notify()
@@ -177,7 +186,9 @@ func (e *Evacuator) advanceEvacuation() bool {
 	}
 	snapshot := e.takeSnapshot(e.Supervisor.ListInstances(), timeToDeadline)
 	e.measureLink(snapshot)
-	e.executeDecision(snapshot, Decide(snapshot), deadline)
+	decision := Decide(snapshot)
+	e.warnGuests(snapshot, decision.Plan, deadline, noticeTime)
+	e.executeDecision(snapshot, decision, deadline)
 	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
 	return len(snapshot.VMs) > 0
 }

@@ -126,7 +126,7 @@ func (e *Evacuator) migrateInstance(request supervisor.MigrationRequest) error {
 	switch {
 	case err == nil:
 		e.reservations.clearFailures(request.Target.Host)
-	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, placement.ErrNoCapacity):
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
 	default:
 		e.reservations.avoidTarget(request.Target.Host)
 	}

@@ -97,8 +97,14 @@ func (e *Evacuator) recordStoppedVMs() {
 	defer e.mu.Unlock()
 	for _, instance := range instances {
 		isNeeded := instance.Running || instance.Outgoing != nil && instance.Outgoing.Phase < supervisor.PhaseForwarding
-		if name := instance.Record.Spec.Name; isNeeded && !slices.Contains(e.stoppedVMs, name) {
-			e.stoppedVMs = append(e.stoppedVMs, name)
+		if isNeeded {
+			e.addStoppedVMLocked(instance.Record.Spec.Name)
 		}
+	}
+}
+
+func (e *Evacuator) addStoppedVMLocked(name string) {
+	if !slices.Contains(e.stoppedVMs, name) {
+		e.stoppedVMs = append(e.stoppedVMs, name)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
-	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
@@ -137,6 +136,12 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	if c.entry.Record.ID != c.vm {
 		return fmt.Errorf("%w: another creation took the name", errRetry)
 	}
+	if c.Spec.Address != "" && !c.inheritsAddress() {
+		if err := p.claimRequestedAddress(ctx, c); err != nil {
+			p.cancelCreation(ctx, c, false)
+			return err
+		}
+	}
 	if c.needsOwner() {
 		if c.owner, err = p.reserveMemory(ctx, c); err != nil {
 			p.cancelCreation(ctx, c, false)
@@ -210,10 +215,12 @@ func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bo
 
 // createDiskAndAddress returns when ctx ends, although CreateDisk may then still be cleaning up.
 func (p *Provisioner) createDiskAndAddress(ctx context.Context, c *creation, diskHosts []ids.HostID) error {
-	entry, record := c.entry, c.entry.Record
 	diskCreated := make(chan error, 1)
 	go func() { diskCreated <- p.createDisk(ctx, c, diskHosts) }()
-	err := addressrecord.Type.Create(ctx, p.Groups, record.ID, entry.Voters, addressrecord.Record{Address: record.Address, AddressGeneration: record.AddressGeneration})
+	var err error
+	if !c.inheritsAddress() {
+		err = p.createAddressGroup(ctx, c.entry)
+	}
 	select {
 	case diskErr := <-diskCreated:
 		return errors.Join(diskErr, err)

@@ -39,7 +39,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		p.cancelCreation(ctx, c, false)
 		return catalog.Entry{}, err
 	}
-	if p.Catalog.Unstage(ctx, name, vm) != nil {
+	if p.inheritAddress(ctx, c) != nil || p.Catalog.Unstage(ctx, name, vm) != nil {
 		p.cancelCreation(ctx, c, false)
 	} else if entry, err := p.completeCreation(ctx, c); err == nil {
 		return entry, nil

@@ -11,8 +11,8 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/format/wire"
-	"evac/internal/memory"
 	"evac/internal/memory/migration"
+	"evac/internal/route/firewall"
 )
 
 // An agent that finds guests of an earlier one continues as the same vmrecord.Owner, so an adoption needs no new epoch.
@@ -79,12 +79,12 @@ func (i *instance) keepGuest() (err error) {
 	}
 	record := i.getRecord()
 	// These can be large. The adopting agent reads the labels from the group, and the guest has its cloud-init drive.
-	record.Spec.Labels, record.Spec.Boot.SSHKeys, record.Spec.Boot.UserData = nil, nil, ""
+	record.Spec.Labels, record.Spec.Boot.SSHKeys, record.Spec.Boot.UserData, record.Spec.Ingress = nil, nil, "", nil
 	description := guestDescription{
 		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},
 	}
-	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), wordMissingSet+memory.GetBitmapWordCount(record.Spec.MemoryBytes), i.guest, i.region)
+	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), getFlowsOffset(record)+firewall.FlowTableWordCount, i.guest, i.region)
 	return err
 }
 
@@ -96,7 +96,7 @@ func (i *instance) storeOutgoingEpoch(epoch ids.Epoch) {
 
 func (i *instance) shareMissingSet() {
 	if i.kept != nil && !i.isStreamed() {
-		i.unshareMissingSet = i.region.ShareMissing(i.kept.GetWords()[wordMissingSet:])
+		i.unshareMissingSet = i.region.ShareMissing(i.getMissingWords())
 	}
 }
 
@@ -273,6 +273,7 @@ func (i *instance) reattachMemory(missingWords []uint64) error {
 // continueGuest connects the guest of the VM's owner.
 func (i *instance) continueGuest(record vmrecord.Record, role orphanRole) (err error) {
 	i.attachDisk()
+	i.startFirewall()
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	state, event := lifecycle.State{Guest: lifecycle.GuestStarting}, lifecycle.Booted
 	if role == rolePostcopyTarget {
@@ -293,7 +294,7 @@ func (i *instance) continueGuest(record vmrecord.Record, role orphanRole) (err e
 	if err != nil {
 		return i.getExitReason(err)
 	}
-	i.port.Deliver(i.guest.DeliverPackets)
+	i.port.Deliver(i.deliverPackets)
 	i.startStandby(nil)
 	i.superviseGuest()
 	i.finishAdoption(state, lifecycle.Event{Kind: event})
@@ -301,7 +302,7 @@ func (i *instance) continueGuest(record vmrecord.Record, role orphanRole) (err e
 }
 
 func (i *instance) continueArrival(record vmrecord.Record) error {
-	if err := i.reattachMemory(i.kept.GetWords()[wordMissingSet:]); err != nil {
+	if err := i.reattachMemory(i.getMissingWords()); err != nil {
 		return err
 	}
 	i.shareMissingSet()

@@ -32,6 +32,7 @@ func (i *instance) dispatchEventLocked(event lifecycle.Event) {
 		i.executeIncomingEffectLocked(effect)
 		i.executeOutgoingEffectLocked(effect)
 	}
+	i.prober.Warnings.NoteChange()
 	if previous.IsMovable() != i.state.IsMovable() || previous.Incoming.Step != "" && i.state.Incoming.Step == "" {
 		i.OnChange()
 	}

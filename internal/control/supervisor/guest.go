@@ -65,6 +65,7 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 	if err := i.keepGuest(); err != nil {
 		return fmt.Errorf("pass the guest to the keeper: %w", err)
 	}
+	i.startFirewall()
 	i.superviseGuest()
 	return nil
 }
@@ -91,6 +92,7 @@ func (i *instance) superviseGuest() {
 		i.watchers.Go(func() { i.superviseProcess(checker) })
 	}
 	i.watchers.Go(i.superviseProbe)
+	i.watchers.Go(i.serveWarnings)
 }
 
 func (i *instance) handleGuestExit() {
@@ -185,7 +187,7 @@ func (i *instance) bootGuest() error {
 	if err := i.runStartStep(i.ctx, func(ctx context.Context) error { return i.guest.Boot(ctx, bootID) }); err != nil {
 		return err
 	}
-	i.port.Deliver(i.guest.DeliverPackets)
+	i.port.Deliver(i.deliverPackets)
 	i.startStandby(nil)
 	i.dispatchEvent(lifecycle.Event{Kind: lifecycle.Booted})
 	i.watchers.Go(func() { i.Standby.PaceAllocation(i.ctx, i.holdGuest) })

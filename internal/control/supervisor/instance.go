@@ -14,6 +14,7 @@ import (
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
+	"evac/internal/route/firewall"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
 )
@@ -46,6 +47,8 @@ type instance struct {
 	// incoming is the migration that created the instance, or nil for an instance that boots.
 	incoming        *incomingMigration
 	prober          *guestcheck.Prober
+	firewall        firewall.Firewall
+	ingressChanged  workqueue.Signal
 	requests        guestcheck.RequestTracker
 	sentPacketCount atomic.Int64
 	throttles       throttles
@@ -75,6 +78,9 @@ type instance struct {
 	// powerButton is nil if the guest has none. It was last pressed with shutdownDeadline.
 	powerButton      driver.PowerButton
 	shutdownDeadline time.Time
+	warning          Warning
+	// restartPressTime is the time of ShutDownForRestart.
+	restartPressTime time.Time
 	// restartProbe makes superviseProbe read the spec again.
 	restartProbe context.CancelFunc
 	// outgoing is the migration in progress, or the one that ended together with the instance.
@@ -87,7 +93,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 	i := &instance{
 		Supervisor: s, key: key, name: record.Spec.Name, record: record, state: lifecycle.State{Guest: lifecycle.GuestStarting},
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
-		intentChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
+		intentChanged: workqueue.NewSignal(), ingressChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
 	}
 	i.disk = newLazyDisk(&i.requests)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
@@ -175,6 +181,7 @@ func (i *instance) updateRecord(record vmrecord.Record) {
 		if record.Spec = record.Spec.WithResources(i.record.Spec); !record.Spec.Equal(i.record.Spec) {
 			i.Ledger.UpdateAllocations(GetDemand(record, false))
 			i.OnChange()
+			i.ingressChanged.Notify()
 		}
 		if record.Spec.Probe != i.record.Spec.Probe {
 			i.restartProbe()
@@ -211,5 +218,5 @@ func (i *instance) getState() lifecycle.State {
 
 // isMovableLocked excludes a streamed guest that is arriving, because its monitor runs one migration at a time.
 func (i *instance) isMovableLocked() bool {
-	return i.state.IsMovable() && (i.state.Incoming.Step == "" || !i.isStreamed()) && i.ctx.Err() == nil
+	return i.state.IsMovable() && (i.state.Incoming.Step == "" || !i.isStreamed()) && i.ctx.Err() == nil && !i.isShuttingDownForRestartLocked()
 }

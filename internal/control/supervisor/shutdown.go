@@ -59,7 +59,7 @@ func (i *instance) advanceShutdown(requestTime time.Time, timeout time.Duration)
 }
 
 // getExitReason interprets the error of a guest that has ended. A power-off leaves the VM stopped, unless
-// it answers a stop request, which a start may have followed since.
+// it answers a stop request, which a start may have followed since, or the warning of a restart.
 func (i *instance) getExitReason(err error) *stopReason {
 	if errors.Is(err, driver.ErrPanicked) {
 		return &stopReason{cause: vmrecord.CauseGuestPanic, message: err.Error()}
@@ -70,6 +70,9 @@ func (i *instance) getExitReason(err error) *stopReason {
 	defer i.mu.Unlock()
 	if time.Now().Before(i.shutdownDeadline) {
 		return &stopReason{shutdown: vmrecord.ShutdownOnRequest, message: "the guest shut down on request"}
+	}
+	if i.record.Intent == vmrecord.IntentRunning && (!i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked()) {
+		return &stopReason{cause: vmrecord.CauseMissedDeadline, message: "the guest shut down before the deadline of host " + i.Local.Name}
 	}
 	return &stopReason{shutdown: vmrecord.ShutdownByGuest, message: driver.ErrPoweredOff.Error()}
 }

@@ -165,6 +165,7 @@ func (o *outgoingMigration) pauseGuest(result *lifecycle.Event) (err error) {
 	ctx, cancel := context.WithTimeout(o.ctx, pauseTimeout)
 	defer cancel()
 	o.deviceState, err = o.guest.Pause(ctx)
+	o.sendNetworkState()
 	if linkRate := o.Transport.GetScheduler().GetRate(); linkRate > 0 {
 		result.TransferTime = time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
 	}
@@ -213,7 +214,7 @@ func (o *outgoingMigration) resumeSource(*lifecycle.Event) error {
 	if err := o.guest.Resume(o.ctx, o.deviceState); err != nil {
 		return o.getExitReason(err)
 	}
-	o.port.Deliver(o.guest.DeliverPackets)
+	o.port.Deliver(o.deliverPackets)
 	return nil
 }
 

@@ -37,6 +37,7 @@ import (
 	"evac/internal/memory/standby"
 	"evac/internal/memory/streammigration"
 	"evac/internal/network/transport"
+	"evac/internal/route/directory"
 	"evac/internal/vm/driver"
 )
 
@@ -90,10 +91,11 @@ type Config struct {
 // Supervisor is safe for concurrent use.
 type Supervisor struct {
 	Config
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	group   sync.WaitGroup
-	streams *streammigration.Engine
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	group     sync.WaitGroup
+	streams   *streammigration.Engine
+	directory *directory.Follower
 	// started is closed by AdoptOrphans.
 	started chan struct{}
 
@@ -109,6 +111,7 @@ var errShutdown = errors.New("the agent is shutting down")
 func Start(config Config) *Supervisor {
 	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.directory = &directory.Follower{Transport: s.Transport, Members: s.Members}
 	if s.started = make(chan struct{}); s.Keeper != nil {
 		s.registerOrphans()
 	}
@@ -120,6 +123,7 @@ func Start(config Config) *Supervisor {
 	abandonMethod.Handle(s.Transport, s.handleAbandon)
 	ConsoleMethod.Handle(s.Transport, s.handleConsole)
 	probeSourceMethod.Handle(s.Transport, s.handleProbeSource)
+	networkStateMethod.Handle(s.Transport, s.handleNetworkState)
 	serveTurns(s.Transport)
 	s.group.Go(s.auditOwnership)
 	return s

@@ -94,7 +94,7 @@ func (i *instance) resumeTarget(*lifecycle.Event) error {
 	if err := i.guest.Resume(i.ctx, i.incoming.handoff.DeviceState); err != nil {
 		return i.getExitReason(err)
 	}
-	i.port.Deliver(i.guest.DeliverPackets)
+	i.port.Deliver(i.deliverPackets)
 	i.attachDisk()
 	i.watchers.Go(func() { _ = i.claimAddress(i.ctx) }) // It fails only if a later epoch has the address.
 	i.updateRecord(i.incoming.committedRecord)

@@ -124,13 +124,13 @@ func (s *Server) recordChange(ctx context.Context, spec connect.Spec, request an
 		message += "; its outcome is unknown"
 	}
 	s.Logger.Info("API change", "call", message)
-	s.changeEvents.Add(catalog.Event{ID: catalog.NewEventID(), Event: vmrecord.Event{Time: getArrival(ctx).time, Type: vmrecord.EventAPIChange, Message: message}})
+	s.changeEvents.Add(&catalog.Event{ID: catalog.NewEventID(), Event: vmrecord.Event{Time: getArrival(ctx).time, Type: vmrecord.EventAPIChange, Message: message}})
 }
 
-func (s *Server) storeChangeEvent(ctx context.Context, event catalog.Event) error {
+func (s *Server) storeChangeEvent(ctx context.Context, event *catalog.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if err := s.Catalog.AppendEvent(ctx, event); time.Since(event.Time) < changeEventLifetime {
+	if err := s.Catalog.AppendEvent(ctx, *event); time.Since(event.Time) < changeEventLifetime {
 		return err
 	}
 	return nil

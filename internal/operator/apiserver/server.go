@@ -72,7 +72,7 @@ type Server struct {
 	Config
 	isolation      isolationCache
 	refusalLimiter *rate.Limiter
-	changeEvents   *workqueue.Queue[catalog.Event]
+	changeEvents   *workqueue.Queue[*catalog.Event]
 }
 
 // New returns a server.
@@ -126,6 +126,7 @@ var errorCodes = []struct {
 	{pki.ErrInvalidToken, connect.CodeUnauthenticated},
 	{pki.ErrTooManyKeys, connect.CodeFailedPrecondition},
 	{keysync.ErrNotReady, connect.CodeFailedPrecondition},
+	{catalog.ErrAddressTaken, connect.CodeAlreadyExists},
 	{provision.ErrExists, connect.CodeAlreadyExists},
 	{placement.ErrNoCapacity, connect.CodeResourceExhausted},
 	{blockstore.ErrNoCapacity, connect.CodeResourceExhausted},

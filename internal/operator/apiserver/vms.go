@@ -46,6 +46,11 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 	if err := spec.Validate(); err != nil {
 		return spec, err
 	}
+	if spec.Address != "" {
+		if _, err := s.Catalog.ParseRequestedAddress(spec.Address); err != nil {
+			return spec, err
+		}
+	}
 	spec.MemoryBytes, spec.DiskBytes = roundUpToBlock(spec.MemoryBytes), roundUpToBlock(spec.DiskBytes)
 	guestDriver, ok := s.Drivers[spec.Driver]
 	if !ok {
@@ -232,6 +237,9 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	entry, err := s.findTargetVM(ctx, spec.Name, request.VmId)
 	if err != nil {
 		return nil, err
+	}
+	if current := entry.Record; spec.Address != "" && spec.Address != current.Spec.Address && spec.Address != current.Address.String() {
+		return nil, newError(connect.CodeFailedPrecondition, "VM %s has the address %s, which only a replacement can change", spec.Name, current.Address)
 	}
 	precondition := requireUnchangedSpec(ctx, entry.Record.ID, request.Revision)
 	if entry.Record, err = s.Provisioner.UpdateSpec(ctx, entry, spec, precondition); err != nil {

@@ -29,18 +29,21 @@ type Payload struct {
 
 // Event has the fields of the API's Event. Its ID is equal in every delivery.
 type Event struct {
-	ID             string          `json:"id"`
-	Time           time.Time       `json:"time"`
-	Type           string          `json:"type"`
-	VM             string          `json:"vm,omitempty"`
-	VMID           string          `json:"vm_id,omitempty"`
-	Host           string          `json:"host,omitempty"`
-	PreviousHost   string          `json:"previous_host,omitempty"`
-	Cause          string          `json:"cause,omitempty"`
-	Message        string          `json:"message,omitempty"`
-	Epoch          uint64          `json:"epoch,omitempty"`
-	BootID         string          `json:"boot_id,omitempty"`
-	CapacityNeeded *CapacityNeeded `json:"capacity_needed,omitempty"`
+	ID             string            `json:"id"`
+	Time           time.Time         `json:"time"`
+	Type           string            `json:"type"`
+	VM             string            `json:"vm,omitempty"`
+	VMID           string            `json:"vm_id,omitempty"`
+	Host           string            `json:"host,omitempty"`
+	PreviousHost   string            `json:"previous_host,omitempty"`
+	Cause          string            `json:"cause,omitempty"`
+	Message        string            `json:"message,omitempty"`
+	Epoch          uint64            `json:"epoch,omitempty"`
+	BootID         string            `json:"boot_id,omitempty"`
+	Address        string            `json:"address,omitempty"`
+	Labels         map[string]string `json:"labels,omitempty"`
+	RestartTime    time.Time         `json:"restart_time,omitzero"`
+	CapacityNeeded *CapacityNeeded   `json:"capacity_needed,omitempty"`
 }
 
 // CapacityNeeded is the part of an event that an autoscaler acts on.
@@ -59,6 +62,7 @@ func buildPayload(clusterID string, batch catalog.Batch) Payload {
 			ID: string(event.ID), VMID: ids.FormatOptional(event.VMID), BootID: ids.FormatOptional(event.BootID),
 			Time: event.Time.UTC(), Type: string(event.Type), VM: event.VM, Host: event.Host, PreviousHost: event.PreviousHost,
 			Cause: string(event.Cause), Message: event.Message, Epoch: uint64(event.Epoch), CapacityNeeded: convertDemand(event),
+			Address: event.FormatAddress(), Labels: event.Labels, RestartTime: event.RestartTime.UTC(),
 		})
 	}
 	return payload

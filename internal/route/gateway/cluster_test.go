@@ -28,6 +28,7 @@ import (
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
+	"evac/internal/route/firewall"
 	"evac/internal/route/overlay"
 )
 
@@ -97,7 +98,8 @@ func getNodeAddress(index int) netip.AddrPort {
 }
 
 func getVMAddress(vm ids.VMID) netip.Addr {
-	return netip.AddrFrom4([4]byte{10, 200, byte(vm >> 8), byte(vm)})
+	offset := vm + 16 // The catalog gives the first 16 addresses to no VM.
+	return netip.AddrFrom4([4]byte{10, 200, byte(offset >> 8), byte(offset)})
 }
 
 func startCluster(t testing.TB) *testCluster {
@@ -225,8 +227,12 @@ func (a *testAgent) openPort(vm ids.VMID, epoch ids.Epoch) *overlay.Port {
 }
 
 // startEchoGuest answers UDP packets by swapping addresses and ports, which preserves the checksums.
-func startEchoGuest(port *overlay.Port) {
+func startEchoGuest(port *overlay.Port) { startGuardedEchoGuest(port, &firewall.Firewall{}) }
+
+// startGuardedEchoGuest calls guard as an agent does.
+func startGuardedEchoGuest(port *overlay.Port, guard *firewall.Firewall) {
 	port.Deliver(func(packets [][]byte) {
+		packets = guard.FilterInput(packets)
 		for _, packet := range packets {
 			addresses, ports := [8]byte(packet[12:]), [4]byte(packet[20:])
 			copy(packet[12:], addresses[4:])
@@ -234,6 +240,7 @@ func startEchoGuest(port *overlay.Port) {
 			copy(packet[20:], ports[2:])
 			copy(packet[22:], ports[:2])
 		}
+		guard.RecordOutput(packets)
 		port.SendPackets(packets)
 	})
 }

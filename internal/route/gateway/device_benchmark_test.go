@@ -88,7 +88,7 @@ func (c *testCluster) openRing(name string, option int) (fd int, ring []byte) {
 // openRingPath is openTUNPath with a transmit ring and a receive ring on two veth pairs.
 func (c *testCluster) openRingPath(size int) func() {
 	c.runIP("link add input up address 02:00:00:00:00:01 type veth peer name sender", "link add output up type veth peer name receiver", "link set sender up", "link set receiver up",
-		"route add 10.200.0.0/16 dev output", "neighbor add 10.200.0.2 lladdr 02:00:00:00:00:02 dev output")
+		"route add 10.200.0.0/16 dev output", "neighbor add "+getVMAddress(2).String()+" lladdr 02:00:00:00:00:02 dev output")
 	c.Cleanup(func() { c.runIP("link delete input", "link delete output") })
 	fd, transmitRing := c.openRing("sender", unix.PACKET_TX_RING)
 	_, receiveRing := c.openRing("receiver", unix.PACKET_RX_RING)

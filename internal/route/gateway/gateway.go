@@ -39,6 +39,7 @@ import (
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
+	"evac/internal/route/directory"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -62,6 +63,8 @@ type Config struct {
 	Keys keysync.Config
 	// GuestAllowed holds the exceptions of package guestfilter.
 	GuestAllowed []netip.Prefix
+	// DNSUpstream is directory.Server.Upstream.
+	DNSUpstream netip.AddrPort
 	// Drain is closed to make the gateway hand its traffic to the others and return. It forwards for at
 	// least ShutdownDelay more.
 	Drain         <-chan struct{}
@@ -178,6 +181,15 @@ func Run(ctx context.Context, config Config) error {
 	logger.Info("gateway started", "id", host, "address", config.Address, "tun", tunName, "vm_network", vmNetwork)
 	workers, workerCtx := errgroup.WithContext(ctx)
 	startAccessServices(workerCtx, workers, config, peers, members, f.guestFilter)
+	names := &directory.Server{Directory: &directory.Directory{}, Upstream: config.DNSUpstream, Network: vmNetwork}
+	workers.Go(func() error {
+		names.Directory.FollowCatalog(workerCtx, peers, members)
+		return nil
+	})
+	workers.Go(func() error {
+		serveNames(workerCtx, path, names, logger)
+		return nil
+	})
 	workers.Go(func() error { return versions.FollowVersion(workerCtx) })
 	workers.Go(func() error {
 		membership.RelayCatalogGeneration(workerCtx, members, host)

@@ -16,6 +16,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"evac/internal/base/workqueue"
+	"evac/internal/route/directory"
 	"evac/internal/route/routelease"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guest/tcp"
@@ -41,6 +42,7 @@ type kernelPath struct {
 	linkIndex  int
 	queueCount int
 	network    netip.Prefix
+	dnsAddress netip.Addr
 
 	hasTestPassed, hasInput atomic.Bool
 	repairCount             atomic.Int64
@@ -51,7 +53,7 @@ type kernelPath struct {
 
 // configureKernelPath brings the device up and routes network to it.
 func configureKernelPath(device tunDevice, network netip.Prefix) (*kernelPath, error) {
-	path := &kernelPath{queue: device[0], queueCount: len(device), network: network.Masked()}
+	path := &kernelPath{queue: device[0], queueCount: len(device), network: network.Masked(), dnsAddress: directory.GetServerAddress(network)}
 	link, err := netlink.LinkByName(path.queue.name)
 	if err == nil {
 		path.linkIndex, err = link.Attrs().Index, path.configureLink(link)
@@ -143,9 +145,10 @@ func buildTestPacket(address netip.Addr) []byte {
 	return packet
 }
 
-// recordInput takes note of a packet from the device, and reports whether it is for a VM.
+// recordInput takes note of a packet from the device, and reports whether it is for a VM. Packets between
+// VMs do not enter the kernel, so one with a VM's source address is forged, and would pass rules with labels.
 func (p *kernelPath) recordInput(source, destination netip.Addr) bool {
-	isForVM := destination != p.network.Addr() && p.network.Contains(destination)
+	isForVM := destination != p.network.Addr() && p.network.Contains(destination) && (source == p.dnsAddress || !p.network.Contains(source))
 	isTest := destination == p.network.Addr() && source == destination
 	if isTest {
 		p.hasTestPassed.Store(true)

@@ -5,6 +5,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -64,7 +65,8 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		s.invalidCount.Add(1)
 		return true
 	}
-	isForGuest := s.path.network.Contains(destination)
+	isForDNS := destination == s.path.dnsAddress
+	isForGuest := !isForDNS && s.path.network.Contains(destination)
 	route, verdict := s.fences.judgePacket(s.outboundRoutes, message)
 	switch {
 	case verdict == routelease.VerdictNoLease:
@@ -72,7 +74,8 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	case verdict == routelease.VerdictStale:
 		s.staleCount.Add(1)
 		s.reportStaleLocked(message.From, route)
-	case source != route.Address, !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
+	case source != route.Address, isForDNS && !guestfilter.IsForDNSPort(message.Payload),
+		!isForDNS && !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
 		s.invalidCount.Add(1)
 	case isForGuest:
 		s.inboundMu.Lock()

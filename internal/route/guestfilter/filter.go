@@ -101,14 +101,31 @@ func (f *Filter) AllowsPacket(packet []byte) bool {
 	return slices.ContainsFunc(f.allowed, func(prefix netip.Prefix) bool { return prefix.Contains(destination) })
 }
 
-// isReply refuses fragments, since a later one could overwrite the TCP flags (RFC 1858).
-func isReply(packet []byte) bool {
+// getPayload returns nil for a fragment, since a later one could overwrite the TCP flags (RFC 1858).
+func getPayload(packet []byte) []byte {
 	const fragmentMask = 0x3fff
 	headerSize := int(packet[0]&0x0f) * 4
 	if binary.BigEndian.Uint16(packet[6:])&fragmentMask != 0 || headerSize < ipv4MinHeaderSize || headerSize >= len(packet) {
+		return nil
+	}
+	return packet[headerSize:]
+}
+
+// DNSPort is the only port of the gateway's DNS address that a guest may reach.
+const DNSPort = 53
+
+// IsForDNSPort reports whether packet, which has a whole IPv4 header, is TCP or UDP for DNSPort.
+func IsForDNSPort(packet []byte) bool {
+	payload := getPayload(packet)
+	return len(payload) >= 4 && (packet[9] == unix.IPPROTO_TCP || packet[9] == unix.IPPROTO_UDP) && binary.BigEndian.Uint16(payload[2:]) == DNSPort
+}
+
+func isReply(packet []byte) bool {
+	payload := getPayload(packet)
+	if payload == nil {
 		return false
 	}
-	switch payload := packet[headerSize:]; packet[9] {
+	switch packet[9] {
 	case unix.IPPROTO_TCP:
 		return len(payload) > tcpFlagsOffset && payload[tcpFlagsOffset]&(tcpFlagSYN|tcpFlagACK) != tcpFlagSYN
 	case unix.IPPROTO_ICMP:

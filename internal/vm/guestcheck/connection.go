@@ -142,15 +142,19 @@ func (c *connection) sendReset() {
 }
 
 func (c *connection) sendSegment(flags uint8, sequence uint32, payload []byte) {
-	packet := slices.Concat([]byte{0x45, 0, 0, 0, 0, 0, 0, 0, 64, protocolTCP, 0, 0}, localAddress, c.remote.Addr().AsSlice())
-	packet, _ = binary.Append(packet, binary.BigEndian, tcpHeader{ // It fails only for a type without a fixed size.
-		SourcePort: c.localPort, DestinationPort: c.remote.Port(), Sequence: sequence, Acknowledgment: c.receiveNext,
-		DataOffset: tcpHeaderSize / 4 << 4, Flags: flags, Window: maxResponseBytes,
-	})
+	header := tcpHeader{SourcePort: c.localPort, DestinationPort: c.remote.Port(), Sequence: sequence, Acknowledgment: c.receiveNext, Flags: flags}
+	c.deliver([][]byte{buildSegment(c.remote.Addr(), header, payload)})
+}
+
+// buildSegment returns a packet from the guest's router. It sets the offset, the window and the checksum of header.
+func buildSegment(guestAddress netip.Addr, header tcpHeader, payload []byte) []byte {
+	header.DataOffset, header.Window = tcpHeaderSize/4<<4, maxResponseBytes
+	packet := slices.Concat([]byte{0x45, 0, 0, 0, 0, 0, 0, 0, 64, protocolTCP, 0, 0}, localAddress, guestAddress.AsSlice())
+	packet, _ = binary.Append(packet, binary.BigEndian, header) // It fails only for a type without a fixed size.
 	packet = append(packet, payload...)
 	binary.BigEndian.PutUint16(packet[2:], uint16(len(packet)))
 	binary.BigEndian.PutUint16(packet[10:], tcp.ComputeChecksum(packet[:ipHeaderSize], 0))
 	// The addresses of the pseudo-header directly precede the segment.
 	binary.BigEndian.PutUint16(packet[ipHeaderSize+16:], tcp.ComputeChecksum(packet[12:], uint64(protocolTCP+len(packet)-ipHeaderSize)))
-	c.deliver([][]byte{packet})
+	return packet
 }

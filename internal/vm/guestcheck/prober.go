@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"evac/internal/base/workqueue"
 )
 
 const (
@@ -26,20 +28,23 @@ var localAddress = []byte{169, 254, 0, 1}
 
 // Prober connects to the TCP ports of one guest, by exchanging packets with its driver.
 type Prober struct {
+	// Warnings receives the guest's own connections to the router.
+	Warnings     *WarningServer
 	guestAddress netip.Addr
 	input        chan []byte
 }
 
 // NewProber returns a prober for the guest with the IPv4 address guestAddress.
 func NewProber(guestAddress netip.Addr) *Prober {
-	return &Prober{guestAddress: guestAddress, input: make(chan []byte, inputQueueLength)}
+	warnings := &WarningServer{guestAddress: guestAddress, input: make(chan []byte, inputQueueLength), changed: workqueue.NewSignal(), waiters: map[uint16]waiter{}}
+	return &Prober{Warnings: warnings, guestAddress: guestAddress, input: make(chan []byte, inputQueueLength)}
 }
 
 func isForProber(packet []byte) bool {
 	return len(packet) >= ipHeaderSize && bytes.Equal(packet[16:20], localAddress)
 }
 
-// FilterOutput takes the answers to probes from the guest's output, and returns the other packets.
+// FilterOutput takes the packets for the router from the guest's output, and returns the other packets.
 func (p *Prober) FilterOutput(packets [][]byte) [][]byte {
 	if !slices.ContainsFunc(packets, isForProber) {
 		return packets
@@ -48,14 +53,21 @@ func (p *Prober) FilterOutput(packets [][]byte) [][]byte {
 	for _, packet := range packets {
 		if !isForProber(packet) {
 			others = append(others, packet)
-			continue
-		}
-		select {
-		case p.input <- bytes.Clone(packet):
-		default:
+		} else if header, _, _ := parseSegment(packet); header.DestinationPort == warningPort {
+			queuePacket(p.Warnings.input, bytes.Clone(packet))
+		} else {
+			queuePacket(p.input, bytes.Clone(packet))
 		}
 	}
 	return others
+}
+
+// queuePacket drops packet if queue is full.
+func queuePacket(queue chan<- []byte, packet []byte) {
+	select {
+	case queue <- packet:
+	default:
+	}
 }
 
 // ProbePort returns nil if the guest accepts a connection to port and, unless httpPath is empty, answers a GET

@@ -9,6 +9,7 @@
 //	uptime                      the nanoseconds on the monotonic clock since this program started
 //	start-holder                starts a process that accepts connections on port 7001; "ok"
 //	kill-holder                 kills that process, which closes them all; "ok"
+//	greet ADDRESS:PORT          sends a datagram from UDP port 7000; "ok"
 //	any other line              the same line
 //
 // It also echoes datagrams on UDP port 7000.
@@ -21,6 +22,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -135,6 +137,10 @@ func (w *workload) executeCommand(line, bootID string) string {
 		return "ok"
 	case "verify":
 		return w.verifyPages()
+	case "greet":
+		destination, _ := netip.ParseAddrPort(arguments) // The write rejects an invalid address.
+		_, err := echoSocket.WriteToUDPAddrPort([]byte("hello"), destination)
+		return formatResult(err)
 	case "uptime":
 		return fmt.Sprint(time.Since(startTime).Nanoseconds())
 	case "start-holder":
@@ -150,8 +156,9 @@ func (w *workload) executeCommand(line, bootID string) string {
 }
 
 var (
-	startTime = time.Now()
-	holder    = exec.Command("/proc/self/exe", "hold")
+	startTime  = time.Now()
+	echoSocket *net.UDPConn
+	holder     = exec.Command("/proc/self/exe", "hold")
 )
 
 func formatResult(err error) string {
@@ -177,8 +184,7 @@ func holdConnections() error {
 	return err
 }
 
-func echoDatagrams() error {
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 7000})
+func echoDatagrams(socket *net.UDPConn) (err error) {
 	for buffer := make([]byte, 2048); err == nil; {
 		var length int
 		var sender net.Addr
@@ -201,9 +207,12 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if echoSocket, err = net.ListenUDP("udp4", &net.UDPAddr{Port: 7000}); err != nil {
+		log.Fatal(err)
+	}
 	w := &workload{}
 	go w.rewritePages()
-	go func() { log.Fatal(echoDatagrams()) }()
+	go func() { log.Fatal(echoDatagrams(echoSocket)) }()
 	for {
 		connection, err := listener.Accept()
 		if err != nil {

@@ -41,6 +41,8 @@ const (
 	EventConflict         EventType = "conflict"
 	EventCatalogRecovered EventType = "catalog_recovered"
 	EventAPIChange        EventType = "api_change"
+	EventMoveComing       EventType = "move_coming"
+	EventRestartExpected  EventType = "restart_expected"
 )
 
 // EventTypes lists every EventType.
@@ -48,7 +50,7 @@ var EventTypes = []EventType{
 	EventCreated, EventStarted, EventRestarted, EventMigrated, EventMigrationAborted, EventEvicted, EventStopped, EventDeleted,
 	EventCapacityNeeded, EventDiskLost, EventDiskDamaged, EventRecovered, EventHostRevoked, EventHostDraining, EventHostReleased,
 	EventHostNoticeEnded, EventHostDrainEnded, EventHostDown, EventHostDegraded, EventHostRecovered, EventConflict, EventCatalogRecovered,
-	EventAPIChange,
+	EventAPIChange, EventMoveComing, EventRestartExpected,
 }
 
 // Cause says why a VM lost its memory. It is empty for a requested stop.

@@ -1,0 +1,98 @@
+package evacuation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/supervisor"
+	"evac/internal/memory/migration"
+)
+
+const (
+	// verdictDelay is how long a changed verdict about a VM must last before its guest is told.
+	verdictDelay = 500 * time.Millisecond
+	// A guest that cannot be saved is shut down in the last maxShutdownTime before its stop, but in no more than
+	// the time from the notice to the stop divided by shutdownDivisor. Until then it can still be saved.
+	maxShutdownTime = 10 * time.Second
+	shutdownDivisor = 3
+	// warningEventLifetime is how long an agent tries to store the event of a warning.
+	warningEventLifetime = time.Minute
+)
+
+// guestWarning is what one guest has been told about the current notice or drain.
+type guestWarning struct {
+	supervisor.Warning
+	// agreementTime is when the plan last agreed with Warning.
+	agreementTime  time.Time
+	isShuttingDown bool
+}
+
+// warningEvent is comparable. Equal values give one event.
+type warningEvent struct {
+	key               migration.Key
+	name              string
+	time, restartTime time.Time
+}
+
+// warnGuests tells the guests what plan means for them, and shuts down those that it cannot save.
+func (e *Evacuator) warnGuests(snapshot *Snapshot, plan Plan, deadline, noticeTime time.Time) {
+	now, stopTime := time.Now(), getTransferDeadline(deadline)
+	for _, vm := range snapshot.VMs {
+		if !vm.Running {
+			continue
+		}
+		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
+		if vm.IsUnplaced || told.isShuttingDown || slices.ContainsFunc(plan.AtRisk, func(transfer Transfer) bool { return transfer.state == vm }) {
+			expected.RestartTime = stopTime
+		}
+		if !told.IsMoveComing {
+			told.Warning, told.agreementTime = supervisor.Warning{IsMoveComing: true}, now
+			e.warnGuest(vm.InstanceStatus, told.Warning)
+		}
+		if expected == told.Warning {
+			told.agreementTime = now
+		} else if now.Sub(told.agreementTime) >= verdictDelay {
+			told.Warning, told.agreementTime = expected, now
+			e.warnGuest(vm.InstanceStatus, expected)
+		}
+		isDue := stopTime.Sub(now) <= min(maxShutdownTime, stopTime.Sub(noticeTime)/shutdownDivisor)
+		if isDue && !told.isShuttingDown && !expected.RestartTime.IsZero() && expected == told.Warning && e.Supervisor.ShutDownForRestart(vm.Key) {
+			told.isShuttingDown = true
+			e.mu.Lock()
+			e.addStoppedVMLocked(vm.Record.Spec.Name)
+			e.mu.Unlock()
+		}
+		e.warnings[vm.Key] = told
+	}
+}
+
+// withdrawWarnings follows the end of a notice or a drain.
+func (e *Evacuator) withdrawWarnings() {
+	for key := range e.warnings {
+		e.Supervisor.WarnGuest(key, supervisor.Warning{})
+	}
+	clear(e.warnings)
+}
+
+func (e *Evacuator) warnGuest(instance supervisor.InstanceStatus, warning supervisor.Warning) {
+	e.Supervisor.WarnGuest(instance.Key, warning)
+	e.warningEvents.Add(warningEvent{instance.Key, instance.Record.Spec.Name, time.Now(), warning.RestartTime})
+}
+
+func (e *Evacuator) storeWarningEvent(ctx context.Context, warning warningEvent) error {
+	event := catalog.Event{VM: warning.name, VMID: warning.key.VM, RestartTime: warning.restartTime, Event: vmrecord.Event{
+		Time: warning.time, Type: vmrecord.EventMoveComing, Host: e.Supervisor.Local.Name, Epoch: warning.key.Epoch,
+	}}
+	if event.ID = catalog.DeriveEventID(fmt.Sprint(warning.key, warning.time.UnixNano())); !warning.restartTime.IsZero() {
+		event.Type, event.Message = vmrecord.EventRestartExpected, "cannot leave before "+warning.restartTime.UTC().Format(time.RFC3339)
+	}
+	if err := e.Catalog.AppendEvent(ctx, event); !multiraft.IsRejected(err) && time.Since(warning.time) < warningEventLifetime {
+		return err
+	}
+	return nil
+}

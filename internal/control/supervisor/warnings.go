@@ -1,0 +1,81 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"evac/internal/control/lifecycle"
+	"evac/internal/memory/migration"
+	"evac/internal/vm/guestcheck"
+)
+
+// restartShutdownTime is how long after ShutDownForRestart a power-off counts as its result. The guest does
+// not move meanwhile, because its next host would leave it stopped.
+const restartShutdownTime = time.Minute
+
+// ErrShuttingDown is the cause of a migration that ShutDownForRestart has aborted.
+var ErrShuttingDown = errors.New("the guest shuts down before the host's deadline")
+
+// Warning is what a guest should expect. The zero value is no warning.
+type Warning struct {
+	IsMoveComing bool
+	// RestartTime, unless it is zero, is when the guest is expected to be stopped.
+	RestartTime time.Time
+}
+
+// WarnGuest replaces the instance's warning, if the instance exists.
+func (s *Supervisor) WarnGuest(key migration.Key, warning Warning) {
+	if i, err := s.getInstance(key); err == nil {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		i.warning = warning
+		i.prober.Warnings.NoteChange()
+	}
+}
+
+func (i *instance) serveWarnings() {
+	i.prober.Warnings.Serve(i.ctx, i.guest.DeliverPackets, func() (guestcheck.Warning, bool) {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		warning := guestcheck.Warning{State: guestcheck.StateRunning, RestartTime: i.warning.RestartTime.UTC(), VM: i.name, Host: i.Local.Name, Epoch: i.key.Epoch}
+		switch {
+		case !warning.RestartTime.IsZero():
+			warning.State = guestcheck.StateRestartExpected
+		case i.warning.IsMoveComing || i.state.Outgoing.Step != "":
+			warning.State = guestcheck.StateMoveComing
+		case i.incoming != nil:
+			warning.State = guestcheck.StateMoved
+		}
+		return warning, i.state.Guest == lifecycle.GuestRunning
+	})
+}
+
+// ShutDownForRestart presses the power button of a running guest and aborts its pre-copy. It reports whether it
+// has done so. When the guest has powered off, its VM restarts on another host.
+func (s *Supervisor) ShutDownForRestart(key migration.Key) bool {
+	i, err := s.getInstance(key)
+	if err != nil {
+		return false
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.powerButton == nil || i.state.Guest != lifecycle.GuestRunning || i.ctx.Err() != nil {
+		return false
+	}
+	if o := i.getOutgoingLocked(); o != nil {
+		o.dispatchEventLocked(lifecycle.Event{Kind: lifecycle.Canceled, Epoch: o.targetKey.Epoch, Err: ErrShuttingDown})
+	}
+	button := i.powerButton
+	i.restartPressTime = time.Now()
+	i.watchers.Go(func() {
+		ctx, cancel := context.WithTimeout(i.ctx, restartShutdownTime)
+		defer cancel()
+		i.logger.Info("pressed the power button before the deadline", "error", button.PressPowerButton(ctx))
+	})
+	return true
+}
+
+func (i *instance) isShuttingDownForRestartLocked() bool {
+	return !i.restartPressTime.IsZero() && time.Since(i.restartPressTime) < restartShutdownTime
+}

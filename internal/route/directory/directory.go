@@ -1,0 +1,139 @@
+// Package directory keeps a copy of the names, addresses and labels of all VMs, and serves it by DNS.
+//
+// Each gateway polls the catalog's shards, and an agent polls one gateway while a VM of its own has an ingress
+// rule with labels. Only changed shards are sent. So the load on the catalog depends neither on the lookups nor
+// on the number of hosts. While a source does not answer, its last state stays in use.
+package directory
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+const (
+	catalogPollInterval = 500 * time.Millisecond
+	callTimeout         = time.Second
+)
+
+type digests [catalog.ShardCount]uint64
+
+// changesMethod returns the shards that the gateway knows with other digests.
+var changesMethod = transport.Method[digests, map[catalog.Shard]catalog.Listing]{Name: "directory.changes", Class: linksched.ClassControl}
+
+// Directory is safe for concurrent use. The zero value knows no shard.
+type Directory struct {
+	shards [catalog.ShardCount]atomic.Pointer[shardIndex]
+}
+
+// shardIndex is immutable.
+type shardIndex struct {
+	catalog.Listing
+	// byDomain holds the addresses of each name below Zone, in lower case. A name that only has names below it has none.
+	byDomain map[string][]netip.Addr
+	byLabel  map[vmrecord.Label][]*catalog.ListedVM
+}
+
+func (d *Directory) getShard(shard catalog.Shard) *shardIndex {
+	if index := d.shards[shard].Load(); index != nil {
+		return index
+	}
+	return &shardIndex{}
+}
+
+func (d *Directory) getDigests() (current digests) {
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		current[shard] = d.getShard(shard).Digest
+	}
+	return current
+}
+
+func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
+	index := &shardIndex{listing, map[string][]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}}
+	addDomain := func(domain string, addresses ...netip.Addr) {
+		domain = strings.ToLower(domain)
+		index.byDomain[domain] = append(index.byDomain[domain], addresses...)
+		for hasParent := true; hasParent; _, domain, hasParent = strings.Cut(domain, ".") {
+			if _, exists := index.byDomain[domain]; !exists {
+				index.byDomain[domain] = nil
+			}
+		}
+	}
+	for position := range listing.VMs {
+		vm := &listing.VMs[position]
+		addDomain(vm.Name+".vm", vm.Address)
+		for key, value := range vm.Labels {
+			label := vmrecord.Label{Key: key, Value: value}
+			index.byLabel[label] = append(index.byLabel[label], vm)
+			if vm.IsRunning {
+				addDomain(value+"."+key+".label", vm.Address)
+			} else {
+				addDomain(value + "." + key + ".label")
+			}
+		}
+	}
+	d.shards[shard].Store(index)
+}
+
+// FindAddresses returns the addresses of the VMs that have all of labels, which must not be empty.
+func (d *Directory) FindAddresses(labels []vmrecord.Label) (addresses []netip.Addr) {
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		for _, vm := range d.getShard(shard).byLabel[labels[0]] {
+			if !slices.ContainsFunc(labels[1:], func(label vmrecord.Label) bool {
+				value, isPresent := vm.Labels[label.Key]
+				return !isPresent || value != label.Value
+			}) {
+				addresses = append(addresses, vm.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+// FollowCatalog keeps d current, and serves it to the agents, until ctx ends.
+func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, members membership.Directory) {
+	d.serveChanges(t)
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		polls.Go(func() {
+			var known catalog.Listing
+			for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = catalogPollInterval {
+				callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+				listing, err := catalog.ReadListing(callCtx, t, members, shard, known)
+				if cancel(); err != nil {
+					known.Leader = 0
+					continue
+				}
+				if listing.Digest != known.Digest {
+					d.storeListing(shard, listing)
+				}
+				known = listing
+			}
+		})
+	}
+}
+
+func (d *Directory) serveChanges(t *transport.Transport) {
+	changesMethod.Handle(t, func(_ context.Context, _ ids.HostID, known digests) (map[catalog.Shard]catalog.Listing, error) {
+		changes := map[catalog.Shard]catalog.Listing{}
+		for shard := range catalog.Shard(catalog.ShardCount) {
+			if listing := d.getShard(shard).Listing; listing.Digest != 0 && listing.Digest != known[shard] {
+				changes[shard] = listing
+			}
+		}
+		return changes, nil
+	})
+}

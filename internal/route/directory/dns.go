@@ -1,0 +1,149 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
+
+	"evac/internal/cluster/catalog"
+	"evac/internal/vm/driver"
+)
+
+const (
+	// Zone holds NAME.vm for each VM, and VALUE.KEY.label for the running VMs with a label.
+	Zone       = "evac.internal."
+	ttlSeconds = 5
+	// maxUDPBytes keeps an answer within one packet of the overlay.
+	maxUDPBytes = driver.MTU - 28
+	// These keep lookups from using up the gateway's descriptors.
+	maxConnectionCount = 256
+	maxForwardCount    = 512
+)
+
+// GetServerAddress returns the address of the gateways' DNS servers. The catalog gives it to no VM.
+func GetServerAddress(network netip.Prefix) netip.Addr { return network.Masked().Addr().Next().Next() }
+
+// Server answers DNS queries from a Directory.
+type Server struct {
+	Directory *Directory
+	// Upstream, unless it is zero, answers the queries from Network for names outside Zone. Others are refused.
+	Upstream netip.AddrPort
+	Network  netip.Prefix
+	forwards chan struct{}
+}
+
+// Serve listens on UDP and TCP at address until ctx ends. Several gateways on one machine can share the address.
+func (s *Server) Serve(ctx context.Context, address netip.AddrPort) error {
+	s.forwards = make(chan struct{}, maxForwardCount)
+	config := net.ListenConfig{Control: enablePortReuse}
+	packets, err := config.ListenPacket(ctx, "udp4", address.String())
+	if err != nil {
+		return err
+	}
+	defer packets.Close()
+	listener, err := config.Listen(ctx, "tcp4", address.String())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	failures := make(chan error, 2)
+	for _, server := range []*dns.Server{{PacketConn: packets, UDPSize: maxUDPBytes}, {Listener: netutil.LimitListener(listener, maxConnectionCount)}} {
+		server.Handler = s
+		go func() { failures <- server.ActivateAndServe() }()
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-failures:
+		return err
+	}
+}
+
+func enablePortReuse(_, _ string, connection syscall.RawConn) (err error) {
+	controlErr := connection.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(controlErr, err)
+}
+
+// ServeDNS implements dns.Handler.
+func (s *Server) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
+	client, _ := netip.ParseAddrPort(writer.RemoteAddr().String()) // An invalid address is in no network.
+	protocol := writer.RemoteAddr().Network()
+	reply := new(dns.Msg).SetRcode(query, dns.RcodeRefused)
+	reply.RecursionAvailable = s.Upstream.IsValid() && s.Network.Contains(client.Addr())
+	switch {
+	case len(query.Question) != 1 || query.Opcode != dns.OpcodeQuery:
+	case dns.IsSubDomain(Zone, query.Question[0].Name):
+		s.Directory.answerQuestion(query.Question[0], reply)
+	case reply.RecursionAvailable:
+		reply = s.forwardQuery(query, protocol)
+	}
+	maxBytes := dns.MinMsgSize
+	if options := query.IsEdns0(); options != nil {
+		if maxBytes = min(int(options.UDPSize()), maxUDPBytes); reply.IsEdns0() == nil {
+			reply.SetEdns0(maxUDPBytes, false)
+		}
+	}
+	if protocol == "tcp" {
+		maxBytes = dns.MaxMsgSize
+	}
+	reply.Truncate(maxBytes)
+	_ = writer.WriteMsg(reply) // The client asks again.
+}
+
+func (s *Server) forwardQuery(query *dns.Msg, protocol string) *dns.Msg {
+	select {
+	case s.forwards <- struct{}{}:
+		defer func() { <-s.forwards }()
+		// The guest's own ID would make a forged answer easier.
+		forwarded := query.Copy()
+		forwarded.Id = dns.Id()
+		if reply, _, err := (&dns.Client{Net: protocol}).Exchange(forwarded, s.Upstream.String()); err == nil {
+			reply.Id = query.Id
+			return reply
+		}
+	default:
+	}
+	return new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
+}
+
+// answerQuestion denies a name only if it knows every shard.
+func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
+	domain := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(question.Name), Zone), ".")
+	exists, isComplete := domain == "", true
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		index := d.getShard(shard)
+		addresses, isPresent := index.byDomain[domain]
+		if exists, isComplete = exists || isPresent, isComplete && index.Digest != 0; question.Qtype != dns.TypeA {
+			continue
+		}
+		for _, address := range addresses {
+			reply.Answer = append(reply.Answer, &dns.A{Hdr: newHeader(question.Name, dns.TypeA), A: address.AsSlice()})
+		}
+	}
+	rand.Shuffle(len(reply.Answer), func(a, b int) { reply.Answer[a], reply.Answer[b] = reply.Answer[b], reply.Answer[a] })
+	// The SOA record limits the caching of a negative answer (RFC 2308).
+	authority := []dns.RR{&dns.SOA{Hdr: newHeader(Zone, dns.TypeSOA), Ns: Zone, Mbox: Zone, Serial: 1, Minttl: ttlSeconds}}
+	switch reply.Authoritative, reply.Rcode = true, dns.RcodeSuccess; {
+	case len(reply.Answer) > 0:
+	case domain == "" && question.Qtype == dns.TypeSOA:
+		reply.Answer = authority
+	case !isComplete && (!exists || question.Qtype == dns.TypeA):
+		reply.Rcode = dns.RcodeServerFailure
+	case exists:
+		reply.Ns = authority
+	default:
+		reply.Ns, reply.Rcode = authority, dns.RcodeNameError
+	}
+}
+
+func newHeader(name string, recordType uint16) dns.RR_Header {
+	return dns.RR_Header{Name: name, Rrtype: recordType, Class: dns.ClassINET, Ttl: ttlSeconds}
+}

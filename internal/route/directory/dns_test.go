@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+// newDirectory returns 6,000 VMs in groups of three, of which vm-0 is stopped.
+func newDirectory() *Directory {
+	var listings [catalog.ShardCount]catalog.Listing
+	for index, address := 0, netip.MustParseAddr("10.9.0.16"); index < 6000; index, address = index+1, address.Next() {
+		name := fmt.Sprint("VM-", index)
+		listing := &listings[catalog.GetShard(name)]
+		labels := map[string]string{"group": fmt.Sprint("g", index/3), "half": fmt.Sprint(index % 2)}
+		listing.Digest, listing.VMs = 1, append(listing.VMs, catalog.ListedVM{Name: name, Address: address, Labels: labels, IsRunning: index > 0})
+	}
+	d := &Directory{}
+	for shard, listing := range listings {
+		d.storeListing(catalog.Shard(shard), listing)
+	}
+	return d
+}
+
+// startServer returns an exchange function for a server on a loopback address of its own.
+func startServer(t testing.TB, address string, server *Server) func(protocol, name string, recordType uint16) *dns.Msg {
+	listener, err := net.Listen("tcp4", address+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener.Close()
+	local := netip.MustParseAddrPort(listener.Addr().String())
+	go func() { _ = server.Serve(t.Context(), local) }() // The exchanges fail without it.
+	return func(protocol, name string, recordType uint16) *dns.Msg {
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if reply, _, err := (&dns.Client{Net: protocol}).Exchange(new(dns.Msg).SetQuestion(name, recordType), local.String()); err == nil {
+				return reply
+			} else if time.Now().After(deadline) {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestServerAnswersNamesAndLabels(t *testing.T) {
+	d := newDirectory()
+	exchange := startServer(t, "127.53.0.1", &Server{Directory: d})
+	for _, test := range []struct {
+		protocol, name     string
+		recordType         uint16
+		rcode, answerCount int
+	}{
+		{"udp", "vm-0.VM." + Zone, dns.TypeA, dns.RcodeSuccess, 1},
+		{"udp", "vm-0.vm." + Zone, dns.TypeAAAA, dns.RcodeSuccess, 0},
+		{"udp", "g0.group.label." + Zone, dns.TypeA, dns.RcodeSuccess, 2},
+		{"udp", "group.label." + Zone, dns.TypeA, dns.RcodeSuccess, 0},
+		{"udp", "absent.vm." + Zone, dns.TypeA, dns.RcodeNameError, 0},
+		{"udp", Zone, dns.TypeSOA, dns.RcodeSuccess, 1},
+		{"udp", "example.org.", dns.TypeA, dns.RcodeRefused, 0},
+		{"tcp", "1.half.label." + Zone, dns.TypeA, dns.RcodeSuccess, 3000},
+	} {
+		if reply := exchange(test.protocol, test.name, test.recordType); reply.Rcode != test.rcode || len(reply.Answer) != test.answerCount {
+			t.Errorf("%v gives code %d and %d answers", test, reply.Rcode, len(reply.Answer))
+		}
+	}
+	if reply := exchange("udp", "1.half.label."+Zone, dns.TypeA); !reply.Truncated || len(reply.Answer) == 0 {
+		t.Errorf("a large group gives %v, expected a truncated answer", reply)
+	}
+	if addresses := d.FindAddresses([]vmrecord.Label{{Key: "group", Value: "g0"}, {Key: "half", Value: "1"}}); fmt.Sprint(addresses) != "[10.9.0.17]" {
+		t.Errorf("two labels select %v, expected 10.9.0.17", addresses)
+	}
+	d.shards[3].Store(nil)
+	if reply := exchange("udp", "absent.vm."+Zone, dns.TypeA); reply.Rcode != dns.RcodeServerFailure {
+		t.Errorf("an incomplete directory gives %v, expected a failure", reply)
+	}
+}
+
+func TestServerForwardsOnlyForGuests(t *testing.T) {
+	connection, err := net.ListenPacket("udp4", "127.53.0.2:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	upstream := &dns.Server{PacketConn: connection, Handler: dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+		_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeNameError))
+	})}
+	go func() { _ = upstream.ActivateAndServe() }()
+	for network, expected := range map[string]int{"127.0.0.0/8": dns.RcodeNameError, "10.9.0.0/16": dns.RcodeRefused} {
+		exchange := startServer(t, "127.53.0.3", &Server{
+			Directory: &Directory{}, Upstream: netip.MustParseAddrPort(connection.LocalAddr().String()), Network: netip.MustParsePrefix(network),
+		})
+		if reply := exchange("udp", "example.org.", dns.TypeA); reply.Rcode != expected {
+			t.Errorf("VM network %s gives %v, expected code %d", network, reply, expected)
+		}
+	}
+}
+
+func BenchmarkLookup(b *testing.B) {
+	exchange := startServer(b, "127.53.0.4", &Server{Directory: newDirectory()})
+	for b.Loop() {
+		exchange("udp", "g7.group.label."+Zone, dns.TypeA)
+	}
+}
