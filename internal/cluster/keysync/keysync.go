@@ -3,7 +3,7 @@
 // Every syncInterval a node exchanges a pki.Message with its hub: the first node that answers, in an
 // order that all nodes share and that begins with the stable signing nodes. An entry thus reaches every
 // node in two exchanges, without consensus and whether or not a signing node runs. A node that reaches no
-// hub, perhaps because it has missed the retirement of a key, falls back to pki.JoinProtocol.
+// hub, perhaps because it has missed the retirement of a key, or that no signing node renews, falls back to pki.JoinProtocol.
 //
 // Nothing else waits for this package: a connection uses the identity and the keys that the node has.
 package keysync
@@ -88,7 +88,8 @@ func (s *Service) Run(ctx context.Context) {
 	exchangeTime := time.Now()
 	for round := 0; ctx.Err() == nil; round++ {
 		s.authority.AdvanceTime()
-		if s.syncWithHub(ctx) {
+		// An old connection, or a hub that lags too, accepts an identity that every signing node refuses.
+		if s.syncWithHub(ctx) && (s.authority.IsCurrent(s.local) || len(s.listSigners()) == 0) {
 			exchangeTime = time.Now()
 		} else if time.Since(exchangeTime) >= resumeInterval && s.Resume != nil {
 			if err := s.Resume(ctx, s.local.Host); err != nil {

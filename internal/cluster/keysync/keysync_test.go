@@ -86,7 +86,7 @@ func (c *testCluster) startNode(local pki.Node, authority *pki.Authority) error 
 	service := New(Config{
 		Transport: peers, Members: c.members.Join(member), Save: func() error { return authority.SaveChanges(files, pki.AgentFile) },
 		Resume: func(ctx context.Context, _ ids.HostID) error {
-			return authority.Resume(ctx, netip.Addr{}, pki.Node{Host: local.Host, IsStable: local.IsStable}, c.listAddresses(1))
+			return authority.Resume(ctx, netip.Addr{}, local, c.listAddresses(1))
 		},
 	})
 	c.nodes[local.Host] = &testNode{Service: service}
@@ -200,4 +200,28 @@ func TestSigningNodeDemandsAdminToken(t *testing.T) {
 			t.Errorf("error is %v for the token %.11q, expected ErrInvalidToken", err, token)
 		}
 	}
+}
+
+// The signing nodes have been cut off for days, during which the host has restarted with its stored identity.
+func TestHostWithExpiredIdentityUsesTokenAlthoughAnotherHostAnswers(t *testing.T) {
+	c, files := startCluster(t), vfs.NewMem()
+	local := pki.Node{Host: 4, Token: c.token}
+	authority, err := pki.Join(t.Context(), netip.Addr{}, pki.Node{Token: c.token}, c.listAddresses(1))
+	c.requireNoError(err)
+	c.requireNoError(errors.Join(authority.Resume(t.Context(), netip.Addr{}, local, c.listAddresses(1)), authority.SaveChanges(files, pki.AgentFile)))
+	authority, err = pki.LoadAuthorityFile(files, pki.AgentFile)
+	c.requireNoError(err)
+	c.requireNoError(authority.Resume(t.Context(), netip.Addr{}, local, c.listAddresses(3)))
+	for _, host := range []ids.HostID{3, 2, 1} {
+		c.getNode(host).stop()
+	}
+	for _, host := range []ids.HostID{1, 2} {
+		signer := c.getNode(host)
+		signer.authority.ApplyResponse(signer.local, pki.Message{}, pki.Message{Clock: time.Now().Add(72 * time.Hour).Unix()})
+	}
+	c.requireNoError(c.startNode(local, authority))
+	c.waitUntil("a signing node accepts the host", func(node *testNode) bool {
+		_, _, err := node.authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(4)[0])
+		return err == nil
+	}, 1)
 }

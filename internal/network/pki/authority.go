@@ -13,7 +13,7 @@
 // registries in any order and without consensus (see Message). Running nodes are trusted not to lie,
 // but an entry that grants access needs the signature of a CA.
 //
-// Identities expire by the signing clock, which advances only while a signing node runs. No outage
+// Stored identities expire by the signing clock, which advances only while a signing node runs. No outage
 // therefore expires them. Tokens expire by the wall clock of the node that verifies them.
 //
 // The Authority is stored as a wire-encoded authorityRecord, mode 0600.

@@ -45,6 +45,8 @@ type Message struct {
 	Token         string     `cbor:"12,keyasint,omitempty"`
 	PublicKeys    [][]byte   `cbor:"13,keyasint,omitempty"`
 	APIExpiryTime int64      `cbor:"14,keyasint,omitempty"`
+	// HasRunningKey reports that the first of PublicKeys is that of the running identity.
+	HasRunningKey bool `cbor:"19,keyasint,omitempty"`
 
 	// A response may have the following fields. Certificates has an element for each of PublicKeys.
 	Certificates []map[KeyID][]byte `cbor:"15,keyasint,omitempty"`
@@ -134,6 +136,7 @@ func (a *Authority) BuildRequest(local Node, cursor Cursor) Message {
 	request.APIExpiryTime = a.getAPILocked().getExpiryTime(a.listTrustedKeysLocked())
 	for _, due := range a.listDueIdentitiesLocked(local) {
 		request.PublicKeys = append(request.PublicKeys, due.getPublicKey())
+		request.HasRunningKey = request.HasRunningKey || due != a.stored
 	}
 	return request
 }
@@ -171,9 +174,13 @@ func (a *Authority) ServeRequest(local Node, peer ids.HostID, request Message) (
 	if a.getAPILocked().getExpiryTime(a.listTrustedKeysLocked()) > request.APIExpiryTime+int64(maxClockSkew/time.Second) {
 		response.API = a.api.encode()
 	}
-	for _, data := range request.PublicKeys[:min(len(request.PublicKeys), 2)] {
+	for index, data := range request.PublicKeys[:min(len(request.PublicKeys), 2)] {
+		expiryTime := time.Unix(a.clock, 0).Add(identityLifetime)
+		if index == 0 && request.HasRunningKey {
+			expiryTime = noExpiryTime
+		}
 		if publicKey, err := x509.ParsePKIXPublicKey(data); err == nil && peer != 0 && a.isSignerLocked() {
-			response.Certificates = append(response.Certificates, a.issueCertificatesLocked(peer, publicKey))
+			response.Certificates = append(response.Certificates, a.issueCertificatesLocked(peer, publicKey, expiryTime))
 		}
 	}
 	return response, nil

@@ -233,3 +233,48 @@ func TestIdleExchangeIsSmall(t *testing.T) {
 		t.Errorf("an idle exchange has %d bytes, expected at most 128", size)
 	}
 }
+
+// requireMutualTrust fails unless the two nodes can open a connection.
+func requireMutualTrust(t *testing.T, description string, first, second *testNode) {
+	t.Helper()
+	requireError(t, description, errors.Join(first.verifyNode(second), second.verifyNode(first)), nil)
+}
+
+// This is also a backup that is restored after the loss of every signing node.
+func TestSigningNodeReturnsAfterDaysWithoutToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer := newTestNode(createTestAuthority(t), true)
+		absent, host := addNode(signer, true), addNode(signer, false)
+		runFor(3*identityLifetime, signer, host)
+		absent = absent.loadCopy()
+		requireMutualTrust(t, "returning signing node", absent, host)
+
+		// After a power loss it may be the first to start, and admit a host before it has learned the time.
+		host = host.loadCopy()
+		host.exchangeWith(absent)
+		requireMutualTrust(t, "host that it has admitted", host, signer)
+	})
+}
+
+func TestRunningHostsOutlastIsolationOfSigningNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer := newTestNode(createTestAuthority(t), true)
+		first, second := addNode(signer, false), addNode(signer, false)
+		runFor(2*identityLifetime, signer)
+		requireMutualTrust(t, "signing node and host", signer, first)
+		first.exchangeWith(signer)
+		requireMutualTrust(t, "hosts of which one has learned the time", first, second)
+		first.exchangeWith(signer)
+		requireError(t, "restarted host", signer.verifyNode(first.loadCopy()), nil)
+		requireError(t, "data directory that was not renewed", signer.verifyNode(second.loadCopy()), ErrInvalidIdentity)
+	})
+}
+
+// Hosts keep the API certificate that ends last, also after the clock of its issuer has been corrected.
+func TestAPICertificateOfFastClockIsValidAtOnce(t *testing.T) {
+	host := addNode(newTestNode(createTestAuthority(t), true), false)
+	certificate, roots := requireSuccess(host.getAPICertificate(&tls.ClientHelloInfo{})), x509.NewCertPool()
+	roots.AddCert(host.keys[0].certificate)
+	_, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: time.Now().Add(-48 * time.Hour)})
+	requireError(t, "verification two days before the issuer's time", err, nil)
+}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// An identity is valid for identityLifetime of the signing clock.
+	// A stored identity is valid for identityLifetime of the signing clock.
 	identityLifetime = 24 * time.Hour
 	// Clients verify the API certificate by their wall clocks, so it must outlast an outage of the signing nodes.
 	apiLifetime = 30 * 24 * time.Hour
@@ -23,6 +23,10 @@ const (
 	renewalAge   = time.Hour
 	maxClockSkew = 12 * time.Hour
 )
+
+// noExpiryTime has that meaning in RFC 5280. A running identity has it, like the secrets beside it in memory: nodes
+// whose signing clocks have drifted apart must still be able to connect, or they could never merge them.
+var noExpiryTime = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 
 // identity is a private key and its certificates, by issuer.
 type identity struct {
@@ -104,19 +108,20 @@ func isDue(expiryTime, now int64, lifetime time.Duration) bool {
 }
 
 // issueCertificatesLocked returns a certificate from each signing key of this node. Host zero selects the API.
-func (a *Authority) issueCertificatesLocked(host ids.HostID, publicKey any) map[KeyID][]byte {
+// It is valid from 1970 on, because the issuer's clock may be ahead.
+func (a *Authority) issueCertificatesLocked(host ids.HostID, publicKey any, expiryTime time.Time) map[KeyID][]byte {
 	certificates := map[KeyID][]byte{}
 	for _, key := range a.keys {
-		names, start, lifetime := []string{GetNodeName(host)}, time.Unix(a.clock, 0), identityLifetime
+		names := []string{GetNodeName(host)}
 		if host == 0 {
-			names, start, lifetime = []string{client.ServerName, getServerName(key.id)}, time.Now(), apiLifetime
+			names = []string{client.ServerName, getServerName(key.id)}
 		}
 		if key.signer == nil {
 			continue
 		}
 		// The only error is a type of publicKey that X.509 does not support.
 		if leaf, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-			Subject: pkix.Name{CommonName: names[0]}, DNSNames: names, NotBefore: start.Add(-maxClockSkew), NotAfter: start.Add(lifetime),
+			Subject: pkix.Name{CommonName: names[0]}, DNSNames: names, NotBefore: time.Unix(0, 0), NotAfter: expiryTime,
 			KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		}, key.certificate, publicKey, key.signer); err == nil {
 			certificates[key.id] = leaf
@@ -125,15 +130,15 @@ func (a *Authority) issueCertificatesLocked(host ids.HostID, publicKey any) map[
 	return certificates
 }
 
-// getRunningLocked returns the running identity of host, which a signing node renews by itself.
+// getRunningLocked returns the running identity of host, which a signing node issues by itself.
 func (a *Authority) getRunningLocked(host ids.HostID) *identity {
 	running := a.running[host]
 	if running == nil {
 		running = newIdentity()
 		a.running[host] = running
 	}
-	if a.isSignerLocked() && isDue(running.getExpiryTime(a.listTrustedKeysLocked()), a.clock, identityLifetime) {
-		running.addCertificates(a.issueCertificatesLocked(host, running.getKey().Public()))
+	if a.isSignerLocked() && running.getExpiryTime(a.listTrustedKeysLocked()) == 0 {
+		running.addCertificates(a.issueCertificatesLocked(host, running.getKey().Public(), noExpiryTime))
 	}
 	return running
 }
@@ -142,7 +147,7 @@ func (a *Authority) getRunningLocked(host ids.HostID) *identity {
 func (a *Authority) getAPILocked() *identity {
 	expiryTime, now := a.api.getExpiryTime(a.listTrustedKeysLocked()), time.Now()
 	if a.isSignerLocked() && (isDue(expiryTime, now.Unix(), apiLifetime) || expiryTime > now.Add(apiLifetime+renewalAge).Unix()) {
-		a.api.addCertificates(a.issueCertificatesLocked(0, a.api.getKey().Public()))
+		a.api.addCertificates(a.issueCertificatesLocked(0, a.api.getKey().Public(), now.Add(apiLifetime)))
 	}
 	return a.api
 }

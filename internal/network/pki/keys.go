@@ -62,7 +62,7 @@ func generateKey(number int, caller string) (entry Entry, seed, secret []byte, e
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: fmt.Sprint("evac cluster CA ", number)},
 		NotBefore: time.Unix(0, 0),
-		NotAfter:  time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280: no expiration
+		NotAfter:  noExpiryTime,
 		KeyUsage:  x509.KeyUsageCertSign,
 		IsCA:      true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
