@@ -33,8 +33,10 @@ import (
 
 const (
 	releasePollInterval = 100 * time.Millisecond
-	// discardLeadTime is how long before its deadline a host that is not released gives up its stored identity.
+	// A host that is not released has no stored identity from discardLeadTime before its deadline until discardLagTime
+	// after it. One that still runs then has outlived its notice, and must be able to restart.
 	discardLeadTime = 2 * time.Second
+	discardLagTime  = time.Minute
 )
 
 // ChangeMethod applies a Change on the called host and returns its status afterwards.

@@ -101,9 +101,9 @@ func (c *Controller) reportRelease(ctx context.Context) (isPending bool) {
 	}
 	isReleased, deadline := inputs.Reported.IsReleased || c.buildStatus(StatusRequest{}).Released, inputs.getState().Deadline
 	// The drain of a shutdown sets neither field: that host is expected back.
-	if isReleased && inputs.Draining || !deadline.IsZero() && (isReleased || time.Until(deadline) < discardLeadTime) {
-		c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.SetDiscarded(true) })
-	}
+	isEnding := time.Until(deadline) < discardLeadTime && time.Since(deadline) < discardLagTime
+	isDiscarded := isReleased && inputs.Draining || !deadline.IsZero() && (isReleased || isEnding)
+	c.runWhileLeaving(inputs.Reported.LeavingSince, func() { c.SetDiscarded(isDiscarded) })
 	if !isReleased {
 		return true
 	}

@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/control/hostcontrol"
+	"evac/internal/control/notice"
+)
+
+// A host without a stored identity needs a join token to restart, which would cost it its guests and replicas.
+func TestUnreleasedHostRegainsIdentityWhenItOutlivesDeadline(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		// No host can take its replica. Simulated hosts share one authority.
+		host := c.ListHosts()[0]
+		requireDiscarded := func(delay time.Duration, description string, expected bool) {
+			t.Helper()
+			if time.Sleep(delay); isReleased(host) {
+				t.Fatalf("%s: the host is released", description)
+			} else if actual := c.network.GetAuthority().IsDiscarded(); actual != expected {
+				t.Errorf("%s: IsDiscarded is %t, expected %t", description, actual, expected)
+			}
+		}
+		for _, other := range c.ListHosts()[1:] {
+			other.Crash()
+		}
+		setDeadline := func(delay time.Duration) {
+			host.GetNode().Controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Deadline: time.Now().Add(delay)}})
+		}
+		setDeadline(10 * time.Second)
+		requireDiscarded(9*time.Second, "just before the deadline", true)
+		setDeadline(time.Minute)
+		requireDiscarded(time.Second, "after a postponement", false)
+		requireDiscarded(80*time.Second, "soon after the deadline", true)
+		requireDiscarded(time.Minute, "long after the deadline", false)
+	})
+}
