@@ -156,7 +156,7 @@ func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 		}
 	}
 	if err = i.openDevices(connections); err == nil {
-		i.process, i.mapping.Userfaultfd, err = d.startProcess(qemu, i.isStreamed)
+		i.process, i.mapping.Userfaultfd, err = d.startProcess(qemu, i.isStreamed && i.config.IsMigrationTarget)
 	}
 	return err
 }

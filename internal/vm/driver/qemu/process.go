@@ -16,7 +16,7 @@ import (
 const processName = "QEMU"
 
 // startProcess returns QEMU with a userfaultfd that belongs to its address space.
-func (d *qemuDriver) startProcess(command *exec.Cmd, isStreamed bool) (process *child.Process, userfaultfd *os.File, err error) {
+func (d *qemuDriver) startProcess(command *exec.Cmd, isStreamTarget bool) (process *child.Process, userfaultfd *os.File, err error) {
 	command.Env = []string{}
 	// In its own session, QEMU gets neither the terminal's SIGINT, on which the agent drains, nor the SIGHUP that the
 	// kernel sends to a stopped process group when its parent in the same session ends.
@@ -27,7 +27,7 @@ func (d *qemuDriver) startProcess(command *exec.Cmd, isStreamed bool) (process *
 	}
 	process, err = child.Start(command, d.User, func(pid int) (err error) {
 		if userfaultfd, err = createUserfaultfd(pid); err == nil && d.User != nil {
-			err = switchUser(pid, *d.User, groups, selectCapabilities(isStreamed))
+			err = switchUser(pid, *d.User, groups, selectCapabilities(isStreamTarget))
 		}
 		if err == nil {
 			err = os.NewSyscallError("PTRACE_DETACH", unix.PtraceDetach(pid))
