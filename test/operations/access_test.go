@@ -144,6 +144,8 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 		return copied.Resume(t.Context(), netip.Addr{}, pki.Node{Host: id}, []string{address.String()})
 	}
 	c.requireNoError(resumeFromEarlierCopy(addresses[0]))
+	peer := c.findPeer(c.hosts[1])
+	c.requireNoError(c.callWithStoredIdentity(earlierDirectory, id, peer))
 
 	c.runEvac(0, "host", "revoke", host, "--notice", "2m", "--wait", "released")
 	c.requireRefusal("the identity in an earlier copy", time.Now(), addresses, func(address netip.AddrPort) bool {
@@ -165,7 +167,7 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 		"the memory marker": []byte(memoryMarker), "the disk marker": []byte(diskMarker), "a join token": []byte("evac-join-"), "a bearer token": []byte("evac-api-"),
 		"the CA key": slices.Collect(maps.Values(keys.Seeds))[0], "the secret": slices.Collect(maps.Values(keys.Secrets))[0],
 	}
-	for _, purpose := range []string{"gossip", "overlay", "transport datagram"} {
+	for _, purpose := range []string{"gossip", "overlay", datagramPurpose} {
 		forbidden["the "+purpose+" key"] = c.loadAuthority(c.gateways[0]).GetKeyring(purpose).GetKeys()[0][:]
 		if count := len(c.loadAuthority(host).GetKeyring(purpose).GetKeys()); count > 0 {
 			t.Errorf("the directory yields %d %s keys", count, purpose)
@@ -175,6 +177,17 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 		if paths := c.findFiles(directory, text); len(paths) > 0 {
 			t.Errorf("%s is in %v", description, paths)
 		}
+	}
+	for _, copied := range []string{directory, earlierDirectory} {
+		if c.callWithStoredIdentity(copied, id, peer) == nil {
+			t.Errorf("%s answers a call with the identity in %s", c.hosts[1], copied)
+		}
+	}
+	if !c.isProbeAnswered(c.loadAuthority(c.gateways[0]).GetKeyring(datagramPurpose), peer) {
+		t.Errorf("%s ignores a datagram under the cluster's key", c.hosts[1])
+	}
+	if c.isProbeAnswered(c.deriveKeyring(directory), peer) {
+		t.Errorf("%s answers a datagram under a key from the released directory", c.hosts[1])
 	}
 	c.expectOutput(2, "no current signing key", "credentials", "create", "--role", "admin", "--data-dir", directory)
 	c.startWithoutWaiting(host, nil)
