@@ -47,7 +47,7 @@ func (e *episode) planDamageAndDataLoss() {
 func (e *episode) recoverAmbiguousDisks() {
 	e.t.Helper()
 	e.WaitUntil(ConvergenceTimeout, func() error {
-		for _, id := range e.listAmbiguousDisks() {
+		for _, id := range e.listAmbiguousDisks(func(host *Host) bool { return host.process.Load() != e.initialProcesses[host] }) {
 			leader, _ := e.takeSnapshot().getLeader(id.GetGroup(ids.KindDisk))
 			if leader == nil {
 				return fmt.Errorf("the group of the ambiguous disk %s has no leader", id)

@@ -110,6 +110,8 @@ type episode struct {
 	random  *rand.Rand
 	backups map[*Host]*vfs.MemFS
 	actions []func()
+	// initialProcesses has the agents that ran at the start of the episode.
+	initialProcesses map[*Host]*process
 	// finish, unless it is nil, runs on the test's goroutine after the actions.
 	finish func()
 	// busyNames holds the VMs that already have a call which changes their intent.
@@ -123,7 +125,9 @@ type episode struct {
 }
 
 func (e *episode) runEpisode(index int) {
+	e.initialProcesses = map[*Host]*process{}
 	for _, host := range e.ListHosts() {
+		e.initialProcesses[host] = host.process.Load()
 		host.SetFailpoint(failpoint.StaleInstance, &failpoint.Rule{MaxHold: e.drawDuration(5 * time.Second)})
 		if e.drawOneIn(2) || e.backups[host] == nil {
 			e.backups[host] = host.CopyData()

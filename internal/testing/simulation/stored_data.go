@@ -59,6 +59,8 @@ func (h *Host) hasReplicaFiles(disk ids.VMID) bool {
 
 // storedCopy is a replica as a host would find it after a power loss.
 type storedCopy struct {
+	// host is set by listStoredCopies.
+	host *Host
 	// isBacked reports that hasValue relies on the bucket.
 	isRebuilding, isBacked bool
 	// progress is the last batch, and corruptStamp is the highest stamp of a corrupt block.
@@ -127,6 +129,7 @@ func listStoredCopies(hosts []*Host, disks map[ids.VMID]diskModel) map[ids.VMID]
 	copies := map[ids.VMID][]storedCopy{}
 	for _, host := range hosts {
 		for disk, stored := range host.readStoredCopies(disks) {
+			stored.host = host
 			copies[disk] = append(copies[disk], stored)
 		}
 	}
@@ -235,13 +238,14 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 }
 
 // listAmbiguousDisks returns the disks whose last batch is stored only as corrupt blocks, and whose preceding batch is on
-// one other whole copy. The files would be the same if that copy had acknowledged the batch and had been rolled back.
-func (c *Cluster) listAmbiguousDisks() (ambiguous []ids.VMID) {
+// one other whole copy, whose host has restarted. The files would be the same if that copy had acknowledged the batch and had
+// been rolled back. A host that has kept running knows that it was not, so its disk must return unaided.
+func (c *Cluster) listAmbiguousDisks(hasRestarted func(*Host) bool) (ambiguous []ids.VMID) {
 	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return !c.oracle.vms[id].isDiskDeleted })
 	for id, copies := range listStoredCopies(c.ListHosts(), disks) {
 		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
 		slices.SortFunc(copies, func(a, b storedCopy) int { return b.progress.Compare(a.progress) })
-		if len(copies) >= 2 && copies[1].progress.IsBefore(copies[0].corruptStamp) && (len(copies) == 2 || copies[2].progress != copies[1].progress) {
+		if len(copies) >= 2 && hasRestarted(copies[1].host) && copies[1].progress.IsBefore(copies[0].corruptStamp) && (len(copies) == 2 || copies[2].progress != copies[1].progress) {
 			ambiguous = append(ambiguous, id)
 		}
 	}
