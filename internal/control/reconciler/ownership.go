@@ -76,20 +76,11 @@ func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vm
 func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	status := r.Liveness.GetStatus(record.Owner.Host)
 	if status.Failed {
-		// Voters that were cut off themselves have lost a healthy owner too, and give it the whole
-		// timeout once they are connected again. After a crash that time has passed already.
-		cause, timeout := vmrecord.CauseHostFailure, record.Spec.GetFailoverTimeout()
-		// Only a booted guest on a host that may return is worth a longer wait.
-		if !status.Deadline.IsZero() && time.Now().After(status.Deadline) {
-			cause, timeout = vmrecord.CauseMissedDeadline, liveness.FailureTimeout
-		} else if !record.Booted || record.Intent != vmrecord.IntentRunning {
-			timeout = liveness.FailureTimeout
-		}
-		if remaining := timeout - r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters); remaining > 0 {
-			r.scheduleStep(r.ownershipQueue, record.ID, min(remaining, liveness.FailureTimeout))
-			return nil
-		}
-		return r.evictFailedOwner(ctx, record, info, cause, timeout)
+		return r.superviseFailedOwner(ctx, record, info, status.Deadline)
+	}
+	// A host that has just begun to watch the owner has no contact, and no failure yet.
+	if !record.SilenceTime.IsZero() && !status.Suspect && (status.HasContact || record.Owner.Host == r.Transport.GetHost()) {
+		return r.proposeCommand(ctx, record.ID, vmrecord.SetSilenceTime(record.Epoch, time.Time{}))
 	}
 	isSynced := false
 	r.withState(record.ID, func(state *vmState) {
@@ -109,6 +100,30 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
 	}
 	return err
+}
+
+// superviseFailedOwner evicts the owner once its timeout has passed. deadline is zero unless the owner was under notice.
+func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, deadline time.Time) error {
+	cause, timeout := vmrecord.CauseHostFailure, record.Spec.GetFailoverTimeout()
+	// Only a booted guest on a host that may return is worth a longer wait.
+	if !deadline.IsZero() && time.Now().After(deadline) {
+		cause, timeout = vmrecord.CauseMissedDeadline, liveness.FailureTimeout
+	} else if !record.Booted || record.Intent != vmrecord.IntentRunning || !record.SilenceTime.IsZero() && time.Since(record.SilenceTime) >= timeout {
+		timeout = liveness.FailureTimeout
+	}
+	// Voters that were cut off themselves have lost a healthy owner too, and give it the whole
+	// timeout once they are connected again. After a crash that time has passed already.
+	silence := r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters)
+	if silence >= timeout {
+		return r.evictFailedOwner(ctx, record, info, cause, timeout)
+	}
+	r.scheduleStep(r.ownershipQueue, record.ID, min(timeout-silence, liveness.FailureTimeout))
+	// A new voter knows only its own part of the silence.
+	silenceTime := time.Now().Add(-silence)
+	if silence >= liveness.FailureTimeout && record.SilenceTime.IsZero() && quorumcheck.ConfirmSilence(ctx, r.Transport, info, record.Owner.Host, liveness.FailureTimeout) {
+		return r.proposeCommand(ctx, record.ID, vmrecord.SetSilenceTime(record.Epoch, silenceTime))
+	}
+	return nil
 }
 
 func (r *Reconciler) evictFailedOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo, cause vmrecord.Cause, timeout time.Duration) error {

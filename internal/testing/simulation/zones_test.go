@@ -163,3 +163,30 @@ func TestFailoverTimeoutOutlastsZonePartition(t *testing.T) {
 		restoreCluster(c)
 	})
 }
+
+// No voter lasts for the whole timeout. Its owner's earlier partition must not count.
+func TestFailoverTimeoutExpiresWhileVotersAreReplaced(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4}, func(_ *testing.T, c *Cluster) {
+		const timeout, replacementInterval = 30 * time.Second, 5 * time.Second
+		c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: subjectVM, FailoverTimeout: durationpb.New(timeout)}))
+		c.WaitUntilConverged()
+		owner := getVMHosts(c, subjectVM).owner
+		c.Partition(owner)
+		time.Sleep(timeout / 2)
+		restoreCluster(c)
+
+		owner.Terminate()
+		for start := time.Now(); time.Since(start) < timeout+replacementInterval; {
+			if time.Since(start) < timeout {
+				requireBootCount(c, subjectVM, 1)
+			}
+			time.Sleep(replacementInterval)
+			oldest := c.ListHosts()[0]
+			c.AddHostInZone(oldest.Zone)
+			c.RequireNoError(oldest.Revoke(time.Minute))
+			waitUntilReleased(c, time.Minute, oldest)
+			oldest.Terminate()
+		}
+		waitUntilBootCount(c, subjectVM, 2, replacementInterval)
+	})
+}

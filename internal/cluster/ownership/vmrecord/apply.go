@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
@@ -84,6 +85,9 @@ func (r *Record) dispatchCommand(command Command) error {
 	case operationEndWait:
 		r.WaitReason = ""
 		return nil
+	case operationSetSilenceTime:
+		r.SilenceTime = command.Time
+		return nil
 	case operationSetStandbyHolder:
 		r.StandbyHolder = command.Owner.Host
 		return nil
@@ -98,7 +102,7 @@ func (r *Record) newConflict(format string, arguments ...any) error {
 // startEpoch ends the current epoch together with its migration.
 func (r *Record) startEpoch(epoch ids.Epoch, owner Owner) {
 	r.Epoch, r.LastEpoch, r.Owner = epoch, max(r.LastEpoch, epoch), owner
-	r.Migration, r.PageSource, r.WaitReason, r.FenceAge = nil, Owner{}, "", 0
+	r.Migration, r.PageSource, r.WaitReason, r.FenceAge, r.SilenceTime = nil, Owner{}, "", 0, time.Time{}
 }
 
 func (r *Record) assignOwner(command Command) error {

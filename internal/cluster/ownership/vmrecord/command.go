@@ -38,8 +38,9 @@ const (
 
 // The values are part of the disk format.
 const (
-	operationEndWait operation = 45
-	operationRestart operation = 200
+	operationEndWait        operation = 45
+	operationSetSilenceTime operation = 46
+	operationRestart        operation = 200
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -61,6 +62,7 @@ var operationVersions = map[operation]version.Number{
 	operationClaimDisk:        version.V1,
 	operationTrimEvents:       version.V2,
 	operationSetIdentity:      version.V2,
+	operationSetSilenceTime:   version.V2,
 	operationEndWait:          version.V2,
 	operationRestart:          version.V2,
 	operationBeginImport:      version.V2,
@@ -161,6 +163,11 @@ func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
 // EndWait withdraws the reason of a ReportWait.
 func EndWait(epoch ids.Epoch) Command {
 	return Command{Operation: operationEndWait, Time: time.Now(), Epoch: epoch}
+}
+
+// SetSilenceTime replaces Record.SilenceTime.
+func SetSilenceTime(epoch ids.Epoch, silenceTime time.Time) Command {
+	return Command{Operation: operationSetSilenceTime, Time: silenceTime, Epoch: epoch}
 }
 
 // SetIntent changes the intent of the record with the given revision. Deletion is final.

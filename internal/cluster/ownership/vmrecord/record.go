@@ -92,6 +92,9 @@ type Record struct {
 	// WaitReason says why a VM that should run has no owner.
 	WaitReason string `cbor:"21,keyasint,omitempty" v1:"WaitReason"`
 
+	// SilenceTime is when Owner fell silent, or zero. It carries a long Spec.FailoverTimeout over changes of the voters.
+	SilenceTime time.Time `cbor:"260,keyasint,omitzero"`
+
 	// ShutdownTimeout is how long the guest gets to shut down under IntentStopped. Zero kills it at once.
 	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`
 	// LastShutdown is how the guest of the previous owner ended.
