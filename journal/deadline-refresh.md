@@ -74,4 +74,4 @@ a log of patches beside the file, would reduce both; neither was built. Resident
 In that pair of runs, the request p99 was 33.8 ms against 37.6 ms, and the disk write p99 126 ms against 105 ms, on one shared disk.
 `short-notice` moved all 28 VMs within 15.6 s, and a `wave` of 7 hosts had a ratio of 0.117.
 
-Not run: a warm-up of 30 minutes, a range of notices, and a whole zone on a real cluster.
+[refresh-cost.md](refresh-cost.md) has the later changes and runs.

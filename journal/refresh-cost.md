@@ -48,3 +48,48 @@ the VMs found no room in their zone and went to their cold copies, which the pro
 one host, 5 of 17 VMs sent 27 of 59 MB.
 
 So the band moved to 20 to 45%, for 14% more pages, and VMs whose cold copy lacks at most a tenth of the memory more now ask their holders last.
+
+## Runs
+
+`short-notice-heaps` on four machines of 8 cores. All passed with every VM live.
+
+| Commit | Seed | Warm-up, minutes | Hosts of wave 1, s | Hosts of wave 2, s | Pause p99, ms | Link | $ per day |
+|---|---|---|---|---|---|---|---|
+| 9dafc5a | 2001 | 10 | 15.8, 13.6 | 17.7, 16.6 | 98 | 6.3% | 3.76 |
+| 0151efc, the old band | 3001 | 30 | 17.0, 20.0 | 15.5, 20.3 | 112 | 9.1% | **4.21** |
+| edf66d2 | 4001 | 10 | 13.6, 11.8 | 11.6, 14.0 | 81 | 7.9% | **4.14** |
+| edf66d2 | 4003 | 10 | 14.2, 13.5 | 13.0, 11.3 | 88 | 7.7% | **4.28** |
+| 9a54b95, before its last rebase | 4002 | 10 | 12.7, 12.1 | 18.5, 16.9 | 90 | 7.7% | 3.70 |
+
+The band and the order of asking were not measured apart. After 30 minutes, the slowest VMs were those whose second holder was revoked with
+them: they lost the race for the other's room and loaded over its link alone, in up to 19 s. They now ask first. Only the last run had that
+change, and its second wave was the slowest of the three. Whether the change or the seed caused that is not known.
+
+`refresh-cost` at 6e24f3b: of 120 s of `perf` samples, the three agents spent 0.041 cores in this package and 0.006 in streams. Their
+scheduler took 0.25 cores for 0.60 of work. Kernel threads are not counted. Each holder read 11.9 MB/s, against 33 MB/s at 9dafc5a. Subtracting a run without
+standby did not work: its agents used 0.97 cores against 0.86, on the same machine a quarter of an hour later.
+
+## The pause of 223 ms
+
+It did not recur, with the same seed or with four others, and that run's logs are gone, so **its cause is not established**. I first credited
+9ef85b3, which lets small disks wait for migrations. That was wrong: these disks need 1.1 s of the link, so 81 of them still got a replica within
+0.2 s of each notice. The longest pauses of seed 2001 fell into that burst of commits, and into one of 70 to 110 changes of voters per second from 7 s on.
+The longest spent 70 of its 76 ms after the target had the handoff. The machines were 60 to 80% busy, and their speed varies by a factor of 2.
+
+## Failures on the way
+
+- **The budget between zones leaked.** Probes come in bursts, and what exceeded one interval's budget was forgotten. They were also planned at 344 bytes
+  and counted at 536. A simulation spent 1.28 times its budget, 1.23 with the sizes equal, and 1.004 with the excess carried over. My first
+  carry-over charged the probes that were granted, which an uploader does not run during its fill, and left the cold copies no refresh at all.
+- **One holder for all of a host's VMs.** In `real-size-fleet` the score looked guilty. In fact the replicas of sparse disks had reserved over 80% of every other
+  host's disk, and those refused all copies. Between 80 and 90%, copies may now take half of the gap. At scale 1/64 the ratio fell from 1.05 to 0.21, and to 0.10 on
+  disks that have room for all of the scenario's VMs.
+
+## Open: loads that share a link
+
+In `notice-curve`, the third host to leave had 20 s, and its holders had room for three VMs. Eleven loads went to two empty hosts, shared their links
+evenly, and all missed the deadline. One after another, about four would have ended. The plan counts only the source's link.
+
+- Ranking the streams would starve the later loads, which their stall timeout of 3 s then cancels.
+- I made a load wait while its target's running loads needed the link until the deadline. On five hosts with four such loads, that kept 8 of 10 VMs against
+  9 of 10 without, one run each. The holders' links were shared too, which the rule ignored. It was dropped; the plan needs both kinds of links.
