@@ -51,6 +51,7 @@ import (
 	"evac/internal/operator/metrics"
 	"evac/internal/operator/problems"
 	"evac/internal/operator/webhook"
+	"evac/internal/route/directory"
 	"evac/internal/route/overlay"
 	"evac/internal/vm/driver"
 )
@@ -82,7 +83,9 @@ type NodeConfig struct {
 	Announce func() error
 	// ReserveFraction is the part of the host's memory that only displaced VMs may use.
 	ReserveFraction float64
-	ExpectedNotice  time.Duration
+	// CPUCapacity is the number of virtual CPUs up to which the host accepts new VMs, or zero for any.
+	CPUCapacity    int
+	ExpectedNotice time.Duration
 	// DowngradeWindow overrides the default of clusterversion.Coordinator if it is not zero.
 	DowngradeWindow time.Duration
 	// JournalSegmentBytes and the intervals override the defaults of blockstore.Config if they are not zero.
@@ -234,6 +237,9 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Health.Close)
 
 	ledger := placement.NewLedger(member.MemoryBytes, config.ReserveFraction)
+	if provider, ok := config.Drivers["qemu"].(driver.PlatformProvider); ok {
+		ledger.SetCPUs(config.CPUCapacity, provider.GetPlatform)
+	}
 	n.Standby, err = standby.Start(standby.Config{
 		Options: config.StandbyOptions, FS: config.FS, Directory: datadir.Standby.GetPath(config.FS, config.DataDirectory),
 		Transport: t, Members: config.Members, Ledger: ledger, NewRegion: config.NewRegion, Disks: n.Disks, GetObjectStore: n.Objects.GetStore, Logger: logger,
@@ -253,6 +259,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Drivers:    config.Drivers, OnGuestMemory: config.OnGuestMemory, OpenPort: network.OpenPort, TakeoverDelay: overlay.TakeoverDelay,
 		Failpoints: config.Failpoints, OnChange: func() { workqueue.Notify(instancesChanged) }, Logger: logger,
 		OnMigrationEnd: n.Metrics.Migrations.RecordResult, OnGuestStart: n.Health.RecordGuestStart, Keeper: config.Keeper,
+		DNSServer: directory.GetServerAddress(settings.VMNetwork),
 	})
 	catalogClient.ServeInventory(func() (records []vmrecord.Record) {
 		for _, instance := range n.Supervisor.ListInstances() {

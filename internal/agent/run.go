@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +65,7 @@ type Config struct {
 	GuestUser        *driver.User
 	QEMU             qemu.Settings
 	ReserveFraction  float64
+	CPUOvercommit    float64
 	ExpectedNotice   time.Duration
 	StandbyOptions   standby.Options
 	EnableFailpoints bool
@@ -191,6 +194,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			return gossip.Join()
 		},
 		StandbyOptions:  config.StandbyOptions,
+		CPUCapacity:     int(math.Ceil(config.CPUOvercommit * float64(runtime.NumCPU()))),
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
 		Keys:    config.getJoinConfig().NewKeysConfig(authority, files, files.PathJoin(config.DataDirectory, pki.AgentFile)),
 		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger},

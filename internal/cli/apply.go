@@ -41,7 +41,8 @@ func newApplyCommand() *cobra.Command {
 flag. If the manifest needs one that is missing, nothing is changed and the exit status is 4.
 
   vms:
-    - name: lobby-1                # required
+    - name: lobby                  # required
+      count: 10                    # makes the VMs lobby-1 to lobby-10 instead
       memory: 4GiB                 # required
       disk: 100GiB                 # required
       image: debian                # of evac image import
@@ -52,10 +53,14 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
       driver: process              # default
       options: {dirty_rate: 10MiB/s}
       probe: {port: 6379}          # also http_path, failure_timeout, start_timeout
+      ssh_keys: [ssh-ed25519 AAAA...]   # these three need driver: qemu
+      user_data: "#cloud-config ..."
+      dns_servers: [192.0.2.53]
       state: running               # default; or stopped
 
-A change of memory, disk, image, driver or options replaces the VM. The old VM is deleted only after the new
-one has been allocated, so the hosts need room for both disks.`,
+A change of memory, disk, options, ssh_keys, user_data or dns_servers keeps the disk and the address, and takes
+effect at the next evac vm restart. A disk cannot shrink. A change of image or driver replaces the VM. The old
+VM is deleted only after the new one has been allocated, so the hosts need room for both disks.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
 	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })
 	flags := command.Flags()
@@ -106,16 +111,19 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 	changes, unchangedCount := manifest.ListChanges(desired, existing.Vms, options.pruneLabels)
 	reports := make([]changeReport, len(changes))
 	var missingFlags []string
+	var outcome error
 	for index, change := range changes {
 		reports[index] = changeReport{VM: change.Spec.Name, Action: change.Action, Detail: change.Detail, Result: "planned"}
 		if flag := options.getMissingFlag(change); flag != "" {
 			reports[index].Result, reports[index].Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
+		} else if change.ShrinksDisk() {
+			reports[index].Result, reports[index].Error = "refused", "a disk cannot shrink"
+			outcome = newExitError(exitConflict, "nothing was changed, because the disk of VM %s would shrink", change.Spec.Name)
 		}
 	}
-	var outcome error
 	if slices.Sort(missingFlags); len(missingFlags) > 0 {
 		outcome = newExitError(exitConflict, "nothing was changed, because the manifest would destroy data; to allow that, add %s", strings.Join(slices.Compact(missingFlags), " "))
-	} else if !options.isDryRun {
+	} else if outcome == nil && !options.isDryRun {
 		outcome = s.applyChanges(ctx, changes, reports)
 	}
 	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {

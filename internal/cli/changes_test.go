@@ -98,8 +98,8 @@ func (f *singleVMService) ExportDisk(ctx context.Context, _ *evacv1.ExportDiskRe
 func TestApplySendsOneConditionalRequestPerVM(t *testing.T) {
 	service := newSingleVMService()
 	startService(t, service)
-	spec := &evacv1.VMSpec{Name: "db", MemoryBytes: 1 << 30, DiskBytes: 1 << 30, Driver: "process"}
-	const manifest = "vms: [{name: db, memory: 1GiB, disk: 1GiB, state: stopped}]"
+	spec := &evacv1.VMSpec{Name: "db", MemoryBytes: 1 << 30, DiskBytes: 1 << 30, Driver: "qemu"}
+	const manifest = "vms: [{name: db, driver: qemu, memory: 1GiB, disk: 1GiB, state: stopped}]"
 	runCommand(t, exitNoCapacity, "apply", "--allow-replace", "-f", writeFile(t, "vms.yaml", manifest))
 	service.requireChanges(t, &evacv1.ReplaceVMRequest{Spec: spec, Stopped: true, VmId: "a1", Revision: 7})
 	spec.Name = "other"

@@ -185,6 +185,7 @@ elsewhere, and the exit status is then 1. A second signal exits at once, which k
 	addChoiceFlag(command, &lifecycle, "lifecycle", "", "each disk keeps one copy on an on-demand host if it can", "spot", "on-demand")
 	notices.registerFlags(command)
 	receiver.registerFlags(command)
+	flags.Float64Var(&config.CPUOvercommit, "cpu-overcommit", placement.DefaultCPUOvercommit, "virtual CPUs per CPU of this host, beyond which it refuses new qemu VMs")
 	flags.Float64Var(&config.ReserveFraction, "evacuation-reserve", placement.DefaultReserveFraction, "fraction of --memory and of --disk that new VMs cannot use")
 	addDurationFlag(command, &config.ExpectedNotice, "expected-notice", defaultNotice, "notice that sets the standby refresh, limits the size of disks, and against which the host reports its slack (default: that of --notice-source, or 2m)")
 	flags.Lookup("expected-notice").DefValue = ""
@@ -227,6 +228,9 @@ func completeAgentConfig(config *agent.Config, node nodeFlags, lifecycle string)
 	}
 	if budget := config.StandbyOptions.RefreshBudget; !(budget >= 0 && budget <= 1) {
 		return fmt.Errorf("--standby-refresh-budget %v is not between 0 and 1", budget)
+	}
+	if !(config.CPUOvercommit > 0 && config.CPUOvercommit <= 1000) {
+		return fmt.Errorf("--cpu-overcommit %v is not more than 0 and at most 1000", config.CPUOvercommit)
 	}
 	if !(config.ReserveFraction >= 0 && config.ReserveFraction < 1) {
 		return fmt.Errorf("--evacuation-reserve %v is not at least 0 and less than 1", config.ReserveFraction)

@@ -12,6 +12,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
+	"evac/internal/cluster/ownership/vmrecord"
 )
 
 const (
@@ -107,6 +108,12 @@ func printHostDetail(table io.Writer, host *evacv1.Host, detail *evacv1.HostDeta
 	printRow(table, "Lifecycle:", host.Lifecycle)
 	printRow(table, "Memory:", formatUsage(host.MemoryUsedBytes, host.MemoryBytes)+", reserve "+units.FormatBytes(host.MemoryReserveBytes))
 	printRow(table, "Disk:", formatUsage(host.DiskUsedBytes, host.DiskBytes))
+	printRow(table, "Virtual CPUs:", fmt.Sprintf("%d of %d", host.CpuUsedCount, host.CpuCapacity))
+	if p := host.Platform; p != nil {
+		printRow(table, "QEMU:", fmt.Sprintf("%s, %v", p.QemuVersion,
+			vmrecord.Platform{Accelerator: p.Accelerator, FirmwareBytes: p.FirmwareBytes, CPUVendor: p.CpuVendor, TSCKilohertz: p.TscKilohertz}))
+		printRow(table, "CPU models:", formatNames(p.CpuModels))
+	}
 	printRow(table, "Link:", units.FormatRate(host.LinkBytesPerSecond))
 	printRow(table, "Evacuation:", formatDuration(host.ProjectedEvacuationTime)+", slack "+formatDuration(host.Slack))
 	printRow(table, "Raft replicas:", fmt.Sprintf("%d, of which %d lead", host.RaftReplicaCount, host.RaftLeaderCount))

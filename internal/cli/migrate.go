@@ -16,8 +16,8 @@ import (
 func newVMMigrateCommand() *cobra.Command {
 	var target string
 	var isCancellation bool
-	command := newSingleVMCommand(&cobra.Command{
-		Use: "migrate NAME", Short: "Move a VM to another host, live",
+	command := newSelectableVMCommand(&cobra.Command{
+		Use: "migrate {NAME | -l KEY=VALUE}", Short: "Move VMs to other hosts, live",
 		Long: "Move a VM with its memory and connections, and show the progress. Interrupting the command does not\nend the migration; --cancel does, until the cutover has begun.",
 	}, func(ctx context.Context, s *session, name string) error {
 		if isCancellation {
@@ -38,6 +38,18 @@ func newVMMigrateCommand() *cobra.Command {
 		return s.printResult(response, func(table io.Writer) {
 			printLine(table, "%s moved to %s: %s in %v, paused for %v", name, response.Vm.Host, units.FormatBytes(response.SentBytes),
 				response.Duration.AsDuration().Round(time.Millisecond), response.Pause.AsDuration().Round(100*time.Microsecond))
+		})
+	}, func(ctx context.Context, s *session, group vmGroup) error {
+		return s.changeGroup(group, func(vm *evacv1.VM) (err error) {
+			switch {
+			case isStopped(vm), target != "" && vm.Host == target, isCancellation && vm.MigrationTarget == "":
+				return errSkipped
+			case isCancellation:
+				_, err = s.CancelMigration(ctx, &evacv1.CancelMigrationRequest{Name: vm.Spec.Name, VmId: vm.Id})
+			default:
+				_, err = s.MigrateVM(ctx, &evacv1.MigrateVMRequest{Name: vm.Spec.Name, VmId: vm.Id, TargetHost: target})
+			}
+			return err
 		})
 	})
 	command.Flags().StringVar(&target, "to", "", "target `host` (default: the best one)")

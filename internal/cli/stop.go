@@ -12,28 +12,53 @@ import (
 	"evac/internal/operator/apiserver"
 )
 
+type shutdownFlags struct {
+	isForced bool
+	timeout  time.Duration
+}
+
+func (f *shutdownFlags) addFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isForced, "force", false, "kill the guest at once; it loses what it has not written to its disk")
+	addDurationFlag(command, &f.timeout, "shutdown-timeout", apiserver.DefaultShutdownTimeout, "how long the guest gets to shut down before it is killed")
+}
+
+// getTimeout returns nil for the default.
+func (f *shutdownFlags) getTimeout() *durationpb.Duration {
+	if f.timeout == apiserver.DefaultShutdownTimeout {
+		return nil
+	}
+	return durationpb.New(f.timeout)
+}
+
 func newVMStopCommand() *cobra.Command {
-	command := &cobra.Command{Use: "stop NAME", Short: "Shut a VM down; it loses its memory and keeps its disk and address"}
-	request := &evacv1.StopVMRequest{}
-	var timeout time.Duration
-	command.Flags().BoolVar(&request.Force, "force", false, "kill the guest at once; it loses what it has not written to its disk")
-	addDurationFlag(command, &timeout, "shutdown-timeout", apiserver.DefaultShutdownTimeout, "how long the guest gets to shut down before it is killed")
-	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
-		if request.Name = name; timeout != apiserver.DefaultShutdownTimeout {
-			request.ShutdownTimeout = durationpb.New(timeout)
-		}
-		response, err := s.stopAndWarn(ctx, request)
+	command := &cobra.Command{Use: "stop {NAME | -l KEY=VALUE}", Short: "Shut VMs down; they lose their memory and keep their disks and addresses"}
+	var flags shutdownFlags
+	flags.addFlags(command)
+	stopVM := func(ctx context.Context, s *session, name, vmID string) (*evacv1.StopVMResponse, error) {
+		return s.stopAndWarn(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID, Force: flags.isForced, ShutdownTimeout: flags.getTimeout()})
+	}
+	return newSelectableVMCommand(command, func(ctx context.Context, s *session, name string) error {
+		response, err := stopVM(ctx, s, name, "")
 		if err != nil {
 			return err
 		}
 		return s.printVMs(response, response.Vm)
+	}, func(ctx context.Context, s *session, group vmGroup) error {
+		return s.changeGroup(group, func(vm *evacv1.VM) error {
+			_, err := stopVM(ctx, s, vm.Spec.Name, vm.Id)
+			return err
+		})
 	})
 }
 
 func (s *session) stopAndWarn(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
 	response, err := s.StopVM(ctx, request)
-	if response.GetShutdownTimedOut() {
-		fmt.Fprintf(s.messages, "Warning: VM %s did not shut down in time and was killed, so its disk lacks what it had not written.\n", request.Name)
-	}
+	s.warnOfKill(request.Name, response.GetShutdownTimedOut())
 	return response, err
+}
+
+func (s *session) warnOfKill(name string, hasTimedOut bool) {
+	if hasTimedOut {
+		fmt.Fprintf(s.messages, "Warning: VM %s did not shut down in time and was killed, so its disk lacks what it had not written.\n", name)
+	}
 }

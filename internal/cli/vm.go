@@ -15,6 +15,7 @@ import (
 	"evac/internal/base/units"
 	"evac/internal/base/workqueue"
 	"evac/internal/cli/diskimage"
+	"evac/internal/cli/manifest"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 )
@@ -29,7 +30,7 @@ const (
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{Use: "vm", Short: "Create, inspect and move VMs"}
 	command.AddCommand(newVMCreateCommand(), newVMListCommand(), newVMShowCommand(), newVMUpdateCommand(), newVMMigrateCommand(),
-		newVMStopCommand(), newVMStartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
+		newVMStopCommand(), newVMStartCommand(), newVMRestartCommand(), newVMDeleteCommand(), newVMRecoverCommand(), newVMConsoleCommand(), newVMDiskCommand(), newVMSnapshotCommand())
 	return command
 }
 
@@ -170,6 +171,9 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Address:", vm.Address)
 	printRow(table, "Memory:", units.FormatBytes(vm.Spec.MemoryBytes))
 	printRow(table, "Disk:", units.FormatBytes(vm.Spec.DiskBytes))
+	if vm.ActiveSpec != nil {
+		printRow(table, "At the next restart:", strings.Join(manifest.ListResourceChanges(vm.ActiveSpec, vm.Spec), ", "))
+	}
 	printRow(table, "Priority:", vm.Spec.Priority)
 	printRow(table, "Labels:", formatPairs(vm.Spec.Labels))
 	printRow(table, "Anti-affinity:", vm.Spec.AntiAffinityGroup)
@@ -204,16 +208,20 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 
 func newVMUpdateCommand() *cobra.Command {
 	changes := &evacv1.VMSpec{}
-	var removedLabels []string
+	var removedLabels, removedOptions []string
 	command := &cobra.Command{
-		Use: "update NAME", Short: "Change the labels, priority, anti-affinity group, probe, failover timeout or snapshot schedule of a VM",
-		Long: "Change the settings that the flags name. The VM keeps running. If its host then has two VMs of one\nanti-affinity group, one of them is moved.",
+		Use: "update NAME", Short: "Change the settings or the resources of a VM",
+		Long: "Change the settings that the flags name. The VM keeps running. If its host then has two VMs of one\nanti-affinity group, one of them is moved. Memory, disk size and options take effect at the next restart.",
 	}
 	flags := command.Flags()
 	addPlacementFlags(command, changes)
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	command.MarkFlagsOneRequired("priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
+	flags.Var(newBytesFlag(&changes.MemoryBytes), "memory", "memory size")
+	flags.Var(newBytesFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
+	flags.StringToStringVar(&changes.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
+	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
+	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
 		"snapshot-interval", "snapshot-keep")
 	return newSingleVMCommand(command, func(ctx context.Context, s *session, name string) error {
 		response, err := s.ModifyVM(ctx, name, func(spec *evacv1.VMSpec) {
@@ -225,23 +233,36 @@ func newVMUpdateCommand() *cobra.Command {
 			}
 			applyFailureFlags(spec)
 			applyScheduleFlags(spec)
-			if spec.Labels == nil {
-				spec.Labels = map[string]string{}
+			if flags.Changed("memory") {
+				spec.MemoryBytes = changes.MemoryBytes
 			}
-			for _, key := range removedLabels {
-				delete(spec.Labels, key)
+			if flags.Changed("disk") {
+				spec.DiskBytes = changes.DiskBytes
 			}
-			maps.Copy(spec.Labels, changes.Labels)
+			spec.Labels = mergePairs(spec.Labels, removedLabels, changes.Labels)
+			spec.DriverOptions = mergePairs(spec.DriverOptions, removedOptions, changes.DriverOptions)
 		})
 		if err != nil {
 			return err
+		}
+		if response.Vm.ActiveSpec != nil {
+			printLine(s.messages, "The guest gets its new resources with evac vm restart %s.", name)
 		}
 		return s.printVMs(response, response.Vm)
 	})
 }
 
+func mergePairs(pairs map[string]string, removedKeys []string, added map[string]string) map[string]string {
+	merged := maps.Collect(maps.All(pairs))
+	for _, key := range removedKeys {
+		delete(merged, key)
+	}
+	maps.Copy(merged, added)
+	return merged
+}
+
 func newVMStartCommand() *cobra.Command {
-	return newSingleVMCommand(&cobra.Command{Use: "start NAME", Short: "Boot a stopped VM"},
+	return newSelectableVMCommand(&cobra.Command{Use: "start {NAME | -l KEY=VALUE}", Short: "Boot stopped VMs"},
 		func(ctx context.Context, s *session, name string) error {
 			response, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: name})
 			if err != nil {
@@ -251,6 +272,14 @@ func newVMStartCommand() *cobra.Command {
 				return err
 			}
 			return checkRunning(response.Vm)
+		}, func(ctx context.Context, s *session, group vmGroup) error {
+			return s.changeGroup(group, func(vm *evacv1.VM) error {
+				response, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: vm.Spec.Name, VmId: vm.Id})
+				if err != nil {
+					return err
+				}
+				return checkRunning(response.Vm)
+			})
 		})
 }
 

@@ -18,6 +18,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/testing/drill/scenario"
+	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
 )
 
@@ -91,7 +92,7 @@ func TestEtcdCommitsThroughWavesAndZoneLoss(t *testing.T) {
 	}
 	sandboxtest.RunTest(t, func() {
 		hosts := slices.Concat(newEtcdHosts(0), newEtcdHosts(1))
-		f := startFixtureWithHosts(t, hosts, false)
+		f := startHosts(t, testbed.ClusterConfig{Standby: false}, hosts)
 		names, log := []string{"etcd-0", "etcd-1", "etcd-2"}, &etcdLog{lastTime: time.Now()}
 		var vms []*evacv1.VM
 		for _, name := range names {

@@ -50,17 +50,16 @@ func startFixture(t testing.TB, linkBytesPerSecond int64, hasStandby bool) *fixt
 	for _, zone := range []string{"d", "a", "b", "c"} {
 		hosts = append(hosts, scenario.Host{Name: zone + "-1", Zone: zone, MemoryBytes: 4 << 30, DiskBytes: 8 << 30, LinkBytesPerSecond: linkBytesPerSecond})
 	}
-	return startFixtureWithHosts(t, hosts, hasStandby)
+	return startHosts(t, testbed.ClusterConfig{Standby: hasStandby}, hosts)
 }
 
-// startFixtureWithHosts sends API calls to the first of hosts.
-func startFixtureWithHosts(t testing.TB, hosts []scenario.Host, hasStandby bool) *fixture {
+// startHosts sends API calls to the first of hosts.
+func startHosts(t testing.TB, config testbed.ClusterConfig, hosts []scenario.Host) *fixture {
 	f := &fixture{t: t, testbed: startTestbed(t)}
+	config.Executable, config.SecretDirectory = sandboxtest.GetBinaryPath("evac"), sandboxtest.GetTestPath("data")
+	config.GroupSize, config.EnableFailpoints, config.LogLevel = 3, true, "debug"
 	var err error
-	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, testbed.ClusterConfig{
-		Executable: sandboxtest.GetBinaryPath("evac"), SecretDirectory: sandboxtest.GetTestPath("data"),
-		GroupSize: 3, Standby: hasStandby, EnableFailpoints: true, LogLevel: "debug",
-	}, hosts, []string{gatewayName})
+	f.cluster, err = testbed.StartCluster(t.Context(), f.testbed, config, hosts, []string{gatewayName})
 	requireNoError(t, err)
 	f.api = f.cluster.GetClient(hosts[0].Name)
 	return f

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"evac/internal/testing/drill/testbed"
 )
@@ -22,6 +23,7 @@ const (
 	// testDirectoryVariable is set inside a sandbox only.
 	testDirectoryVariable = "EVAC_TEST_DIRECTORY"
 	initArgument          = "sandbox-init"
+	defaultTimeout        = 8 * time.Minute
 )
 
 // RunMain is the body of TestMain, and does not return. parallelCount is the default of
@@ -105,13 +107,16 @@ func CreateTestDirectory(t testing.TB) string {
 }
 
 // RunTest runs the calling test again, in parallel and in a sandbox of its own, and there calls body.
-func RunTest(t *testing.T, body func()) {
+func RunTest(t *testing.T, body func()) { RunLongTest(t, defaultTimeout, body) }
+
+// RunLongTest is RunTest with another timeout.
+func RunLongTest(t *testing.T, timeout time.Duration, body func()) {
 	if IsInSandbox() {
 		body()
 		return
 	}
 	t.Parallel()
-	t.Log(runSandbox(t, "--- PASS: "+t.Name()+" ", "-test.v", "-test.run="+createNamePattern(t)))
+	t.Log(runSandbox(t, "--- PASS: "+t.Name()+" ", "-test.timeout="+timeout.String(), "-test.v", "-test.run="+createNamePattern(t)))
 }
 
 // RunBenchmark runs one iteration of the calling benchmark in a sandbox and returns its output.
@@ -127,7 +132,7 @@ func createNamePattern(t testing.TB) string {
 func runSandbox(t testing.TB, expectedText string, flags ...string) string {
 	var output bytes.Buffer
 	status, err := testbed.RunSandbox(t.Context(), testbed.Sandbox{
-		InitArguments: append([]string{initArgument, CreateTestDirectory(t), "-test.timeout=8m"}, flags...),
+		InitArguments: append([]string{initArgument, CreateTestDirectory(t), "-test.timeout=" + defaultTimeout.String()}, flags...),
 		Stdout:        &output, Stderr: &output,
 	})
 	if status != 0 || err != nil || !strings.Contains(output.String(), expectedText) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
 	"evac/internal/operator/apiserver"
@@ -84,20 +86,18 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	}
 	old := existing.Spec
 	var found differences
-	found.compareField("memory", old.MemoryBytes == spec.MemoryBytes, units.FormatBytes(old.MemoryBytes), units.FormatBytes(spec.MemoryBytes))
-	found.compareField("disk", old.DiskBytes == spec.DiskBytes, units.FormatBytes(old.DiskBytes), units.FormatBytes(spec.DiskBytes))
-	found.compareField("address", spec.Address == "" || spec.Address == old.Address || spec.Address == existing.Address, existing.Address, spec.Address)
 	found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`)
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
-	found.compareField("options", maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption), formatPairs(old.DriverOptions), formatPairs(spec.DriverOptions))
 	if len(found) > 0 {
 		return Change{desired, ActionReplace, strings.Join(found, ", "), existing}
 	}
-	// An update must repeat the options as the cluster has them.
-	desired.Spec = &evacv1.VMSpec{
-		Name: old.Name, MemoryBytes: old.MemoryBytes, DiskBytes: old.DiskBytes, Driver: old.Driver, DriverOptions: old.DriverOptions,
-		Priority: spec.Priority, Labels: spec.Labels, AntiAffinityGroup: spec.AntiAffinityGroup, Probe: spec.Probe, FailoverTimeout: spec.FailoverTimeout,
-		Image: old.Image, SnapshotSchedule: spec.SnapshotSchedule, Ingress: spec.Ingress, Address: spec.Address,
+	if maps.EqualFunc(old.DriverOptions, spec.DriverOptions, isSameOption) {
+		desired.Spec = proto.CloneOf(spec)
+		desired.Spec.DriverOptions = old.DriverOptions
+	}
+	isStopped := existing.State == evacv1.VMState_VM_STATE_STOPPED || existing.State == evacv1.VMState_VM_STATE_STOPPING
+	if found = ListResourceChanges(old, desired.Spec); len(found) > 0 && !isStopped {
+		found[len(found)-1] += " at the next restart"
 	}
 	oldProbe, probe := apiserver.ParseProbe(old.Probe), apiserver.ParseProbe(spec.Probe)
 	found.compareField("probe", oldProbe == probe, oldProbe, probe)
@@ -111,7 +111,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	found.compareField("labels", maps.Equal(old.Labels, spec.Labels), formatPairs(old.Labels), formatPairs(spec.Labels))
 	found.compareField("anti_affinity_group", old.AntiAffinityGroup == spec.AntiAffinityGroup, `"`+old.AntiAffinityGroup+`"`, `"`+spec.AntiAffinityGroup+`"`)
 	var action Action
-	switch isStopped := existing.State == evacv1.VMState_VM_STATE_STOPPED || existing.State == evacv1.VMState_VM_STATE_STOPPING; {
+	switch {
 	case desired.IsStopped && !isStopped:
 		action, found = ActionStop, append(found, "state running -> stopped")
 	case !desired.IsStopped && isStopped:
@@ -122,7 +122,25 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	return Change{desired, action, strings.Join(found, ", "), existing}
 }
 
-// isSameOption accepts another spelling of a size or a rate, which is no reason to delete a disk.
+// ListResourceChanges describes the differences that take effect at a restart.
+func ListResourceChanges(old, spec *evacv1.VMSpec) []string {
+	var found differences
+	found.compareField("memory", old.MemoryBytes == spec.MemoryBytes, units.FormatBytes(old.MemoryBytes), units.FormatBytes(spec.MemoryBytes))
+	found.compareField("disk", old.DiskBytes == spec.DiskBytes, units.FormatBytes(old.DiskBytes), units.FormatBytes(spec.DiskBytes))
+	found.compareField("options", maps.Equal(old.DriverOptions, spec.DriverOptions), formatPairs(old.DriverOptions), formatPairs(spec.DriverOptions))
+	found.compareField("dns_servers", slices.Equal(old.DnsServers, spec.DnsServers), old.DnsServers, spec.DnsServers)
+	if !slices.Equal(old.SshKeys, spec.SshKeys) || old.UserData != spec.UserData {
+		found = append(found, "other ssh_keys or user_data")
+	}
+	return found
+}
+
+// ShrinksDisk reports whether the cluster would refuse the change for that reason.
+func (c Change) ShrinksDisk() bool {
+	return c.Action != ActionReplace && c.Spec.DiskBytes < c.Existing.GetSpec().GetDiskBytes()
+}
+
+// isSameOption accepts another spelling of a size or a rate, which is no reason for a restart.
 // Values without a unit are compared as text.
 func isSameOption(first, second string) bool {
 	return first == second || strings.ContainsAny(first+second, "bB") &&

@@ -2,9 +2,11 @@
 package manifest
 
 import (
+	"fmt"
 	"math"
 
 	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/yamlfile"
@@ -16,6 +18,7 @@ import (
 
 const (
 	maxVMCount    = 20000
+	maxListLength = 256
 	defaultDriver = "process"
 )
 
@@ -37,11 +40,15 @@ func Parse(file string, data []byte) ([]VM, error) {
 			parser.RecordError(list.Node.Line, "vms has no value; write [] for no VMs")
 		}
 		parser.ParseList(list, maxVMCount, func(item yamlfile.Value) {
-			vm := parseVM(parser, item)
-			if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
-				parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
+			for _, vm := range parseEntry(parser, item) {
+				if line, isRepeated := firstLines[vm.Spec.Name]; isRepeated {
+					parser.RecordError(item.Node.Line, "VM %q is repeated; it first appears on line %d", vm.Spec.Name, line)
+				}
+				firstLines[vm.Spec.Name], vms = item.Node.Line, append(vms, vm)
 			}
-			firstLines[vm.Spec.Name], vms = item.Node.Line, append(vms, vm)
+			if len(vms) > maxVMCount {
+				parser.RecordError(item.Node.Line, "the manifest has more than %d VMs", maxVMCount)
+			}
 		})
 	}}, "vms")
 	if parser.Err != nil {
@@ -50,9 +57,10 @@ func Parse(file string, data []byte) ([]VM, error) {
 	return vms, nil
 }
 
-func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
+// parseEntry returns the VM of item or, if that has a count, VMs with the suffixes from -1 on.
+func parseEntry(parser *yamlfile.Parser, item yamlfile.Value) []VM {
 	spec := &evacv1.VMSpec{Driver: defaultDriver}
-	vm, optionsLine := VM{Spec: spec}, item.Node.Line
+	vm, optionsLine, count := VM{Spec: spec}, item.Node.Line, -1
 	parser.ParseMapping(item, yamlfile.Setters{
 		"name": func(v yamlfile.Value) { spec.Name = parseName(parser, v) },
 		"memory": func(v yamlfile.Value) {
@@ -72,12 +80,22 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 		},
 		"image":             func(v yamlfile.Value) { spec.Image = parseName(parser, v) },
 		"snapshot_schedule": func(v yamlfile.Value) { spec.SnapshotSchedule = parseSchedule(parser, v) },
+		"count":             func(v yamlfile.Value) { count = parser.ParseInteger(v, 0, maxVMCount) },
+		"ssh_keys":          func(v yamlfile.Value) { spec.SshKeys = parseTexts(parser, v) },
+		"dns_servers":       func(v yamlfile.Value) { spec.DnsServers = parseTexts(parser, v) },
+		"user_data": func(v yamlfile.Value) {
+			parser.ParseText(v)
+			spec.UserData = v.Node.Value
+		},
 		"state": func(v yamlfile.Value) {
 			vm.IsStopped = yamlfile.ParseChoice(parser, v, "running", "stopped") == "stopped"
 		},
 	}, "name", "memory", "disk")
 	record := vmrecord.Spec{Name: spec.Name, MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes, Labels: spec.Labels, DriverOptions: spec.DriverOptions}
 	record.FailoverTimeout, record.Ingress, record.Address = spec.FailoverTimeout.AsDuration(), spec.Ingress, spec.Address
+	if record.Boot = apiserver.ParseBootData(spec); count > 0 {
+		record.Name += fmt.Sprint("-", count)
+	}
 	if err := record.Validate(); err != nil {
 		parser.RecordError(item.Node.Line, "%v", err)
 	} else if spec.Driver == defaultDriver {
@@ -86,7 +104,23 @@ func parseVM(parser *yamlfile.Parser, item yamlfile.Value) VM {
 			parser.RecordError(optionsLine, "options: %v", err)
 		}
 	}
-	return vm
+	if count > 1 && spec.Address != "" {
+		parser.RecordError(item.Node.Line, "%d VMs cannot share the address %s", count, spec.Address)
+	}
+	if count < 0 || parser.Err != nil {
+		return []VM{vm}
+	}
+	vms := make([]VM, count)
+	for index := range vms {
+		vms[index] = VM{Spec: proto.CloneOf(spec), IsStopped: vm.IsStopped}
+		vms[index].Spec.Name += fmt.Sprint("-", index+1)
+	}
+	return vms
+}
+
+func parseTexts(parser *yamlfile.Parser, list yamlfile.Value) (texts []string) {
+	parser.ParseList(list, maxListLength, func(item yamlfile.Value) { texts = append(texts, parser.ParseText(item)) })
+	return texts
 }
 
 func parseProbe(parser *yamlfile.Parser, mapping yamlfile.Value) *evacv1.Probe {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 )
 
@@ -32,7 +33,8 @@ type Demand struct {
 	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation reserve.
 	Displaced bool
 	// ReplacedVM, if set, is deleted before VM starts. A reservation may count on its allocation.
-	ReplacedVM ids.VMID `cbor:",omitempty"`
+	ReplacedVM ids.VMID  `cbor:",omitempty"`
+	CPU        CPUDemand `cbor:"200,keyasint,omitzero"`
 	// AllowsColocation admits the VM beside another one of its anti-affinity group.
 	AllowsColocation bool `cbor:",omitempty"`
 	// AllowsPreemption lets the VM take the memory of reservations with a lower priority.
@@ -63,6 +65,8 @@ type reservation struct {
 type Ledger struct {
 	capacityBytes int64
 	reserveBytes  int64
+	cpuCapacity   int
+	getPlatform   func() *vmrecord.HostPlatform
 
 	mu           sync.Mutex
 	closedReason string
@@ -210,6 +214,7 @@ func (l *Ledger) subtractReplacedLocked(demand Demand) Demand {
 	for allocation := range l.allocations {
 		if allocation.VM == demand.ReplacedVM {
 			demand.MemoryBytes = max(demand.MemoryBytes-allocation.MemoryBytes, 0)
+			demand.CPU.Count = max(demand.CPU.Count-allocation.CPU.Count, 0)
 			if demand.AntiAffinityGroup == allocation.AntiAffinityGroup {
 				demand.AntiAffinityGroup = ""
 			}
@@ -223,13 +228,16 @@ func (l *Ledger) admitLocked(demand Demand) error {
 	load := l.getMemoryLoadLocked()
 	existing, ok := l.reservations[demand.VM]
 	if reserved := l.subtractReplacedLocked(existing.demand); ok && reserved.MemoryBytes >= demand.MemoryBytes && reserved.AntiAffinityGroup == demand.AntiAffinityGroup {
-		return nil
+		return load.checkCPUs(demand)
 	}
 	return load.checkDemand(demand)
 }
 
 func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 	load := MemoryLoad{CapacityBytes: l.capacityBytes, ReserveBytes: l.reserveBytes, ClosedReason: l.closedReason, BytesByPriority: map[int32]int64{}}
+	if load.CPU.Capacity = l.cpuCapacity; l.getPlatform != nil {
+		load.CPU.Host = l.getPlatform()
+	}
 	for demand := range l.allocations {
 		load.addDemand(*demand)
 		load.AllocationSizes = append(load.AllocationSizes, demand.MemoryBytes)

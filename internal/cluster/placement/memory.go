@@ -35,6 +35,8 @@ type concessions uint16
 const (
 	// concedeLastResort uses a host with an advisory cordon.
 	concedeLastResort concessions = 1 << iota
+	// concedeCPUs exceeds a host's CPU overcommit ratio.
+	concedeCPUs
 	// concedeAvoidedHost uses Demand.AvoidedHost.
 	concedeAvoidedHost
 	// concedeBusyLink uses a host whose downlink an urgent disk copy takes.
@@ -55,7 +57,7 @@ const (
 // makes a concession only after every host has been asked. Only a displaced VM may share a host with
 // its anti-affinity group or preempt reservations.
 func (p *Placer) ReserveMemory(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
-	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeAvoidedHost | concedeDegradedHost | concedeFailedHost | concedeZone
+	allowed := concedeLastResort | concedeBusyLink | concedeLinkDeadline | concedeAvoidedHost | concedeDegradedHost | concedeFailedHost | concedeZone | concedeCPUs
 	if demand.Displaced {
 		allowed |= concedeColocation | concedePreemption
 	} else if err := p.waitForEvacuees(ctx); err != nil {
@@ -70,6 +72,9 @@ func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current 
 	var allowed concessions
 	if member, _ := p.Members.GetMember(current); member.LastResort {
 		allowed = concedeLastResort
+	}
+	if demand.Displaced { // An evacuation's speed outranks the overcommit ratio.
+		allowed |= concedeCPUs
 	}
 	return p.searchHosts(ctx, demand, allowed, append(slices.Clip(excluded), current))
 }
@@ -198,6 +203,9 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 			needed |= concedeLinkDeadline
 		}
 	}
+	if load.lacksCPUs(s.demand) {
+		needed |= concedeCPUs
+	}
 	if s.isOtherZone(candidate.Member) {
 		needed |= concedeZone
 	}
@@ -280,6 +288,7 @@ func (s *memorySearch) computeScore(candidate Candidate) float64 {
 
 func (s *memorySearch) explainRefusal() error {
 	var largestBytes int64
+	var cpuErr error
 	openCount, conflictCount := 0, 0
 	for _, candidate := range s.asked {
 		load := candidate.Load.Memory
@@ -289,9 +298,14 @@ func (s *memorySearch) explainRefusal() error {
 		openCount++
 		if available := load.GetAvailableBytes(s.demand.Displaced); available >= s.demand.MemoryBytes && load.hasGroupConflict(s.demand) {
 			conflictCount++
+		} else if err := load.checkCPUs(s.demand); err != nil && available >= s.demand.MemoryBytes {
+			cpuErr = fmt.Errorf("no host with enough memory fits, for example %s: %w", candidate.Name, err)
 		} else {
 			largestBytes = max(largestBytes, available)
 		}
+	}
+	if cpuErr != nil {
+		return cpuErr
 	}
 	if conflictCount > 0 {
 		return fmt.Errorf("%w: hosts: each of the %d with enough memory runs a VM of anti-affinity group %s; add hosts",

@@ -28,11 +28,13 @@ type MemoryLoad struct {
 	// Awaited, unless it is nil, is the VM for which the host is making room.
 	Awaited *Demand `cbor:"2,keyasint,omitempty"`
 	// CachedBytes is the memory outside UsedBytes that resident standby copies occupy until a VM needs it.
-	CachedBytes int64 `cbor:"10,keyasint,omitempty"`
+	CachedBytes int64   `cbor:"10,keyasint,omitempty"`
+	CPU         CPULoad `cbor:"200,keyasint,omitzero"`
 }
 
 func (l *MemoryLoad) addDemand(demand Demand) {
 	l.UsedBytes += demand.MemoryBytes
+	l.CPU.UsedCount += demand.CPU.Count
 	l.BytesByPriority[demand.Priority] += demand.MemoryBytes
 	if demand.AntiAffinityGroup == "" {
 		return
@@ -86,5 +88,5 @@ func (l MemoryLoad) checkDemand(demand Demand) error {
 	if !demand.AllowsColocation && l.hasGroupConflict(demand) {
 		return fmt.Errorf("%w: the host runs a VM of anti-affinity group %s", ErrNoCapacity, demand.AntiAffinityGroup)
 	}
-	return nil
+	return l.checkCPUs(demand)
 }

@@ -77,11 +77,12 @@ type StalledDisk struct {
 
 // Instance is a guest process.
 type Instance struct {
-	VM          string
-	Epoch       ids.Epoch
-	PID         int
-	MemoryBytes int64
-	Running     bool
+	VM             string
+	Epoch          ids.Epoch
+	PID            int
+	MemoryBytes    int64
+	Running        bool
+	HasProbePassed bool `cbor:"200,keyasint,omitempty"`
 }
 
 // Detail holds a host's inventory and its counters since the agent started.
@@ -184,7 +185,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 	for _, instance := range instances {
 		spec := instance.Record.Spec
 		detail.Instances = append(detail.Instances, Instance{
-			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running,
+			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running, HasProbePassed: instance.HasProbePassed,
 		})
 	}
 	detail.StandbyCopies, detail.StandbyCrossZoneBytes = c.Standby.ListHeldCopies(), c.Standby.GetCrossZoneBytes()

@@ -53,9 +53,11 @@ type creation struct {
 }
 
 func (c *creation) getDemand() placement.Demand {
+	cpu := placement.GetCPUDemand(vmrecord.Record{Spec: c.Spec})
+	cpu.MustFit = cpu.Count > 0
 	return placement.Demand{
 		VM: c.vm, MemoryBytes: c.Spec.MemoryBytes, Priority: c.Spec.Priority, AntiAffinityGroup: c.Spec.AntiAffinityGroup,
-		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones,
+		ReplacedVM: c.replaced.ID, Driver: c.Spec.Driver, Zones: c.zones, CPU: cpu,
 	}
 }
 

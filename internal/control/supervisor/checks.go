@@ -95,7 +95,11 @@ func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
 			defer cancel()
 			err := i.prober.ProbePort(ctx, i.guest.DeliverPackets, uint16(probe.Port), probe.HTTPPath)
-			hasPassed.CompareAndSwap(false, err == nil)
+			if hasPassed.CompareAndSwap(false, err == nil); err == nil {
+				i.passedProbe.Store(&probe)
+			} else {
+				i.passedProbe.Store(nil)
+			}
 			return err
 		},
 		GetTimeout: func(error) time.Duration {

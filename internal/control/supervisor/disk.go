@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"sync/atomic"
 
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
@@ -23,6 +24,8 @@ type lazyDisk struct {
 	device   Disk
 	closed   bool
 	requests *guestcheck.RequestTracker
+
+	readBytes, writtenBytes atomic.Int64
 }
 
 func newLazyDisk(requests *guestcheck.RequestTracker) *lazyDisk {
@@ -56,6 +59,7 @@ func (d *lazyDisk) ReadAt(ctx context.Context, data []byte, offset int64) error 
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
+	d.readBytes.Add(int64(len(data)))
 	return d.device.ReadAt(ctx, data, offset)
 }
 
@@ -64,6 +68,7 @@ func (d *lazyDisk) WriteAt(ctx context.Context, data []byte, offset int64) error
 	if err := d.waitUntilAttached(ctx); err != nil {
 		return err
 	}
+	d.writtenBytes.Add(int64(len(data)))
 	return d.device.WriteAt(ctx, data, offset)
 }
 

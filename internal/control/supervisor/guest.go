@@ -72,11 +72,16 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 
 // buildDriverConfig omits the memory.
 func (i *instance) buildDriverConfig(record vmrecord.Record) driver.Config {
-	return driver.Config{
+	config := driver.Config{
 		Name: i.name, HostName: i.Local.Name, Address: record.Address, Epoch: i.key.Epoch, MemoryBytes: record.Spec.MemoryBytes,
 		Disk: i.disk, DiskBytes: record.Spec.DiskBytes,
-		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil,
+		SendPackets: i.sendPackets, Options: record.Spec.DriverOptions, IsMigrationTarget: i.incoming != nil, Boot: record.Spec.Boot,
 	}
+	config.Boot.DNSServers = append([]string{i.DNSServer.String()}, config.Boot.DNSServers...)
+	if spec := record.Spec; spec.Image != "" || len(spec.Boot.SSHKeys) > 0 || spec.Boot.UserData != "" {
+		config.InstanceID = "evac-" + record.ID.String()
+	}
+	return config
 }
 
 // superviseGuest starts the checks that end the instance.
@@ -179,7 +184,11 @@ func (i *instance) bootGuest() error {
 		return err
 	}
 	bootID := ids.New[ids.BootID]()
-	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, vmrecord.Boot(i.key.Epoch, bootID))
+	command := vmrecord.Boot(i.key.Epoch, bootID)
+	if provider, ok := i.Drivers[i.getRecord().Spec.Driver].(driver.PlatformProvider); ok {
+		command.Platform = provider.GetPlatform().Platform
+	}
+	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, command)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,9 @@ type instance struct {
 	ingressChanged  workqueue.Signal
 	requests        guestcheck.RequestTracker
 	sentPacketCount atomic.Int64
-	throttles       throttles
+	// passedProbe is the probe whose latest attempt has passed, or nil.
+	passedProbe atomic.Pointer[vmrecord.Probe]
+	throttles   throttles
 
 	// createGuest sets these before the guest runs.
 	guestMemory *standby.GuestMemory

@@ -78,6 +78,9 @@ type InstanceStatus struct {
 	Interference         lifecycle.Interference
 	LastInterferenceTime time.Time
 	SentPacketCount      int64
+	// The totals of the guest's disk requests count from the start of the instance, like SentPacketCount.
+	DiskReadBytes, DiskWrittenBytes int64
+	HasProbePassed                  bool
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -91,6 +94,10 @@ func (i *instance) getStatus() InstanceStatus {
 	status := InstanceStatus{
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
+	}
+	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
+	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
+		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath
 	}
 	if status.Interference != "" {
 		status.LastInterferenceTime = time.Now()

@@ -71,7 +71,9 @@ type Config struct {
 	Standby    *standby.Manager
 	Drivers    map[string]driver.Driver
 	AttachDisk func(vm ids.VMID, sizeBytes int64, epoch ids.Epoch) Disk
-	OpenPort   func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
+	// DNSServer is the first one that guests get.
+	DNSServer netip.Addr
+	OpenPort  func(vm ids.VMID, address netip.Addr, epoch ids.Epoch) Port
 	// TakeoverDelay is how long route leases can outlast a commit in the address group.
 	TakeoverDelay time.Duration
 	// Keeper is nil if guests end with the agent. Local must be the result of SelectOwner.
@@ -165,7 +167,7 @@ func GetDemand(record vmrecord.Record, displaced bool) placement.Demand {
 	return placement.Demand{
 		VM: record.ID, MemoryBytes: record.Spec.MemoryBytes, Priority: record.Spec.Priority,
 		AntiAffinityGroup: record.Spec.AntiAffinityGroup, Displaced: displaced, Driver: record.Spec.Driver,
-		LastHost: cmp.Or(record.Owner.Name, record.PreviousHost),
+		LastHost: cmp.Or(record.Owner.Name, record.PreviousHost), CPU: placement.GetCPUDemand(record),
 	}
 }
 

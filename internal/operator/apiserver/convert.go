@@ -111,6 +111,14 @@ func convertHost(report clusterstate.Host) *evacv1.Host {
 	}
 	host.MemoryUsedBytes, host.MemoryReserveBytes, host.DiskUsedBytes = status.Load.Memory.UsedBytes, status.Load.Memory.ReserveBytes, status.Load.DiskUsedBytes
 	host.MemoryStandbyBytes = status.Load.Memory.CachedBytes
+	cpu := status.Load.Memory.CPU
+	if host.CpuCapacity, host.CpuUsedCount = int32(cpu.Capacity), int32(cpu.UsedCount); cpu.Host != nil {
+		platform := cpu.Host.Platform
+		host.Platform = &evacv1.Platform{
+			Accelerator: platform.Accelerator, FirmwareBytes: platform.FirmwareBytes, CpuVendor: platform.CPUVendor, TscKilohertz: platform.TSCKilohertz,
+			QemuVersion: cpu.Host.QEMUVersion, CpuModels: cpu.Host.CPUModels,
+		}
+	}
 	host.VmCount, host.DiskReplicaCount = int32(status.VMCount), int32(status.DiskReplicaCount)
 	host.RaftReplicaCount, host.RaftLeaderCount = int32(status.RaftReplicaCount), int32(status.RaftLeaderCount)
 	host.ProjectedEvacuationTime, host.Slack = durationpb.New(status.ProjectedTime), durationpb.New(status.Slack)
@@ -154,7 +162,7 @@ func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
 	}
 	for _, instance := range detail.Instances {
 		converted.Instances = append(converted.Instances, &evacv1.Instance{
-			Vm: instance.VM, Epoch: uint64(instance.Epoch), Pid: int32(instance.PID), MemoryBytes: instance.MemoryBytes, Running: instance.Running,
+			Vm: instance.VM, Epoch: uint64(instance.Epoch), Pid: int32(instance.PID), MemoryBytes: instance.MemoryBytes, Running: instance.Running, ProbePassed: instance.HasProbePassed,
 		})
 	}
 	return converted

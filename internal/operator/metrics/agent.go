@@ -55,6 +55,7 @@ func (a Agent) CheckReady(ctx context.Context) (err error) {
 // Collect implements Source.
 func (a Agent) Collect(samples chan<- prometheus.Metric) {
 	a.collectHost(samples)
+	a.collectVMs(samples)
 	a.collectCounters(samples)
 	a.collectTraffic(samples)
 	a.collectRaft(samples)
@@ -98,6 +99,8 @@ func (a Agent) collectHost(samples chan<- prometheus.Metric) {
 	sendGauge(samples, "evac_memory_used_bytes", "Memory of guests and reservations.", load.Memory.UsedBytes)
 	sendGauge(samples, "evac_memory_standby_bytes", "Otherwise idle memory that holds standby copies.", load.Memory.CachedBytes)
 	sendGauge(samples, "evac_memory_reserve_bytes", "Memory that only displaced VMs may use.", load.Memory.ReserveBytes)
+	sendGauge(samples, "evac_cpu_capacity", "Virtual CPUs that new VMs may fill.", load.Memory.CPU.Capacity)
+	sendGauge(samples, "evac_cpu_used", "Virtual CPUs of guests and reservations.", load.Memory.CPU.UsedCount)
 	sendGauge(samples, "evac_disk_capacity_bytes", "Space for disk replicas and standby files.", load.DiskBytes)
 	sendGauge(samples, "evac_disk_used_bytes", "Replicas at their full size, and standby files.", load.DiskUsedBytes)
 	sendGauge(samples, "evac_disk_replicas", "Disk replicas on this host.", status.DiskReplicaCount)

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/vmrecord"
 )
 
 // BlockSize is the unit of disk I/O in bytes.
@@ -36,6 +37,12 @@ type HostChecker interface {
 	CheckHost() error
 }
 
+// PlatformProvider is implemented by a Driver whose guests depend on the host's hardware.
+type PlatformProvider interface {
+	// GetPlatform does not block. It returns nil until a CheckHost or a Start has succeeded.
+	GetPlatform() *vmrecord.HostPlatform
+}
+
 // Config describes one instance.
 type Config struct {
 	Name     string
@@ -51,6 +58,9 @@ type Config struct {
 	// SendPackets receives the guest's IPv4 packets. It must not retain or block on them.
 	SendPackets func(packets [][]byte)
 	Options     map[string]string
+	// Boot is for a guest that configures itself. It gets a cloud-init drive if InstanceID is not empty.
+	Boot       vmrecord.BootData
+	InstanceID string
 	// IsMigrationTarget is true if the instance will be resumed, and false if it will be booted.
 	IsMigrationTarget bool
 }

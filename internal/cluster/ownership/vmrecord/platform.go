@@ -1,6 +1,13 @@
 package vmrecord
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+)
+
+// DefaultCPUModel is the oldest one that current distributions run on, with hardware AES.
+const DefaultCPUModel = "x86-64-v2-aes"
 
 // tscToleranceDivisor gives the 250 ppm by which KVM lets a guest's TSC frequency differ from the host's.
 const tscToleranceDivisor = 4000
@@ -28,4 +35,20 @@ func (p Platform) String() string {
 		text += fmt.Sprintf(" on %s at %d kHz", p.CPUVendor, p.TSCKilohertz)
 	}
 	return text
+}
+
+// HostPlatform is what a host offers to guests of the qemu driver.
+type HostPlatform struct {
+	Platform    Platform `cbor:"1,keyasint"`
+	QEMUVersion string   `cbor:"2,keyasint,omitempty"`
+	CPUModels   []string `cbor:"3,keyasint,omitempty"`
+}
+
+// GetCPUs returns the virtual CPUs that the options of the qemu driver select. Other drivers have none.
+func (s Spec) GetCPUs() (count int, model string) {
+	if s.Driver != "qemu" {
+		return 0, ""
+	}
+	count, _ = strconv.Atoi(s.DriverOptions["cpus"]) // The driver has validated it.
+	return max(count, 1), cmp.Or(s.DriverOptions["cpu_model"], DefaultCPUModel)
 }

@@ -6,6 +6,7 @@
 //	initramfs  name of an initramfs in the image directory
 //	append     kernel command line (console=ttyS0)
 //	cpus       number of virtual CPUs (1)
+//	cpu_model  a key of cpuModels (x86-64-v2-aes)
 //	migration  who moves memory: agent, or qemu through its own migration stream (agent)
 //
 // Options come from API users, so none is a path or becomes part of a QEMU option list.
@@ -19,15 +20,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/vm/driver"
 )
 
@@ -60,7 +64,7 @@ var (
 	versionPattern   = regexp.MustCompile(`^QEMU emulator version (\d+)\.[\d.]+`)
 )
 
-// Settings are the operator's. All hosts need the same accelerator and the same images.
+// Settings are the operator's. All hosts need the same images.
 type Settings struct {
 	// BinaryPath is looked up in PATH if it has no slash.
 	BinaryPath string
@@ -74,14 +78,15 @@ type Settings struct {
 type qemuDriver struct {
 	Settings
 	isVersionVerified atomic.Bool
+	platform          atomic.Pointer[vmrecord.HostPlatform]
 }
 
 // New returns the driver.
 func New(settings Settings) driver.Driver { return &qemuDriver{Settings: settings} }
 
 type options struct {
-	kernelPath, initramfsPath, commandLine string
-	cpuCount                               int
+	kernelPath, initramfsPath, commandLine, cpuModel string
+	cpuCount                                         int
 	// isStreamed is migration=qemu. It is off by default because it is slower and less safe, and
 	// exists for comparison and as a fallback; see journal/qemu-migration.md.
 	isStreamed bool
@@ -105,14 +110,14 @@ func (d *qemuDriver) CheckHost() error {
 		}
 		defer device.Close()
 	}
-	return d.verifyVersion()
+	return d.detectPlatform()
 }
 
 func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (parsed options, err error) {
 	if memoryBytes < minMemoryBytes || memoryBytes%memoryAlignment != 0 {
 		return parsed, fmt.Errorf("memory size is %d bytes, expected a multiple of 1 MiB and at least 64 MiB", memoryBytes)
 	}
-	parsed = options{commandLine: "console=ttyS0", cpuCount: 1}
+	parsed = options{commandLine: "console=ttyS0", cpuCount: 1, cpuModel: vmrecord.DefaultCPUModel}
 	for key, value := range values {
 		switch key {
 		case "kernel":
@@ -127,12 +132,17 @@ func (d *qemuDriver) parseOptions(memoryBytes int64, values map[string]string) (
 			if parsed.cpuCount, err = strconv.Atoi(value); err != nil || parsed.cpuCount < 1 || parsed.cpuCount > maxCPUCount {
 				err = fmt.Errorf("expected an integer from 1 to %d", maxCPUCount)
 			}
+		case "cpu_model":
+			if _, exists := cpuModels[value]; !exists {
+				err = fmt.Errorf("expected one of %v", slices.Sorted(maps.Keys(cpuModels)))
+			}
+			parsed.cpuModel = value
 		case "migration":
 			if parsed.isStreamed = value == "qemu"; value != "qemu" && value != "agent" {
 				err = errors.New("expected agent or qemu")
 			}
 		default:
-			err = errors.New("the qemu driver has the options kernel, initramfs, append, cpus and migration")
+			err = errors.New("the qemu driver has the options kernel, initramfs, append, cpus, cpu_model and migration")
 		}
 		if err != nil {
 			return parsed, fmt.Errorf("option %.40s=%.80q: %w", key, value, err)
@@ -188,6 +198,7 @@ const (
 	monitorDescriptor
 	networkDescriptor
 	consoleDescriptor
+	cloudInitDescriptor
 	// The guest's user may be unable to enter the image directory.
 	kernelDescriptor
 	initramfsDescriptor
@@ -202,7 +213,7 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 		"-name", fmt.Sprintf("guest=%s.%d", config.Name, config.Epoch),
 		"-nodefaults", "-no-user-config", "-display", "none", "-no-reboot", "-S",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
-		"-accel", accelerator, "-cpu", "qemu64", "-smp", strconv.Itoa(parsed.cpuCount),
+		"-accel", accelerator, "-cpu", formatCPUArgument(parsed.cpuModel), "-smp", strconv.Itoa(parsed.cpuCount),
 		"-machine", machineType + ",memory-backend=ram,suppress-vmdesc=on,sata=off,smbus=off,vmport=off",
 		"-m", fmt.Sprintf("%dB", config.MemoryBytes),
 		// With memory-backend-memfd, QEMU 10.0 sends all memory in spite of x-ignore-shared.
@@ -225,6 +236,10 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 		"-netdev", fmt.Sprintf("dgram,id=network,local.type=fd,local.str=%d", networkDescriptor),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=network,romfile=,guest_announce=off,rx_queue_size=1024,host_mtu=%d,mac=%s", driver.MTU, getGuestMAC(config.Address)),
 	}
+	if config.InstanceID != "" {
+		arguments = append(arguments, "-device", "virtio-blk-pci,drive=cloud-init,num-queues=1,serial=cloud-init",
+			"-blockdev", fmt.Sprint("driver=file,node-name=cloud-init,read-only=on,locking=off,filename=/proc/self/fd/", cloudInitDescriptor))
+	}
 	if parsed.kernelPath != "" {
 		arguments = append(arguments, "-kernel", fmt.Sprint("/proc/self/fd/", kernelDescriptor), "-append", parsed.commandLine)
 	}
@@ -240,7 +255,7 @@ func (d *qemuDriver) buildArguments(config driver.Config, parsed options, diskSo
 func (d *qemuDriver) Start(ctx context.Context, config driver.Config) (driver.Instance, error) {
 	parsed, err := d.parseOptions(config.MemoryBytes, config.Options)
 	if err == nil {
-		err = d.verifyVersion()
+		err = d.detectPlatform()
 	}
 	if err == nil && !config.Address.Is4() {
 		err = fmt.Errorf("address %s is not an IPv4 address", config.Address)

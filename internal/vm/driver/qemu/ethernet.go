@@ -46,6 +46,7 @@ const (
 	optionPad              = 0
 	optionSubnetMask       = 1
 	optionRouter           = 3
+	optionDNSServers       = 6
 	optionHostName         = 12
 	optionMTU              = 26
 	optionRequestedAddress = 50
@@ -73,10 +74,16 @@ type router struct {
 	guestName    string
 	guestAddress []byte
 	guestMAC     []byte
+	// dnsServers holds 4 bytes for each server.
+	dnsServers []byte
 }
 
-func newRouter(name string, address netip.Addr) router {
-	return router{guestName: name, guestAddress: address.AsSlice(), guestMAC: getGuestMAC(address)}
+func newRouter(name string, address netip.Addr, dnsServers ...string) router {
+	r := router{guestName: name, guestAddress: address.AsSlice(), guestMAC: getGuestMAC(address)}
+	for _, server := range dnsServers {
+		r.dnsServers = append(r.dnsServers, net.ParseIP(server).To4()...)
+	}
+	return r
 }
 
 func (r router) buildFrame(etherType uint16, payload []byte) []byte {
@@ -175,6 +182,9 @@ func (r router) answerDHCP(request []byte) []byte {
 		reply = slices.Concat(reply, encodeDHCPOption(optionLeaseTime, allOnes...), encodeDHCPOption(optionSubnetMask, allOnes...),
 			encodeDHCPOption(optionRouter, routerAddress[:]...), encodeDHCPOption(optionClasslessRoutes, routes...),
 			encodeDHCPOption(optionMTU, driver.MTU>>8, driver.MTU&0xff), encodeDHCPOption(optionHostName, []byte(r.guestName)...))
+		if len(r.dnsServers) > 0 {
+			reply = append(reply, encodeDHCPOption(optionDNSServers, r.dnsServers...)...)
+		}
 	}
 	reply = append(reply, optionEnd)
 	reply = append(reply, make([]byte, max(0, dhcpMinimumBytes-len(reply)))...)

@@ -145,6 +145,12 @@ func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 		}
 		connections[descriptor], qemu.ExtraFiles, i.resources = connection, append(qemu.ExtraFiles, remote), append(i.resources, connection)
 	}
+	cloudInitDrive, err := createCloudInitDrive(i.config)
+	if err != nil {
+		return err
+	}
+	defer cloudInitDrive.Close()
+	qemu.ExtraFiles = append(qemu.ExtraFiles, cloudInitDrive)
 	for _, path := range []string{parsed.kernelPath, parsed.initramfsPath} {
 		if path != "" {
 			image, err := os.Open(path)

@@ -78,7 +78,7 @@ func newLink(config driver.Config, connection *net.UnixConn, remote *os.File) (*
 	}
 	remoteSocket, err := remote.SyscallConn()
 	return &link{
-		router: newRouter(config.Name, config.Address), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,
+		router: newRouter(config.Name, config.Address, config.Boot.DNSServers...), sendPackets: config.SendPackets, connection: connection, socket: socket, remote: remoteSocket,
 		marker: []byte(rand.Text()), markerSeen: make(chan struct{}, 1), queued: make(chan struct{}, 1),
 	}, err
 }
