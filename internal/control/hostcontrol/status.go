@@ -130,7 +130,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if usage.WriteError != nil {
 		status.ReplicaWriteFailure = usage.WriteError.Error()
 	}
-	status.Released = status.VMsEvacuated && !c.isNeeded(state, usage.Replicas)
+	// No evidence can ever free the files of an unknown disk.
+	hasQuarantinedReplica := slices.ContainsFunc(usage.Quarantined, func(disk ids.VMID) bool { return disk != 0 })
+	status.Released = status.VMsEvacuated && !hasQuarantinedReplica && !c.isNeeded(state, usage.Replicas)
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)

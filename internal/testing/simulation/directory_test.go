@@ -100,3 +100,24 @@ func TestOwnerThatFailsEveryStartIsReplaced(t *testing.T) {
 		requireBootCount(c, name, 2)
 	})
 }
+
+// The record soon stops naming the host, but its files may go only once three other copies have been verified.
+func TestHostIsNotReleasedWithQuarantinedReplica(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		host := getVMHosts(c, subjectVM).replicas[0]
+		host.Crash()
+		data := host.CopyData()
+		c.RequireNoError(errors.Join(data.Remove(diskDirectory+"/manifest"), durable.ReplaceFile(data, diskDirectory+"/manifest.damaged", nil)))
+		host.ReplaceData(data)
+		host.Start()
+		if count := len(host.GetNode().Disks.GetUsage().Quarantined); count != 1 {
+			t.Fatalf("the host has %d quarantined replicas, expected 1", count)
+		}
+		drainHost(host)
+		waitUntilReleased(c, time.Minute, host)
+		if disks := host.GetNode().Disks.GetUsage().Quarantined; len(disks) > 0 {
+			t.Errorf("the host is released with quarantined replicas of %v", disks)
+		}
+	})
+}
