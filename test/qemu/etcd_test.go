@@ -53,6 +53,9 @@ func (l *etcdLog) writeKeys(t testing.TB, address string) {
 		err := callEtcd(address, "kv/put", time.Second, map[string][]byte{"key": []byte(key)}, &struct{}{})
 		l.mu.Lock()
 		if err == nil {
+			if gap := time.Since(l.lastTime); gap > 300*time.Millisecond {
+				t.Logf("no commit for %v until %s", gap, time.Now().UTC().Format(time.StampMilli))
+			}
 			l.keys, l.longestGap, l.lastTime = append(l.keys, key), max(l.longestGap, time.Since(l.lastTime)), time.Now()
 		} else {
 			l.failureCount++
@@ -108,6 +111,9 @@ func TestEtcdCommitsThroughWavesAndZoneLoss(t *testing.T) {
 			go log.writeKeys(t, vm.Address)
 		}
 		log.takeLongestGap(t)
+		time.Sleep(10 * time.Second)
+		quietGap, _ := log.takeLongestGap(t)
+		t.Logf("quiet: at most %v between commits", quietGap)
 		removeHosts := func(isRemoved func(scenario.Host) bool) {
 			var removed []string
 			for _, host := range hosts {
@@ -143,7 +149,7 @@ func TestEtcdCommitsThroughWavesAndZoneLoss(t *testing.T) {
 			}
 			gap, failureCount := log.takeLongestGap(t)
 			if t.Logf("wave %d: at most %v between commits, %d failed writes", wave, gap, failureCount); gap > time.Second || len(zones) != len(names) {
-				t.Errorf("expected at most etcd's election timeout of 1 s, and three zones; the VMs are %v", vms)
+				t.Errorf("expected at most etcd's election timeout of 1 s, and three zones; there are %d", len(zones))
 			}
 		}
 
