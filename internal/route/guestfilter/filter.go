@@ -59,9 +59,9 @@ func (f *Filter) NoteMemberChange() { f.changed.Notify() }
 // FollowNodes keeps the addresses of the nodes current until ctx ends.
 func (f *Filter) FollowNodes(ctx context.Context) {
 	for ctx.Err() == nil {
-		f.changed.Wait(ctx, refreshInterval)
 		f.refreshNodes()
 		_ = workqueue.Sleep(ctx, 50*time.Millisecond) // Hundreds of members change in a wave.
+		f.changed.Wait(ctx, refreshInterval)
 	}
 }
 
