@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"net"
@@ -9,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"evac/internal/route/directory"
 )
 
 // buildUDPPacket returns a packet that the kernel accepts. Its UDP checksum is absent.
@@ -79,5 +83,36 @@ func TestGuestReachesNoNodeAndNoLinkLocalAddress(t *testing.T) {
 		cancel()
 		gateway.Wait()
 		c.waitUntilMemberCount(4)
+	}
+}
+
+func TestGuestReachesOnlyDNSOnItsAddressAndClientCannotPassForVM(t *testing.T) {
+	c := startCluster(t)
+	c.startGateway(0)
+	c.createAddress(1)
+	port, received := c.agents[0].openPort(1, 1), make(chan []byte, 64)
+	port.Deliver(func(packets [][]byte) {
+		for _, packet := range packets {
+			received <- bytes.Clone(packet)
+		}
+	})
+	dnsAddress := directory.GetServerAddress(c.authority.GetSettings().VMNetwork)
+	c.waitUntil("a client gets an answer by TCP", func() bool {
+		_, _, err := (&dns.Client{Net: "tcp"}).Exchange(new(dns.Msg).SetQuestion(directory.Zone, dns.TypeSOA), dnsAddress.String()+":53")
+		return err == nil
+	})
+	port.SendPackets([][]byte{buildUDPPacket(getVMAddress(1), netip.AddrPortFrom(dnsAddress, 54))})
+	c.waitUntilStats("the packet for another port is dropped", 0, func(stats Stats) bool { return stats.InvalidPackets == 1 })
+
+	raw, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+	c.requireSuccess(err)
+	defer unix.Close(raw)
+	for _, source := range []netip.Addr{getVMAddress(2), clientAddress} {
+		c.requireSuccess(unix.Sendto(raw, buildUDPPacket(source, netip.AddrPortFrom(getVMAddress(1), 7)), 0, &unix.SockaddrInet4{Addr: getVMAddress(1).As4()}))
+		time.Sleep(100 * time.Millisecond) // The two packets can take different queues.
+	}
+	c.waitUntil("a packet arrives", func() bool { return len(received) > 0 })
+	if source := netip.AddrFrom4([4]byte((<-received)[12:])); source != clientAddress {
+		t.Fatalf("the guest has received a packet from %s, expected only one from %s", source, clientAddress)
 	}
 }
