@@ -40,6 +40,9 @@ defaults of OpenStack (4) and KubeVirt (10), both from memory; nothing was measu
 decides, whichever path chose it. The QEMU version is only advertised, because the machine type is fixed. The KVM part, vendor and TSC frequency,
 has never run.
 
+The feature list of the psABI was a wrong guess for `x86-64-v3`: Linux 6.1 hung at its FPU setup under plain QEMU 10.0 with TCG, until `xsaveopt` was added.
+`x86-64-v4` has never booted.
+
 ## The cloud-init drive
 
 A guest may read the drive across a migration, so each host must produce the same bytes. Forty lines write an ISO 9660 volume without

@@ -27,7 +27,8 @@ const (
 
 	level2Features = "cx16 lahf-lm pni popcnt sse4.1 sse4.2 ssse3"
 	aesFeatures    = level2Features + " aes pclmulqdq"
-	level3Features = aesFeatures + " abm avx avx2 bmi1 bmi2 f16c fma movbe xsave"
+	// Without xsaveopt, Linux hangs under TCG when it enables XSAVE.
+	level3Features = aesFeatures + " abm avx avx2 bmi1 bmi2 f16c fma movbe xsave xsaveopt"
 )
 
 // cpuModels has the features that each model adds to QEMU's qemu64. The levels are those of the x86-64 psABI.
