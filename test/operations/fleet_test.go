@@ -15,6 +15,8 @@ func TestGroupIsResizedAndRestarted(t *testing.T) {
 		return
 	}
 	c := startCluster(t, 4)
+	c.startEmbeddedStore()
+	c.addObjectStore()
 	path := filepath.Join(t.TempDir(), "vms.yaml")
 	applyManifest := func(resources string, expectedStatus int, expectedText string) {
 		t.Helper()
@@ -25,6 +27,7 @@ func TestGroupIsResizedAndRestarted(t *testing.T) {
 	image := bytes.Repeat([]byte("evac"), 4<<20)
 	c.requireNoError(os.WriteFile(path, image, 0o600))
 	c.runEvac(0, "vm", "disk", "import", "db-1", path, "--raw")
+	c.runEvac(0, "vm", "snapshot", "create", "db-1", "small")
 	c.runEvac(0, "vm", "start", "-l", "app=db")
 	first := c.getVM("db-1")
 
@@ -59,7 +62,15 @@ func TestGroupIsResizedAndRestarted(t *testing.T) {
 	c.runEvac(2, "vm", "stop", "db-1", "-l", "app=db")
 	c.runEvac(0, "vm", "stop", "-l", "app=db")
 	c.expectOutput(4, "evac vm start", "vm", "restart", "db-1")
-	if !bytes.Equal(c.exportFile("vm", "disk", "export", "db-1"), append(image, make([]byte, 64<<20)...)) {
-		t.Fatal("the grown disk is not the image followed by zeros")
+	requireGrownImage := func() {
+		t.Helper()
+		if !bytes.Equal(c.exportFile("vm", "disk", "export", "db-1"), append(image, make([]byte, 64<<20)...)) {
+			t.Fatal("the grown disk is not the image followed by zeros")
+		}
 	}
+	requireGrownImage()
+	c.requireNoError(os.WriteFile(path, bytes.Repeat([]byte{1}, 20<<20), 0o600))
+	c.runEvac(0, "vm", "disk", "import", "db-1", path, "--raw")
+	c.runEvac(0, "vm", "snapshot", "restore", "db-1", "small", "--yes")
+	requireGrownImage()
 }

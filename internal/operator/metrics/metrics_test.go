@@ -84,6 +84,7 @@ func TestAgentMetricsFollowTheCluster(t *testing.T) {
 		waitUntilSumsEqual(c, map[string]float64{
 			`evac_vms{state="running"}`: 1, "evac_guests": 1, "evac_memory_used_bytes": simulation.DefaultMemoryBytes, "evac_disk_replicas": 3,
 			"evac_migration_pause_seconds_count": 1, `evac_migrations_total{result="aborted"}`: 0,
+			`evac_vm_memory_bytes{vm="lobby"}`: simulation.DefaultMemoryBytes, `evac_vm_restart_required{vm="lobby"}`: 0,
 			"evac_catalog_shards_led": 16, "evac_disks_short_of_copies": 0, "evac_raft_leaderless_replicas": 0,
 		})
 		owner := c.ListGuestHosts("lobby")[0]

@@ -94,7 +94,7 @@ func (d *diskModel) isContradicted(block int, value blockValue) bool {
 
 // runDiskWorkload ignores errors. They mean that the instance has lost the disk, and a stale one keeps trying.
 func (g *guest) runDiskWorkload() {
-	random, blockCount := g.oracle.cluster.NewRandom(uint64(g.config.Epoch)), len(g.vm.disk.blocks)
+	random, blockCount := g.oracle.cluster.NewRandom(uint64(g.config.Epoch)), g.getBlockCount()
 	if !g.config.IsMigrationTarget {
 		_ = g.verifyDisk() // A write would hide the loss of its block.
 	}
@@ -196,7 +196,7 @@ func (g *guest) recordValueLocked(block int, value blockValue, epochBefore ids.E
 }
 
 func (g *guest) verifyDisk() error {
-	for block := range len(g.vm.disk.blocks) {
+	for block := range g.getBlockCount() {
 		if err := g.readBlock(block); err != nil {
 			return err
 		}

@@ -59,9 +59,10 @@ func (d guestDriver) Start(_ context.Context, config driver.Config) (driver.Inst
 		return nil, errGuestEnded
 	}
 	if o.vms[id] == nil {
-		o.vms[id] = &vmModel{name: config.Name, guests: map[*guest]struct{}{}, disk: diskModel{blocks: make([]blockModel, config.DiskBytes/driver.BlockSize)}}
+		o.vms[id] = &vmModel{name: config.Name, guests: map[*guest]struct{}{}}
 	}
 	g.vm = o.vms[id]
+	g.vm.disk.blocks = append(g.vm.disk.blocks, make([]blockModel, max(g.getBlockCount()-len(g.vm.disk.blocks), 0))...)
 	g.vm.guests[g] = struct{}{}
 	g.vm.mayRestart = g.vm.mayRestart || o.faulty[p]
 	g.ctx, g.cancel = context.WithCancel(context.Background())
@@ -229,6 +230,8 @@ func (g *guest) SetThrottle(fraction float64) {
 	defer g.oracle.mu.Unlock()
 	g.throttle = fraction
 }
+
+func (g *guest) getBlockCount() int { return int(g.config.DiskBytes / driver.BlockSize) }
 
 func (g *guest) GetMapping() driver.Mapping { return driver.Mapping{PID: 1} }
 func (g *guest) DeliverPackets([][]byte)    {}

@@ -56,6 +56,9 @@ func (s storedCheckpoint) resolveBlock(absent replicastore.Block) replicastore.B
 	if len(s.blocks) == 0 || s.stamp.IsBefore(absent.Stamp) {
 		return absent
 	}
+	if absent.Index >= int64(len(s.blocks)) { // The disk has grown.
+		return replicastore.Block{Index: absent.Index}
+	}
 	return s.blocks[absent.Index]
 }
 

@@ -97,6 +97,7 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 
 func compareReplica(replica *replicastore.Replica, disk diskModel, readCheckpoint func() storedCheckpoint) storedCopy {
 	readCheckpoint = sync.OnceValue(readCheckpoint)
+	replica.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
 	result := storedCopy{hasValue: make([]bool, len(disk.blocks))}
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		// A failed read returns no blocks.
