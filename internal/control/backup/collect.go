@@ -80,7 +80,7 @@ func (s *Service) publishImages(ctx context.Context) {
 	}
 	images, isKnown := s.Provisioner.Images.GetCachedImages()
 	data := wire.Encode(imageIndex{formatVersion, slices.DeleteFunc(images, func(i image.Image) bool { return i.IsDeleted() || i.Manifest == "" })})
-	if !isKnown || string(data) != s.publishedIndex && s.Objects.GetStore().Put(ctx, imageIndexName, data, metadataPriority) != nil {
+	if !isKnown || string(data) != s.publishedIndex && s.Objects.GetStore().PutVerified(ctx, imageIndexName, data, metadataPriority) != nil {
 		data = nil
 	}
 	s.publishedIndex = string(data)

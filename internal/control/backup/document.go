@@ -93,7 +93,7 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 		}
 	}
 	if !bytes.Equal(encoded, wire.Encode(stored)) {
-		if err := store.Put(ctx, document.getName(), encoded, metadataPriority); err != nil {
+		if err := store.PutVerified(ctx, document.getName(), encoded, metadataPriority); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -155,13 +157,13 @@ func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (d
 	if names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(vm)); err != nil || document.IsEmpty && !slices.ContainsFunc(names, checkpoint.IsManifestName) {
 		return document, manifest, err
 	}
-	reader, err := checkpoint.OpenLatestStored(ctx, store, vm, copyPriority)
+	reader, err := checkpoint.OpenLatestIntact(ctx, store, vm, copyPriority)
 	if err != nil {
 		return document, manifest, err
 	}
-	objects, err := store.List(ctx, reader.Name)
+	objects, err := store.List(ctx, strings.TrimSuffix(reader.Name, path.Ext(reader.Name))) // One of its two objects may be missing.
 	if len(objects) == 0 {
 		return document, manifest, cmp.Or(err, objectstore.ErrNotFound)
 	}
-	return document, objects[0], nil
+	return document, objectstore.ObjectInfo{Name: reader.Name, ModifiedTime: objects[0].ModifiedTime}, nil
 }

@@ -128,14 +128,14 @@ func (w *replicaWorker) describeCheckpointState(status *replicastore.Status) {
 	}
 }
 
-// mustAwaitFullCopy reports whether the full replica on host stays until one of its successors is full. Only the
+// mustAwaitFullCopy reports whether the replica on host is full, and stays until one of its successors is full. Only the
 // fetch finds bytes that the store has damaged, so it is skipped only if it is long and host has a deadline.
-func (s *Store) mustAwaitFullCopy(host ids.HostID, result survey, successors []ids.HostID) bool {
+func (s *Store) mustAwaitFullCopy(host ids.HostID, statuses map[ids.HostID]replicastore.Status, successors []ids.HostID) bool {
 	absentCount := int64(math.MaxInt64)
 	for _, successor := range successors {
-		absentCount = min(absentCount, result.statuses[successor].AbsentExtentCount)
+		absentCount = min(absentCount, statuses[successor].AbsentExtentCount)
 	}
-	return absentCount > 0 && slices.Contains(result.trusted, host) && result.statuses[host].AbsentExtentCount == 0 &&
+	return absentCount > 0 && len(successors) > 0 && isWholeCopy(statuses[host]) && statuses[host].AbsentExtentCount == 0 &&
 		(s.config.Liveness.GetStatus(host).Deadline.IsZero() || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
 }
 
@@ -158,7 +158,8 @@ func (w *replicaWorker) fetchExtents(ctx context.Context, first, end int64, prio
 	return fetched, err
 }
 
-// installExtents stores the fetched blocks that are still absent or corrupt.
+// installExtents stores the fetched blocks that are still absent or corrupt. One that the checkpoint has as corrupt
+// becomes so, and is then repaired like any other.
 func installExtents(ctx context.Context, replica *replicastore.Replica, fetched fetchedBlocks) error {
 	var staged []replicastore.StagedExtent
 	stageExtent := func(blocks []replicastore.Block) error {
@@ -169,7 +170,7 @@ func installExtents(ctx context.Context, replica *replicastore.Replica, fetched 
 		if !inventory.Limit.IsZero() { // The replica has begun a resync.
 			return replicastore.ErrChanged
 		}
-		extent, err := replica.StageExtent(inventory, blocks, fetched.stamp, replicastore.AcceptNoLoss)
+		extent, err := replica.StageExtent(inventory, blocks, fetched.stamp, replicastore.AcceptCorruptBlocks)
 		if err == nil {
 			staged = append(staged, extent)
 		}
@@ -217,6 +218,9 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 	if err == nil && len(extents) > 0 {
 		err = w.fillFromStore(ctx, replica, extents)
 		failure, record := w.backing.fill.failure.Load(), w.getRecord()
+		if err != nil && record.Checkpoints.IsSuspended() {
+			w.backing.opened.Store(nil) // A failed read may have made OpenLatestStored go back to a pin.
+		}
 		if err != nil && (failure != nil && time.Since(failure.since) >= peerFillDelay || !slices.ContainsFunc(record.ListFullHosts(), s.isStable)) {
 			err = errors.Join(err, w.fillFromPeers(ctx, replica, record))
 		}

@@ -66,7 +66,7 @@ func (s *Store) PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (pi
 			if cancel(); err == nil {
 				pinned, err = s.addPin(ctx, disk, id, version)
 			}
-			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) {
+			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) {
 				return pinned, err
 			}
 		}

@@ -42,9 +42,9 @@ const (
 
 // checkpointScheduler is the state that the checkpoints of a host's replicas share.
 type checkpointScheduler struct {
-	wake                   workqueue.Signal
-	uploadCount, fillCount atomic.Int32
-	// isMigrating reports that guest memory has lately left the host.
+	wake                               workqueue.Signal
+	uploadCount, fillCount, scrubCount atomic.Int32
+	// isMigrating reports that guest memory has lately left or reached the host.
 	isMigrating                    atomic.Bool
 	committedCount, tailShareBytes atomic.Int64
 }
@@ -88,8 +88,8 @@ func (s *Store) runCheckpointScheduler() {
 	c, link := &s.checkpoints, s.config.Transport.GetScheduler()
 	migratedBytes, migrationTime := int64(0), time.Time{}
 	for c.wake.Wait(s.ctx, workqueue.AlignDelay(checkpointPollInterval)) {
-		if sentBytes := link.GetSentBytes(linksched.ClassMigration); sentBytes > migratedBytes {
-			migratedBytes, migrationTime = sentBytes, time.Now()
+		if byteCount := link.GetSentBytes(linksched.ClassMigration) + link.GetReceivedBytes(linksched.ClassMigration); byteCount > migratedBytes {
+			migratedBytes, migrationTime = byteCount, time.Now()
 		}
 		c.isMigrating.Store(time.Since(migrationTime) < 2*checkpointPollInterval)
 		members := s.listLocalMembers()
@@ -105,6 +105,7 @@ func (s *Store) runCheckpointScheduler() {
 			members = slices.DeleteFunc(members, func(local localMember) bool { return !local.member.Complete || local.status.Rebuilding })
 			if s.HasObjectStore() {
 				s.startUploads(members)
+				s.startObjectScrubs(members)
 			}
 			s.startFills(members) // A recovery may have lost the store's setting. Other replicas then supply the blocks.
 		}

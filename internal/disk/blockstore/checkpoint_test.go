@@ -298,7 +298,7 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 
 		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "snapshot"))
 		c.waitUntil("only the latest checkpoint is stored", func() bool {
-			return len(c.options.bucket.ListObjects()) == 1+len(c.openCheckpoint(c.readRecord().Checkpoints.Latest).Manifest.Objects)
+			return len(c.options.bucket.ListObjects()) == 2+len(c.openCheckpoint(c.readRecord().Checkpoints.Latest).Manifest.Objects)
 		})
 		pinned := c.pinCheckpoint("kept")
 		c.fillDisk(device, 7)
@@ -306,7 +306,7 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 		requireNoError(t, errors.Join(c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "dropped"), c.getObserver().DeleteDisk(t.Context(), testDisk)))
 		time.Sleep(time.Minute)
 		reader := c.openCheckpoint(pinned)
-		if requireNoError(t, reader.Verify(t.Context())); len(c.options.bucket.ListObjects()) != 1+len(reader.Manifest.Objects) {
+		if requireNoError(t, reader.Verify(t.Context())); len(c.options.bucket.ListObjects()) != 2+len(reader.Manifest.Objects) {
 			t.Fatalf("the deleted disk has left %v, expected only the objects of its pin", c.options.bucket.ListObjects())
 		}
 	})

@@ -157,7 +157,7 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 		_, isListed := slices.BinarySearch(names, name)
 		return !isListed
 	}
-	if isMissing(latest.Manifest) || slices.ContainsFunc(u.manifest.Objects, func(object checkpoint.Object) bool { return !object.IsInherited && isMissing(object.Name) }) {
+	if isMissing(latest.Manifest) || isMissing(checkpoint.GetCopyName(latest.Manifest)) || slices.ContainsFunc(u.manifest.Objects, func(object checkpoint.Object) bool { return !object.IsInherited && isMissing(object.Name) }) {
 		w.reportObjectFailure(ctx, latest.Version, objectstore.ErrNotFound)
 	}
 	return u.collector.CollectGarbage(ctx, store, record, names)
@@ -218,11 +218,11 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		}
 		a.manifest = u.manifest
 	}
-	var compaction checkpoint.Compaction
+	compaction := checkpoint.Compaction{Backing: member.Backing}
 	liveBytes, _ := replica.GetStoredBytes() // The pin returns the error.
 	if tailBytes := replica.EstimateTailBytes(latest.Stamp); !isAwaited {
 		a.tailBytes.Store(max(tailBytes, 1))
-		compaction = checkpoint.Compaction{BudgetBytes: compactionFactor * s.checkpoints.tailShareBytes.Load(), Backing: member.Backing, LiveBytes: liveBytes}
+		compaction.BudgetBytes, compaction.LiveBytes = compactionFactor*s.checkpoints.tailShareBytes.Load(), liveBytes
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -233,7 +233,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 	replica.Grow(max(record.SizeBytes, a.manifest.SizeBytes))
 	a.manifest.SizeBytes = replica.GetSizeBytes()
 	parent := a.manifest
-	err = a.runPasses(compaction, latest.Stamp)
+	err = a.runPasses(ctx, compaction, latest.Stamp)
 	if isUnchanged := !isRewritten && a.manifest.Stamp == parent.Stamp && slices.Equal(a.manifest.ListObjectNames(), parent.ListObjectNames()); err == nil && isUnchanged {
 		a.writer.Abort()
 		return latest, false, nil
@@ -261,7 +261,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		u.manifest, u.manifestName = a.manifest, name
 		u.collector.AddManifest(name, a.manifest)
 	}
-	if err := u.collector.CollectGarbage(ctx, store, record, slices.Concat(written, parent.ListObjectNames(), []string{latest.Manifest})); err != nil {
+	if err := u.collector.CollectGarbage(ctx, store, record, slices.Concat(written, parent.ListObjectNames(), []string{latest.Manifest, checkpoint.GetCopyName(latest.Manifest)})); err != nil {
 		s.config.Logger.Debug("objects are left to the next sweep", "disk", w.disk, "error", err)
 	}
 	return uploaded, !member.IsBacked() && a.manifest.HasExcessGarbage(liveBytes), err
@@ -281,17 +281,17 @@ func (a *upload) getPriority() (linksched.Class, int) {
 }
 
 // runPasses extends a.manifest until it is exact. The replica must have reached minStamp.
-func (a *upload) runPasses(compaction checkpoint.Compaction, minStamp diskrecord.Stamp) error {
+func (a *upload) runPasses(ctx context.Context, compaction checkpoint.Compaction, minStamp diskrecord.Stamp) error {
 	for range maxUploadPassCount {
-		if err := a.runPass(a.manifest.PlanUpload(compaction), minStamp); err != nil || a.pin.IsExact() {
+		if err := a.runPass(ctx, a.manifest.PlanUpload(compaction), minStamp); err != nil || a.pin.IsExact() {
 			return err
 		}
-		compaction = checkpoint.Compaction{}
+		compaction.BudgetBytes = 0
 	}
 	return fmt.Errorf("the guest has outrun %d passes", maxUploadPassCount)
 }
 
-func (a *upload) runPass(plan checkpoint.Plan, minStamp diskrecord.Stamp) error {
+func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp diskrecord.Stamp) error {
 	s := a.worker.store
 	pin, err := a.replica.PinChanges(plan.GetAfter)
 	if err != nil {
@@ -312,10 +312,10 @@ func (a *upload) runPass(plan checkpoint.Plan, minStamp diskrecord.Stamp) error 
 			err = fmt.Errorf("host %s is leaving", s.host)
 		}
 		if err == nil {
-			err = a.writer.AddExtent(plan.GetAfter(extent), blocks)
+			err = a.worker.validateLoss(ctx, a.replica, blocks)
 		}
-		if errors.Is(err, replicastore.ErrIncomplete) {
-			_, _ = a.replica.InspectExtent(extent, diskrecord.Stamp{}) // It starts the repair.
+		if err == nil {
+			err = a.writer.AddExtent(plan.GetAfter(extent), blocks)
 		}
 		if err != nil {
 			return err

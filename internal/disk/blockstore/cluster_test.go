@@ -66,7 +66,8 @@ type clusterOptions struct {
 	// hasWitness records the progress beside the groups. Without it, a rollback is that of a whole data directory.
 	hasWitness bool
 	// bucket, if set, receives a checkpoint every second.
-	bucket *objectstoretest.Bucket
+	bucket        *objectstoretest.Bucket
+	scrubInterval time.Duration
 }
 
 type testCluster struct {
@@ -195,7 +196,7 @@ func (c *testCluster) startHost(number hostNumber) {
 	config := Config{
 		FS: errorfs.Wrap(presizingFS{host.diskFS}, errorfs.InjectorFunc(host.injectFault)), Directory: "/disks",
 		CapacityBytes: cmp.Or(c.options.capacityBytes, 8*testSizeBytes), JournalSegmentBytes: 32 * blockSize, Logger: newTestLogger(number).With("local_id", id),
-		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints,
+		Transport: endpoint, Groups: groups, Liveness: monitor, Members: directory, Failpoints: &host.failpoints, ScrubInterval: c.options.scrubInterval,
 		ReportDamage: func(context.Context, ids.VMID, int64) { host.damageReportCount.Add(1) },
 		RankHosts: func(_ context.Context, request placement.DiskRequest) []ids.HostID {
 			return subtractHosts(rankHosts(directory, request.Keep), request.Excluded...)

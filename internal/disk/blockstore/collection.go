@@ -111,13 +111,20 @@ func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record dis
 		return nil
 	}
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
-	return filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
+	hosts := filterHosts(subtractHosts(result.listWritableHosts(), s.host), func(host ids.HostID) bool {
 		if !s.isStable(host) || result.statuses[host].DamagedExtentCount == 0 {
 			return s.isStable(host)
 		}
 		isNeeded, err := s.offerRepair(ctx, disk, s.host, host)
 		return err == nil && !isNeeded
 	})
+	// A writer's removal does not wait for a full successor. Under a deadline, the controller has weighed that wait.
+	if replica, err := s.engine.GetReplica(disk); err == nil && s.config.Liveness.GetStatus(s.host).Deadline.IsZero() {
+		if result.statuses[s.host], _ = replica.GetStatus(); s.mustAwaitFullCopy(s.host, result.statuses, hosts) {
+			return nil
+		}
+	}
+	return hosts
 }
 
 // confirmRedundancy takes the result of a linearizable read.

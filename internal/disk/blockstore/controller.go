@@ -218,7 +218,7 @@ func (c *controller) removeReplicas(ctx context.Context, record diskrecord.Recor
 		switch {
 		case !slices.Contains(record.ListCompleteHosts(), host):
 			return true
-		case len(confirmed) < diskrecord.MinCopyCount, s.mustAwaitFullCopy(host, result, confirmed):
+		case len(confirmed) < diskrecord.MinCopyCount, slices.Contains(result.trusted, host) && s.mustAwaitFullCopy(host, result.statuses, confirmed):
 			return false
 		case slices.Contains(result.trusted, host) || !s.isFailed(host):
 			// A working replica is removed only if all remaining stable ones are confirmed.

@@ -51,8 +51,9 @@ type replicaWorker struct {
 	// isQuarantined is set while the replica holds data and no record is known to name it.
 	isQuarantined atomic.Bool
 
-	uploader uploader
-	backing  backing
+	uploader    uploader
+	backing     backing
+	objectScrub objectScrub
 
 	// Only run uses these fields.
 	repair             repairState

@@ -130,7 +130,7 @@ func TestCheckpointsEqualTheDiskAndStayBounded(t *testing.T) {
 				d.uploadCheckpoint(t, 2*extentBytes)
 			}
 			names, err := ListNames(t.Context(), d.store, "")
-			if requireNoError(t, err); d.manifest.HasExcessGarbage(d.sumLiveBytes()) || len(names) != len(d.manifest.Objects)+1 {
+			if requireNoError(t, err); d.manifest.HasExcessGarbage(d.sumLiveBytes()) || len(names) != len(d.manifest.Objects)+2 {
 				t.Fatalf("an idle disk keeps garbage: %d objects are stored and %d are listed", len(names), len(d.manifest.Objects))
 			}
 		})
@@ -175,8 +175,8 @@ func TestCollectionKeepsUploadsInProgressAndObjectsFromBeforeARecovery(t *testin
 	}
 	d.record.Checkpoints.FirstVersion = 5
 	d.uploadCheckpoint(t, 0)
-	if objects, err := d.store.List(t.Context(), prefix); err != nil || len(objects) != len(kept)+1 {
-		t.Fatalf("the store has %v (error %v), expected a manifest and %v", objects, err, kept)
+	if objects, err := d.store.List(t.Context(), prefix); err != nil || len(objects) != len(kept)+2 {
+		t.Fatalf("the store has %v (error %v), expected a manifest, its copy and %v", objects, err, kept)
 	}
 }
 

@@ -3,9 +3,10 @@
 //
 // # Objects (format version 1)
 //
-//	PREFIX/VERSION-ID.manifest   format version (1) | Snappy of the CBOR of a Manifest
-//	PREFIX/VERSION-ID.blocks     frames | CBOR of the []frameEntry that locate them
-//	frame                        Snappy of a replicastore message: a frameHeader and the blocks with data
+//	PREFIX/VERSION-ID.manifest        format version (1) | Snappy of the CBOR of a Manifest
+//	PREFIX/VERSION-ID.copy.manifest   the same
+//	PREFIX/VERSION-ID.blocks          frames | CBOR of the []frameEntry that locate them
+//	frame                             Snappy of a replicastore message: a frameHeader and the blocks with data
 //
 // VERSION is that of the checkpoint for which the object was written, and ID is random, so no name is reused.
 // Package objectstore encrypts each object and authenticates it together with its name.

@@ -24,7 +24,7 @@ type frameEntry struct {
 }
 
 type frameHeader struct {
-	// Discards each lie within one extent.
+	// Discards each lie within one extent, and include the corrupt blocks.
 	Discards []replicastore.BlockRange `cbor:"1,keyasint,omitempty"`
 }
 
@@ -51,10 +51,11 @@ func (f *frameBuilder) addExtent(extent int64, blocks []replicastore.Block) {
 		switch {
 		case len(block.Data) > 0:
 			f.blocks = append(f.blocks, block)
-		case position > 0 && len(blocks[position-1].Data) == 0 && blocks[position-1].Index+1 == block.Index && blocks[position-1].Stamp == block.Stamp:
+		case position > 0 && len(blocks[position-1].Data) == 0 && blocks[position-1].Index+1 == block.Index && blocks[position-1].Stamp == block.Stamp &&
+			blocks[position-1].Corrupt == block.Corrupt:
 			f.header.Discards[len(f.header.Discards)-1].Count++
 		default:
-			f.header.Discards = append(f.header.Discards, replicastore.BlockRange{First: block.Index, Count: 1, Stamp: block.Stamp})
+			f.header.Discards = append(f.header.Discards, replicastore.BlockRange{First: block.Index, Count: 1, Stamp: block.Stamp, Corrupt: block.Corrupt})
 		}
 	}
 }
@@ -84,7 +85,7 @@ func decodeFrame(compressed []byte, first, end int64) ([]replicastore.Block, err
 	}
 	for _, discard := range header.Discards {
 		for offset := int64(0); offset < min(discard.Count, replicastore.ExtentBlockCount) && !isOutside(discard.First); offset++ {
-			blocks = append(blocks, replicastore.Block{Index: discard.First + offset, Stamp: discard.Stamp})
+			blocks = append(blocks, replicastore.Block{Index: discard.First + offset, Stamp: discard.Stamp, Corrupt: discard.Corrupt})
 		}
 	}
 	return slices.DeleteFunc(blocks, func(block replicastore.Block) bool { return isOutside(block.Index) }), nil

@@ -54,7 +54,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store
 			}
 			c.AddManifest(name, manifest)
 		}
-		isKept[name], listedNames[name] = true, c.listedNames[name]
+		isKept[name], isKept[GetCopyName(name)], listedNames[name] = true, true, c.listedNames[name]
 		for _, listed := range listedNames[name] {
 			isKept[listed] = true
 		}
@@ -80,6 +80,15 @@ func IsManifestName(name string) bool { return path.Ext(name) == manifestSuffix 
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
+	return openLatest(ctx, store, disk, priority, false)
+}
+
+// OpenLatestIntact is OpenLatestStored for the checkpoints without corrupt blocks.
+func OpenLatestIntact(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
+	return openLatest(ctx, store, disk, priority, true)
+}
+
+func openLatest(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority, requiresIntact bool) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
@@ -89,7 +98,9 @@ func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VM
 			continue
 		}
 		reader, err := Open(ctx, store, name, priority)
-		if err == nil {
+		if err == nil && requiresIntact && len(reader.Manifest.listCorruptExtents()) > 0 {
+			continue
+		} else if err == nil {
 			err = reader.Verify(ctx)
 		}
 		// An outage is no reason to go back to an older state.

@@ -83,7 +83,9 @@ func Copy(ctx context.Context, source *Reader, store *objectstore.Store, prefix 
 	for first, end := int64(0), source.Manifest.getExtentCount(); first < end; first += MaxReadExtentCount {
 		blocks, err := source.ReadExtents(ctx, first, min(first+MaxReadExtentCount, end))
 		for index := 0; index < len(blocks) && err == nil; index++ {
-			err = writer.WriteAt(blocks[index].Data, blocks[index].Index*blockSize)
+			if err = writer.WriteAt(blocks[index].Data, blocks[index].Index*blockSize); blocks[index].Corrupt {
+				err = diskrecord.ErrCorruptCheckpoint
+			}
 		}
 		if err != nil {
 			return "", err

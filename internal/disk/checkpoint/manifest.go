@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -50,6 +51,8 @@ type Object struct {
 	Spans []Span `cbor:"5,keyasint"`
 	// IsInherited reports that the stamps belong to another disk, and stand for diskrecord.OriginStamp.
 	IsInherited bool `cbor:"6,keyasint,omitempty"`
+	// CorruptExtents have a block that every replica had lost. They count until their spans are replaced.
+	CorruptExtents []int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Span selects the blocks of the extents from First up to End whose stamps are greater than After.
@@ -82,6 +85,11 @@ func generateName(prefix string, version uint64, suffix string) string {
 	return fmt.Sprintf("%s%016x-%s%s", prefix, version, rand.Text()[:16], suffix)
 }
 
+// GetCopyName returns the name of the second object of a manifest, without which no other object can be read.
+func GetCopyName(manifestName string) string {
+	return strings.TrimSuffix(manifestName, manifestSuffix) + ".copy" + manifestSuffix
+}
+
 // parseVersion returns false for a name that generateName has not returned.
 func parseVersion(name string) (uint64, bool) {
 	text, _, _ := strings.Cut(path.Base(name), "-")
@@ -99,10 +107,23 @@ func (m Manifest) ListObjectNames() (names []string) {
 	return names
 }
 
+// listCorruptExtents returns them in ascending order.
+func (m Manifest) listCorruptExtents() (extents []int64) {
+	for _, object := range m.Objects {
+		for _, extent := range object.CorruptExtents {
+			if object.overlapsExtents(extent, extent+1) {
+				extents = append(extents, extent)
+			}
+		}
+	}
+	slices.Sort(extents)
+	return slices.Compact(extents)
+}
+
 // Describe returns the record's entry for m, which is stored under name. It has no time.
 func (m Manifest) Describe(name string) diskrecord.Checkpoint {
 	version, _ := parseVersion(name)
-	described := diskrecord.Checkpoint{Version: version, Stamp: m.Stamp, Manifest: name}
+	described := diskrecord.Checkpoint{Version: version, Stamp: m.Stamp, Manifest: name, HasCorruptBlocks: len(m.listCorruptExtents()) > 0}
 	for _, object := range m.Objects {
 		described.StoredBytes, described.IsCloned = described.StoredBytes+object.SizeBytes, described.IsCloned || object.IsInherited
 	}
@@ -149,9 +170,12 @@ func (m Manifest) Extend(plan Plan, objects []Object, stamp diskrecord.Stamp) Ma
 	return extended
 }
 
-// LoadManifest returns objectstore.ErrDamaged for an object that is no valid manifest.
+// LoadManifest returns objectstore.ErrDamaged for an object that is no valid manifest. It falls back on the copy.
 func LoadManifest(ctx context.Context, store *objectstore.Store, name string, priority objectstore.Priority) (Manifest, error) {
 	data, err := store.Get(ctx, name, priority)
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrDamaged) {
+		data, err = store.Get(ctx, GetCopyName(name), priority)
+	}
 	if err != nil {
 		return Manifest{}, err
 	}

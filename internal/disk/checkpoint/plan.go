@@ -26,12 +26,14 @@ type Plan struct {
 }
 
 // GetAfter returns the stamp after which the blocks of extent are uploaded.
-func (p Plan) GetAfter(extent int64) diskrecord.Stamp {
+func (p Plan) GetAfter(extent int64) diskrecord.Stamp { return p.Spans[p.findSpan(extent)].After }
+
+func (p Plan) findSpan(extent int64) int {
 	index, _ := slices.BinarySearchFunc(p.Spans, extent+1, func(span Span, end int64) int { return int(span.End - end) })
-	return p.Spans[min(index, len(p.Spans)-1)].After // The disk may have grown since the plan.
+	return min(index, len(p.Spans)-1) // The disk may have grown since the plan.
 }
 
-// Compaction describes what an upload may add to the changed blocks. The zero value adds nothing.
+// Compaction describes what an upload may add to the changed blocks. Without a budget, it adds only the corrupt extents.
 type Compaction struct {
 	// BudgetBytes is exceeded by at most one zone. It applies to merges and to rewrites separately.
 	BudgetBytes int64
@@ -85,7 +87,19 @@ func (m Manifest) PlanUpload(compaction Compaction) Plan {
 		}
 		plan.Spans[len(plan.Spans)-1].End = min(int64(zone+1)*zoneExtentCount, extentCount)
 	}
+	if compaction.Backing.IsZero() {
+		for _, extent := range m.listCorruptExtents() {
+			plan.rewriteExtent(extent) // Its blocks may have been overwritten, or repaired under their old stamps.
+		}
+	}
 	return plan
+}
+
+func (p *Plan) rewriteExtent(extent int64) {
+	index := p.findSpan(extent)
+	span := p.Spans[index]
+	parts := []Span{{First: span.First, End: extent, After: span.After}, {First: extent, End: extent + 1}, {First: extent + 1, End: span.End, After: span.After}}
+	p.Spans = slices.Replace(p.Spans, index, index+1, slices.DeleteFunc(parts, func(part Span) bool { return part.First == part.End })...)
 }
 
 // zoneLayers has the bytes of a zone's spans by their After.

@@ -166,6 +166,9 @@ func (r *Reader) ReadAt(ctx context.Context, data []byte, offset int64) error {
 		}
 		for _, block := range blocks {
 			if start := block.Index * blockSize; start >= offset && start < limit {
+				if block.Corrupt {
+					return fmt.Errorf("block %d: %w", block.Index, diskrecord.ErrCorruptCheckpoint)
+				}
 				destination := data[start-offset:][:blockSize]
 				clear(destination[copy(destination, block.Data):])
 			}
@@ -198,6 +201,12 @@ func (r *Reader) ListExtents(ctx context.Context) (extents []int64, err error) {
 		extents = append(extents, int64(extent))
 	}
 	return extents, err
+}
+
+// VerifyObject reads and authenticates every byte of an object.
+func (r *Reader) VerifyObject(ctx context.Context, name string) error {
+	_, err := r.store.Get(ctx, name, r.priority)
+	return err
 }
 
 // Verify reads the manifest again, checks that the store lists every object at its size, and reads the end of the

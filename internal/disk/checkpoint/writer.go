@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -29,7 +31,7 @@ type Destination struct {
 	ObjectBytes int
 }
 
-// Writer packs blocks into objects, and uploads them in the background. One goroutine uses it, and calls
+// Writer packs blocks into objects, and uploads them and reads them back in the background. One goroutine uses it, and calls
 // Flush or Abort last.
 type Writer struct {
 	destination Destination
@@ -58,7 +60,7 @@ func NewWriter(ctx context.Context, destination Destination) *Writer {
 	return w
 }
 
-// AddExtent takes the intact blocks of one extent whose stamps are greater than after, and retains their
+// AddExtent takes the intact or corrupt blocks of one extent whose stamps are greater than after, and retains their
 // data. Extents ascend between two calls of Flush.
 func (w *Writer) AddExtent(after diskrecord.Stamp, blocks []replicastore.Block) error {
 	if len(blocks) == 0 {
@@ -66,9 +68,12 @@ func (w *Writer) AddExtent(after diskrecord.Stamp, blocks []replicastore.Block) 
 	}
 	extent, dataBytes := blocks[0].Index/replicastore.ExtentBlockCount, int64(0)
 	for _, block := range blocks {
-		if dataBytes += int64(len(block.Data)); !block.IsIntact() {
-			return fmt.Errorf("block %d is corrupt or unreadable: %w", block.Index, replicastore.ErrIncomplete)
+		if dataBytes += int64(len(block.Data)); block.Unavailable {
+			return fmt.Errorf("block %d is unreadable: %w", block.Index, replicastore.ErrIncomplete)
 		}
+	}
+	if slices.ContainsFunc(blocks, func(block replicastore.Block) bool { return block.Corrupt }) {
+		w.current.CorruptExtents = append(w.current.CorruptExtents, extent)
 	}
 	if spans := w.current.Spans; len(spans) == 0 || spans[len(spans)-1].After != after {
 		w.current.Spans = append(spans, Span{First: extent, After: after})
@@ -99,7 +104,7 @@ func (w *Writer) endObject() {
 	object.Name, object.IndexOffset, object.SizeBytes = w.reserveName(blocksSuffix), int64(len(w.data)), int64(len(data))
 	w.objects, w.current, w.index, w.data = append(w.objects, object), Object{}, nil, <-w.buffers
 	w.puts.Go(func() {
-		if err := w.destination.Store.Put(w.ctx, object.Name, data, w.destination.Priority); err != nil {
+		if err := w.destination.Store.PutVerified(w.ctx, object.Name, data, w.destination.Priority); err != nil {
 			w.cancel(err)
 		}
 		w.buffers <- data[:0]
@@ -121,8 +126,13 @@ func (w *Writer) Flush() (objects []Object, err error) {
 
 // PutManifest follows Flush, and returns the name of the stored manifest.
 func (w *Writer) PutManifest(manifest Manifest) (string, error) {
-	name := w.reserveName(manifestSuffix)
-	return name, w.destination.Store.Put(w.ctx, name, encodeManifest(manifest), w.destination.Priority)
+	name, data := w.reserveName(manifestSuffix), encodeManifest(manifest)
+	w.names = append(w.names, GetCopyName(name))
+	var puts errgroup.Group
+	for _, name := range []string{name, GetCopyName(name)} {
+		puts.Go(func() error { return w.destination.Store.PutVerified(w.ctx, name, data, w.destination.Priority) })
+	}
+	return name, puts.Wait()
 }
 
 // Abort ends the uploads, and returns the names of all objects that may have been stored.

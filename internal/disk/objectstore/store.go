@@ -69,6 +69,19 @@ func (s *Store) Put(ctx context.Context, name string, data []byte, priority Prio
 	})
 }
 
+// PutVerified is Put for data that may become the only copy. It reads the object back, and returns ErrDamaged or
+// ErrNotFound if the store has acknowledged something else.
+func (s *Store) PutVerified(ctx context.Context, name string, data []byte, priority Priority) error {
+	if err := s.Put(ctx, name, data, priority); err != nil {
+		return err
+	}
+	stored, err := s.Get(ctx, name, priority)
+	if err == nil && !bytes.Equal(stored, data) {
+		err = fmt.Errorf("object %s differs from its upload: %w", name, ErrDamaged)
+	}
+	return err
+}
+
 // Get returns a whole object.
 func (s *Store) Get(ctx context.Context, name string, priority Priority) (data []byte, err error) {
 	err = s.runRequest(ctx, OperationGet, name, priority, func(r *request) error {

@@ -81,6 +81,8 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 			if staged.LostCount++; isInGap {
 				accepted = append(accepted, lost)
 			}
+		case isCurrent && block.Corrupt && policy >= AcceptCorruptBlocks && inventory.Limit.IsZero() && inventory.isAbsent(local):
+			accepted, staged.LostCount = append(accepted, lost), staged.LostCount+1
 		default:
 			if local.Corrupt && !inventory.hasGap && lost.Stamp.IsBefore(local.Stamp) {
 				accepted = append(accepted, lost)

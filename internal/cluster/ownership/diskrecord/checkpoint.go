@@ -15,6 +15,9 @@ const (
 	MaxPinIDLength = 160
 )
 
+// intactPinID keeps the last checkpoint without a corrupt block, from which a lost cluster is restored.
+const intactPinID = "last-intact"
+
 // recoveryVersionGap exceeds the checkpoints that a forced recovery can have lost.
 const recoveryVersionGap = 1 << 32
 
@@ -23,9 +26,10 @@ var OriginStamp = Stamp{Sequence: 1}
 
 // Errors with which Apply rejects a command about checkpoints.
 var (
-	ErrStaleCheckpoint = wire.NewError("disk.stale_checkpoint", "checkpoint does not succeed the latest one")
-	ErrNoCheckpoint    = wire.NewError("disk.no_checkpoint", "disk has no usable checkpoint")
-	ErrTooManyPins     = wire.NewError("disk.too_many_pins", "disk has too many pinned checkpoints")
+	ErrStaleCheckpoint   = wire.NewError("disk.stale_checkpoint", "checkpoint does not succeed the latest one")
+	ErrNoCheckpoint      = wire.NewError("disk.no_checkpoint", "disk has no usable checkpoint")
+	ErrCorruptCheckpoint = wire.NewError("disk.corrupt_checkpoint", "a block of the disk is corrupt on every replica until the guest overwrites it")
+	ErrTooManyPins       = wire.NewError("disk.too_many_pins", "disk has too many pinned checkpoints")
 )
 
 // Checkpoint names the disk as of one batch in the object store.
@@ -42,6 +46,8 @@ type Checkpoint struct {
 	StoredBytes int64 `cbor:"5,keyasint,omitempty"`
 	// IsCloned reports that some of them belong to the checkpoint from which the disk was cloned.
 	IsCloned bool `cbor:"6,keyasint,omitempty"`
+	// HasCorruptBlocks reports blocks that every replica had lost. Such a checkpoint backs replicas, but cannot be pinned.
+	HasCorruptBlocks bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Pin keeps the objects of a checkpoint.
@@ -192,6 +198,11 @@ func (r *Record) commitCheckpoint(command Command) error {
 	}
 	// A replica that lacks the batch has been rolled back, and the checkpoint could not supply its absent blocks.
 	r.raiseAcknowledged(checkpoint.Stamp)
+	if checkpoint.HasCorruptBlocks {
+		_ = c.addPin(intactPinID, 0) // It fails only if there is no such checkpoint, or many snapshots stand for it.
+	} else {
+		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return pin.ID == intactPinID })
+	}
 	c.Latest, c.NeedsRewrite = checkpoint, c.NeedsRewrite && !command.IsRewritten
 	return nil
 }
@@ -204,6 +215,8 @@ func (c *Checkpoints) addPin(id string, minVersion uint64) error {
 		return fmt.Errorf("pin ID has %d bytes, expected 1 to %d: %w", len(id), MaxPinIDLength, ErrInvalidCommand)
 	case c.Latest.Version < max(minVersion, 1) || c.NeedsRewrite:
 		return fmt.Errorf("version %d precedes %d or needs a rewrite: %w", c.Latest.Version, minVersion, ErrNoCheckpoint)
+	case c.Latest.HasCorruptBlocks:
+		return ErrCorruptCheckpoint
 	case len(c.Pins) >= MaxPinCount:
 		return fmt.Errorf("the limit is %d: %w", MaxPinCount, ErrTooManyPins)
 	}

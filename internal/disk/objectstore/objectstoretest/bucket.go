@@ -28,6 +28,8 @@ type Faults struct {
 	ThrottleFraction float64
 	// MissingFraction and DamageFraction apply to reads, and leave the stored object intact.
 	MissingFraction, DamageFraction float64
+	// DamagesPuts flips a bit of each object that a put stores, and acknowledges it.
+	DamagesPuts bool
 	// LostReplyFraction makes puts and deletions fail after they have taken effect.
 	LostReplyFraction float64
 	// LateEffectDelay makes puts and deletions fail at once, and take effect that much later.
@@ -116,6 +118,9 @@ func (b *Bucket) writeObject(ctx context.Context, name string, data []byte) erro
 	faults, err := b.admitRequest(ctx)
 	if err != nil {
 		return err
+	}
+	if faults.DamagesPuts && data != nil {
+		data[len(data)/3] ^= 1
 	}
 	applyWrite := func() { b.EditObject(name, func([]byte) []byte { return data }) }
 	if faults.LateEffectDelay > 0 {

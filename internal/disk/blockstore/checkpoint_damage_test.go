@@ -1,0 +1,155 @@
+package blockstore
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore/objectstoretest"
+)
+
+// loseFullReplicas crashes the first holders once their successors are backed, and before those have fetched a block.
+func (c *testCluster) loseFullReplicas(whileBacked func()) {
+	c.t.Helper()
+	c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
+	c.revokeFirstHolders()
+	c.waitUntil("three more replicas are complete", func() bool { return len(c.readRecord().ListCompleteHosts()) == 6 })
+	c.crashHosts(1, 2, 3)
+	whileBacked()
+	c.options.bucket.SetFaults(objectstoretest.Faults{})
+}
+
+func (c *testCluster) waitForCheckpointAfter(earlier diskrecord.Checkpoint) {
+	c.t.Helper()
+	c.waitUntil("a later checkpoint is committed", func() bool { return earlier.Stamp.IsBefore(c.readRecord().Checkpoints.Latest.Stamp) })
+}
+
+func TestObjectThatTheStoreDamagesOnArrivalIsNotCommitted(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{DamagesPuts: true})
+		time.Sleep(5 * time.Second)
+		if !slices.ContainsFunc([]hostNumber{1, 2, 3}, func(host hostNumber) bool {
+			usage := c.hosts[host].store.GetCheckpointUsage()
+			return slices.Contains(usage.FailingDisks, testDisk) && usage.FailureDuration > 0 && usage.Failure != ""
+		}) {
+			t.Error("no host reports that the uploads fail")
+		}
+		c.loseFullReplicas(func() {})
+		c.requireFilledDisk(device)
+	})
+}
+
+func TestDiskOutlastsTheLossOfAnyOneManifestObject(t *testing.T) {
+	for index := range 2 {
+		runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+			c.loseFullReplicas(func() {
+				var names []string
+				for _, object := range c.options.bucket.ListObjects() {
+					if strings.HasSuffix(object.Name, ".manifest") {
+						names = append(names, object.Name)
+					}
+				}
+				c.options.bucket.EditObject(names[min(index, len(names)-1)], func([]byte) []byte { return nil })
+			})
+			c.requireFilledDisk(device)
+			c.waitUntilFull()
+		})
+	}
+}
+
+func TestDamageInTheStoreIsRepairedAlthoughNobodyReadsIt(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, scrubInterval: time.Minute, bucket: objectstoretest.NewBucket()}, func(t *testing.T, c *testCluster) {
+		device, expected := c.attachDisk(1, 1), make([]byte, testSizeBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(expected) // It never fails.
+		requireNoError(t, device.WriteAt(t.Context(), expected, 0))
+		damaged := c.pinCheckpoint("damaged")
+		for _, object := range c.options.bucket.ListObjects() {
+			if strings.HasSuffix(object.Name, ".blocks") {
+				c.options.bucket.EditObject(object.Name, func(data []byte) []byte {
+					data[len(data)/3] ^= 1
+					return data
+				})
+			}
+		}
+		c.waitUntil("the disk is uploaded again", func() bool { return c.readRecord().Checkpoints.Latest.Version > damaged.Version })
+		if !bytes.Equal(c.readCheckpoint(c.readRecord().Checkpoints.Latest), expected) {
+			t.Fatal("the next checkpoint has other content than was written")
+		}
+	})
+}
+
+func TestDrainedHostThatWasRemovedKeepsTheLastFullCopy(t *testing.T) {
+	runPacedCheckpointCluster(t, 16<<10, func(t *testing.T, c *testCluster, _ *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 2 * time.Second})
+		c.revokeFirstHolders()
+		c.waitUntil("the holders are removed, as by a writer", func() bool {
+			record, err := c.getObserver().readRecord(t.Context(), testDisk)
+			if err == nil && len(record.ListCompleteHosts()) >= 5 {
+				record, err = c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.RemoveReplicas(record.GetVersion(), diskrecord.Stamp{}, c.getIDs(1, 2, 3)...))
+			}
+			return err == nil && !record.HasReplica(c.hosts[1].id)
+		})
+		c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
+		if !slices.ContainsFunc(c.readRecord().ListHosts(), func(host hostNumber) bool {
+			status, err := c.getTestReplica(host).GetStatus()
+			return err == nil && !status.Rebuilding && status.AbsentExtentCount == 0
+		}) {
+			t.Fatal("hosts without a deadline have deleted the last full copies")
+		}
+	})
+}
+
+func TestCheckpointsContinueAfterABlockOfTheTailIsCorruptOnEveryReplica(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		intact := c.pinCheckpoint("intact")
+		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "intact"))
+		c.options.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
+		c.writeBlock(device, 200, 3)
+		c.writeBlock(device, 201, 4)
+		c.writeBlock(device, 202, 5)
+		for host := range hostNumber(3) {
+			c.corruptBlock(host+1, 200)
+		}
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.waitForCheckpointAfter(intact)
+		_, err := c.getObserver().PinCheckpoint(c.newContext(time.Minute), testDisk, "corrupt")
+		requireError(t, err, diskrecord.ErrCorruptCheckpoint)
+		c.loseFullReplicas(func() {})
+		for range 2 { // The replicas are backed at first, and then full.
+			requireError(t, device.ReadAt(c.newContext(time.Minute), make([]byte, blockSize), 200*blockSize), ErrCorrupt)
+			c.requireBlock(device, 201, 4)
+			c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 })
+		}
+		reader, err := checkpoint.OpenLatestIntact(t.Context(), c.getObserver().getObjectStore(), testDisk, getFetchPriority)
+		if requireNoError(t, err); reader.Name != intact.Manifest || !bytes.Equal(c.readCheckpoint(intact)[200*blockSize:][:blockSize], makeBlock(1)) {
+			t.Fatalf("a restore would read %s, expected the unchanged %s", reader.Name, intact.Manifest)
+		}
+		c.writeBlock(device, 200, 6)
+		if data := c.readCheckpoint(c.pinCheckpoint("overwritten")); !bytes.Equal(data[200*blockSize:202*blockSize], append(makeBlock(6), makeBlock(4)...)) {
+			t.Fatal("the next checkpoint has other content than was written")
+		}
+		c.waitUntil("only the caller's pin remains", func() bool { return len(c.readRecord().Checkpoints.Pins) == 1 })
+	})
+}
+
+func TestBlockIsNotCheckpointedAsCorruptWhileAReplicaHasIt(t *testing.T) {
+	for intactHost := range hostNumber(3) {
+		runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+			earlier := c.pinCheckpoint("earlier")
+			c.writeBlock(device, 200, 3)
+			c.writeBlock(device, 201, 4)
+			for _, host := range subtractHosts([]hostNumber{1, 2, 3}, intactHost+1) {
+				c.corruptBlock(host, 200)
+			}
+			c.waitForCheckpointAfter(earlier)
+			if data := c.readCheckpoint(c.readRecord().Checkpoints.Latest); !bytes.Equal(data[200*blockSize:][:blockSize], makeBlock(3)) {
+				t.Fatal("the checkpoint lacks the intact value")
+			}
+		})
+	}
+}
