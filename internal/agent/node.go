@@ -204,6 +204,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	}
 	n.cleanup.pushFallible(n.Groups.Close)
 	catalogClient := &catalog.Client{Groups: n.Groups, Transport: t, Members: config.Members, Network: settings.VMNetwork}
+	catalogClient.FS, catalogClient.SettingsPath = config.FS, config.FS.PathJoin(datadir.Raft.GetPath(config.FS, config.DataDirectory), datadir.SettingsFile)
 	catalogClient.ServeLocations(t)
 	catalogClient.ServeBatches(t)
 	catalogClient.ServeViews()

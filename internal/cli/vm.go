@@ -189,7 +189,9 @@ func printVMDetail(table io.Writer, vm *evacv1.VM) {
 	printRow(table, "Standby holder:", vm.StandbyHolder)
 	for _, replica := range vm.DiskReplicas {
 		state := "rebuilding"
-		if replica.Complete {
+		if replica.Backed {
+			state = "backed, fetching from the object store"
+		} else if replica.Complete {
 			state = "complete"
 		}
 		printRow(table, "Disk replica:", fmt.Sprintf("%s (zone %s, %s)", replica.Host, replica.Zone, state))

@@ -712,7 +712,9 @@ type DiskReplica struct {
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	// False while the replica is being rebuilt.
-	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// True while a complete replica still fetches blocks from the object store.
+	Backed        bool `protobuf:"varint,4,opt,name=backed,proto3" json:"backed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *DiskReplica) GetZone() string {
 func (x *DiskReplica) GetComplete() bool {
 	if x != nil {
 		return x.Complete
+	}
+	return false
+}
+
+func (x *DiskReplica) GetBacked() bool {
+	if x != nil {
+		return x.Backed
 	}
 	return false
 }
@@ -5690,7 +5699,8 @@ type GetStatusResponse struct {
 	DegradedGroups []string `protobuf:"bytes,10,rep,name=degraded_groups,json=degradedGroups,proto3" json:"degraded_groups,omitempty"`
 	// VMs whose disks have no complete replica on an on-demand host.
 	SpotOnlyDiskCount int32 `protobuf:"varint,11,opt,name=spot_only_disk_count,json=spotOnlyDiskCount,proto3" json:"spot_only_disk_count,omitempty"`
-	// Those among them whose full disks could not leave within the expected notice of their hosts.
+	// Those among them whose full disks could not leave within the expected notice of their hosts. With an object
+	// store, only those whose checkpoints fail or lag by that much.
 	AtRiskDisks []string `protobuf:"bytes,25,rep,name=at_risk_disks,json=atRiskDisks,proto3" json:"at_risk_disks,omitempty"`
 	// The number of disk replicas that no record names, by host. They are kept until their disk is at
 	// full strength or deleted, and count as used space.
@@ -7735,11 +7745,12 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x127\n" +
 	"\fimport_state\x18\x15 \x01(\x0e2\x14.evac.v1.ImportStateR\vimportState\x121\n" +
 	"\vactive_spec\x18\xc8\x01 \x01(\v2\x0f.evac.v1.VMSpecR\n" +
-	"activeSpec\"Q\n" +
+	"activeSpec\"i\n" +
 	"\vDiskReplica\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"g\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06backed\x18\x04 \x01(\bR\x06backed\"g\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +

@@ -52,6 +52,8 @@ const (
 	AddressFile = "last-address"
 	// DiskProgressFile is in Raft and holds the progress of the replicas in Disks.
 	DiskProgressFile = "disk-progress"
+	// SettingsFile is in Raft and holds a copy of the cluster's settings.
+	SettingsFile = "settings"
 )
 
 // ErrRefused reports a data directory that is incomplete, mixed up or foreign.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
@@ -24,6 +26,9 @@ type Client struct {
 	Members   membership.Directory
 	// Network is the cluster's VM network.
 	Network netip.Prefix
+	// FS, unless nil, has a copy of the settings at SettingsPath.
+	FS           vfs.FS
+	SettingsPath string
 
 	settings settingsCache
 }

@@ -17,6 +17,7 @@ package catalog
 
 import (
 	"github.com/zeebo/xxh3"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
@@ -95,6 +96,8 @@ type Summary struct {
 	DiskLost     bool          `cbor:"6,keyasint,omitempty" v1:"DiskLost"`
 	// GroupsConverged is true if all three groups have exactly Voters and no learners.
 	GroupsConverged bool `cbor:"7,keyasint,omitempty" v1:"GroupsConverged"`
+	// BackedHosts have complete replicas that still fetch blocks from the object store.
+	BackedHosts []ids.HostID `cbor:"185,keyasint,omitempty"`
 }
 
 // DiskReplica summarizes one replica.
@@ -106,10 +109,18 @@ type DiskReplica struct {
 
 // SetDisk copies the replica set of disk.
 func (s *Summary) SetDisk(disk diskrecord.Record) {
-	s.DiskLost, s.DiskReplicas = disk.Lost, nil
+	s.DiskLost, s.DiskReplicas, s.BackedHosts = disk.Lost, nil, nil
 	for _, replica := range disk.Replicas {
 		s.DiskReplicas = append(s.DiskReplicas, DiskReplica{Host: replica.Host, Complete: replica.Complete})
+		if replica.IsBacked() {
+			s.BackedHosts = append(s.BackedHosts, replica.Host)
+		}
 	}
+}
+
+// ListFullHosts returns the hosts of the complete replicas that are not backed.
+func (s *Summary) ListFullHosts() []ids.HostID {
+	return slices.DeleteFunc(s.ListCompleteHosts(), func(host ids.HostID) bool { return slices.Contains(s.BackedHosts, host) })
 }
 
 // ListCompleteHosts returns the hosts of the disk's complete replicas.

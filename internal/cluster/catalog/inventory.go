@@ -74,7 +74,7 @@ func (c *Client) buildLocalInventory(shard Shard, guests []vmrecord.Record) (inv
 		}
 	}
 	if shard == settingsShard {
-		local.Settings = c.settings.getValues()
+		local.Settings, _ = c.settings.getLatestValues()
 	}
 	for _, info := range c.Groups.ListLocalGroups() {
 		items, err := c.listLocalItems(info.Group)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -35,6 +36,8 @@ type settingsCache struct {
 	// values is copied on write, and nil until the first merge.
 	values    settingValues
 	callbacks []func()
+	// saved is the content of Client.SettingsPath.
+	saved atomic.Pointer[settingValues]
 }
 
 func (s *settingsCache) getValues() settingValues {
@@ -75,7 +78,8 @@ func (c *Client) OnSettingsChange(callback func()) {
 	c.settings.callbacks = append(c.settings.callbacks, callback)
 }
 
-// FollowSettings keeps the results of GetCached current until stop is called. It wakes no group.
+// FollowSettings keeps the results of GetCached current until stop is called. It wakes no group
+// unless a setting is lost.
 func (c *Client) FollowSettings() (stop func()) {
 	fetchSettingsMethod.Handle(c.Transport, func(context.Context, ids.HostID, struct{}) (values settingValues, err error) {
 		err = errNoReplica
@@ -93,6 +97,16 @@ func (c *Client) FollowSettings() (stop func()) {
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
+	if c.FS != nil {
+		changed := workqueue.NewSignal()
+		c.loadSettingsFile()
+		c.OnSettingsChange(changed.Notify)
+		worker.Go(func() {
+			for changed.Wait(ctx, workqueue.AlignDelay(settingsRefreshInterval)) {
+				c.saveSettingsFile()
+			}
+		})
+	}
 	worker.Go(func() {
 		for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; {
 			if delay = settingsRefreshInterval; c.refreshSettings(ctx) != nil && c.settings.getValues() == nil {
@@ -116,6 +130,7 @@ func (c *Client) refreshSettings(ctx context.Context) error {
 	values, err := fetchSettingsMethod.Call(ctx, c.Transport, hosts[rand.N(len(hosts))], struct{}{})
 	if err == nil {
 		c.settings.mergeValues(values)
+		err = c.restoreLostSettings(ctx, values)
 	}
 	return err
 }

@@ -79,6 +79,7 @@ func Start(config Config) *Service {
 	s := &Service{Config: config, cancel: cancel}
 	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedDocument), s.newQueue("snapshots", s.applySchedule)
 	copyMethod.Handle(s.Transport, s.handleCopy)
+	verifyMethod.Handle(s.Transport, s.handleVerify)
 	s.startLoop(ctx, pollInterval, s.enqueueLedVMs)
 	s.startLoop(ctx, pollInterval, func() { s.publishImages(ctx) })
 	s.startLoop(ctx, collectionInterval, func() {

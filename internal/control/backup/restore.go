@@ -27,7 +27,11 @@ const (
 	copyConcurrency = 8
 )
 
-var copyMethod = transport.Method[copyRequest, struct{}]{Name: "backup.copy", Class: linksched.ClassControl}
+var (
+	copyMethod = transport.Method[copyRequest, struct{}]{Name: "backup.copy", Class: linksched.ClassControl}
+	// verifyMethod takes the name of a manifest, and reads every object of its checkpoint.
+	verifyMethod = transport.Method[string, struct{}]{Name: "backup.verify", Class: linksched.ClassControl}
+)
 
 // Source is the store of another cluster. The zero value is that of this cluster.
 type Source struct {
@@ -65,33 +69,45 @@ func (s *Service) OpenSnapshot(ctx context.Context, snapshot Snapshot) (*checkpo
 }
 
 // RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the
-// disk alone if an object of the snapshot is missing.
+// disk alone unless every object of the snapshot can be read.
 func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (vmrecord.Record, error) {
-	reader, err := s.OpenSnapshot(ctx, snapshot)
-	if err == nil {
-		err = reader.Verify(ctx)
-	}
-	if err != nil {
+	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest); err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
 	return s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, precondition)
 }
 
-// importCheckpoint copies on a host with a replica, so that concurrent restores use the links of the whole fleet.
+func (s *Service) handleVerify(ctx context.Context, _ ids.HostID, manifestName string) (struct{}, error) {
+	reader, err := s.openCheckpoint(ctx, Source{}, manifestName)
+	if err != nil {
+		return struct{}{}, err
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(copyConcurrency)
+	for _, name := range reader.Manifest.ListObjectNames() {
+		reads.Go(func() error { return reader.VerifyObject(ctx, name) })
+	}
+	return struct{}{}, reads.Wait()
+}
+
+// chooseCopyHost prefers a host with a replica, so that concurrent restores use the links of the whole fleet.
+func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
+	hosts := slices.DeleteFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool {
+		member, _ := s.Provisioner.Catalog.Members.GetMember(host)
+		return !member.Alive
+	})
+	if len(hosts) == 0 {
+		return s.Transport.GetHost()
+	}
+	return hosts[rand.N(len(hosts))]
+}
+
 func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, manifestName string, precondition provision.Precondition) (vmrecord.Record, error) {
 	record, err := s.Provisioner.BeginImport(ctx, entry.Record.ID, precondition)
 	if err != nil {
 		return record, err
 	}
-	hosts := slices.DeleteFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool {
-		member, _ := s.Provisioner.Catalog.Members.GetMember(host)
-		return !member.Alive
-	})
-	host := s.Transport.GetHost()
-	if len(hosts) > 0 {
-		host = hosts[rand.N(len(hosts))]
-	}
-	if _, err := copyMethod.Call(ctx, s.Transport, host, copyRequest{record.ID, record.Spec.DiskBytes, record.Epoch, source, manifestName}); err != nil {
+	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), copyRequest{record.ID, record.Spec.DiskBytes, record.Epoch, source, manifestName}); err != nil {
 		return record, fmt.Errorf("the disk of VM %s is incomplete until a repetition succeeds: %w", record.Spec.Name, err)
 	}
 	return vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))

@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
 	"evac/internal/network/linksched"
@@ -194,6 +195,8 @@ type CheckpointUsage struct {
 	FailingDisks    []ids.VMID    `cbor:"5,keyasint,omitempty"`
 	FailureDuration time.Duration `cbor:"6,keyasint,omitempty"`
 	Failure         string        `cbor:"7,keyasint,omitempty"`
+	// LaggingDisks have tails that could not leave within a notice to all holders, as during a large import.
+	LaggingDisks []ids.VMID `cbor:"8,keyasint,omitempty"`
 }
 
 // GetCheckpointUsage returns the zero value in a cluster that has never had an object store.
@@ -205,7 +208,11 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 		}
 		failure, latest := local.worker.uploader.task.failure.Load(), local.record.Checkpoints.Latest
 		if s.HasObjectStore() {
-			usage.TailBytes += local.replica.EstimateTailBytes(latest.Stamp)
+			tailBytes := local.replica.EstimateTailBytes(getTailStart(local.record))
+			if _, isAtRisk := placement.AssessDiskRisk(s.config.Members, local.record.ListCompleteHosts(), tailBytes); isAtRisk {
+				usage.LaggingDisks = append(usage.LaggingDisks, local.worker.disk)
+			}
+			usage.TailBytes += tailBytes
 		} else if latest.Version > 0 {
 			failure = &taskFailure{fmt.Errorf("%w; set it again with its data key", ErrNoObjectStore), local.worker.getPreparationTime()}
 		}

@@ -62,7 +62,10 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 	}
 	for _, replica := range summary.DiskReplicas {
 		member, _ := s.Members.GetMember(replica.Host)
-		vm.DiskReplicas = append(vm.DiskReplicas, &evacv1.DiskReplica{Host: s.getHostName(replica.Host), Zone: member.Zone, Complete: replica.Complete})
+		vm.DiskReplicas = append(vm.DiskReplicas, &evacv1.DiskReplica{
+			Host: s.getHostName(replica.Host), Zone: member.Zone, Complete: replica.Complete,
+			Backed: slices.Contains(summary.BackedHosts, replica.Host),
+		})
 	}
 	return vm
 }

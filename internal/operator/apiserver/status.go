@@ -83,7 +83,9 @@ func addHost(status *evacv1.GetStatusResponse, host clusterstate.Host) {
 
 func (s *Server) hasWorkingCheckpoints(snapshot *clusterstate.Snapshot, disk ids.VMID) bool {
 	return s.Provisioner.Disks.HasObjectStore() &&
-		!slices.ContainsFunc(snapshot.Hosts, func(host clusterstate.Host) bool { return slices.Contains(host.Status.Checkpoints.FailingDisks, disk) })
+		!slices.ContainsFunc(snapshot.Hosts, func(host clusterstate.Host) bool {
+			return slices.Contains(host.Status.Checkpoints.FailingDisks, disk) || slices.Contains(host.Status.Checkpoints.LaggingDisks, disk)
+		})
 }
 
 func (s *Server) addVM(status *evacv1.GetStatusResponse, snapshot *clusterstate.Snapshot, vm *catalog.Summary) {

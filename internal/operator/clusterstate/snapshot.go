@@ -78,7 +78,7 @@ func (s *Snapshot) isShort(hosts []ids.HostID, targetCount int) bool {
 
 // IsDiskDegraded reports whether a repair of the VM's disk is due.
 func (s *Snapshot) IsDiskDegraded(vm *catalog.Summary) bool {
-	return s.isShort(vm.ListCompleteHosts(), placement.DiskReplicaCount)
+	return s.isShort(vm.ListFullHosts(), placement.DiskReplicaCount)
 }
 
 // AreGroupsDegraded reports whether a change of the VM's voters is due or in progress.

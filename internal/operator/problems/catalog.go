@@ -85,6 +85,8 @@ func (f *finder) checkCopies(vm *catalog.Summary, zoneCount int) {
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, "its disk copies are not known")
 	case len(holders) <= 1:
 		f.addProblem(KindDiskAtLastCopy, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
+	case f.IsDiskDegraded(vm) && len(vm.BackedHosts) > 0:
+		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage+"; %d are still fetching from the object store", len(holders), placement.DiskReplicaCount, len(vm.BackedHosts))
 	case f.IsDiskDegraded(vm):
 		f.addProblem(KindDiskShortOfCopies, SubjectVM, name, shortage, len(holders), placement.DiskReplicaCount)
 	case zoneCount > 1 && !slices.ContainsFunc(holders, func(holder membership.Member) bool { return holder.Zone != holders[0].Zone }):

@@ -30,9 +30,7 @@ func (e *episode) planRecovery() {
 			added = append(added, e.AddHost())
 		}
 		time.Sleep(drawElement(e, []time.Duration{gossipTimeout, e.drawDuration(gossipTimeout)}))
-		if e.recoverCluster(); e.options.HasObjectStore {
-			e.addObjectStore() // The setting is lost if no host that knew it has survived.
-		}
+		e.recoverCluster()
 		e.planCreatesAfterRecovery()
 		e.runActions(time.Second)
 		for _, host := range lost {
