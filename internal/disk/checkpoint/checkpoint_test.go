@@ -198,3 +198,25 @@ func FuzzDecodeObjects(f *testing.F) {
 		}
 	})
 }
+
+func TestVerificationFindsAnObjectThatLacksOneByte(t *testing.T) {
+	bucket := objectstoretest.NewBucket()
+	store := bucket.OpenStore(nil)
+	writer := NewWriter(t.Context(), Destination{Store: store, Prefix: "disk/", Version: 1, Priority: testPriority})
+	defer writer.Abort()
+	manifest := Manifest{SizeBytes: 2 * extentBytes}
+	for extent := range int64(2) {
+		requireNoError(t, writer.AddExtent(diskrecord.Stamp{}, []replicastore.Block{{Index: extent * replicastore.ExtentBlockCount, Stamp: diskrecord.OriginStamp}}))
+	}
+	objects, err := writer.Flush()
+	requireNoError(t, err)
+	manifest.Objects = objects
+	name, err := writer.PutManifest(manifest)
+	requireNoError(t, err)
+	reader, err := Open(t.Context(), store, name, testPriority)
+	requireNoError(t, errors.Join(err, reader.Verify(t.Context())))
+	bucket.EditObject(objectstoretest.Key.GetDirectory()+objects[1].Name, func(data []byte) []byte { return data[:len(data)-1] })
+	if err := reader.Verify(t.Context()); !errors.Is(err, objectstore.ErrNotFound) {
+		t.Fatalf("the verification returned %v, expected %v", err, objectstore.ErrNotFound)
+	}
+}

@@ -227,8 +227,8 @@ func (r *Reader) Verify(ctx context.Context) error {
 			}
 			isListed[directory] = true
 		}
-		if sizes[object.Name] < object.SizeBytes {
-			return fmt.Errorf("object %s is listed with %d of its %d bytes: %w", object.Name, sizes[object.Name], object.SizeBytes, objectstore.ErrNotFound)
+		if expectedBytes := objectstore.ComputeStoredBytes(object.SizeBytes); sizes[object.Name] != expectedBytes {
+			return fmt.Errorf("object %s is listed with %d of its %d bytes: %w", object.Name, sizes[object.Name], expectedBytes, objectstore.ErrNotFound)
 		}
 	}
 	if len(r.Manifest.Objects) == 0 {

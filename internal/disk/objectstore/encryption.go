@@ -67,11 +67,16 @@ func getNonce(segmentIndex int64) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), uint64(segmentIndex))
 }
 
+// ComputeStoredBytes returns the size that a listing has for an object of plaintextBytes.
+func ComputeStoredBytes(plaintextBytes int64) int64 {
+	return plaintextBytes + (max(plaintextBytes-1, 0)/segmentBytes+1)*overheadBytes
+}
+
 func (k Key) encryptObject(name string, plaintext []byte) []byte {
 	header := [headerBytes]byte{formatVersion}
 	rand.Read(header[saltOffset:])
 	aead := k.newCipher(name, header[saltOffset:])
-	stored := make([]byte, 0, len(plaintext)+(len(plaintext)/segmentBytes+1)*overheadBytes)
+	stored := make([]byte, 0, ComputeStoredBytes(int64(len(plaintext))))
 	for index := int64(0); header[1] == 0; index++ {
 		length := min(len(plaintext), segmentBytes)
 		if length == len(plaintext) {
