@@ -167,6 +167,25 @@ func decideAction(o observation) action {
 	return actionContinue
 }
 
+// shouldFinishRound overrides any action but the pause. The rates count a page at every scan, so a few pages can exceed a
+// slow link. A round is finished while the deferredCount pages that it leaves behind may fit the pause as patches,
+// and a second round measures those. That may not cost a small guest more than maxWasteFraction.
+func (o observation) shouldFinishRound(deferredCount int) bool {
+	patchRoundPages := min(minPausePages/minPatchRatio, int(maxWasteFraction*float64(o.nonZeroCount)))
+	return deferredCount <= max(2*computePausePages(o.linkRate), patchRoundPages) && (!o.isDrained || o.roundIndex < 2)
+}
+
+// latenessTimer measures observation.lateDuration.
+type latenessTimer struct{ startTime time.Time }
+
+// updateDuration restarts the timer for a rank above 1, whose rate will rise when the earlier transfers end.
+func (l *latenessTimer) updateDuration(isLate bool, rank int, now time.Time) time.Duration {
+	if !isLate || rank > 1 || l.startTime.IsZero() {
+		l.startTime = now
+	}
+	return now.Sub(l.startTime)
+}
+
 func (o observation) getDirtyFraction() float64 {
 	return o.dirtyRate * memory.PageSize / float64(o.linkRate)
 }

@@ -43,6 +43,29 @@ func TestDecideAction(t *testing.T) {
 	}
 }
 
+func TestLatenessCountsOnlyWithTheFirstClaimOnTheLink(t *testing.T) {
+	var timer latenessTimer
+	startTime := time.Now()
+	for index, step := range []struct {
+		isLate   bool
+		rank     int
+		expected time.Duration
+	}{{true, 1, 0}, {true, 1, time.Second}, {true, 2, 0}, {true, 1, time.Second}, {false, 1, 0}} {
+		if actual := timer.updateDuration(step.isLate, step.rank, startTime.Add(time.Duration(index)*time.Second)); actual != step.expected {
+			t.Errorf("step %d, %+v: the duration is %v", index, step, actual)
+		}
+	}
+}
+
+func TestRoundThatMeasuresPatchesIsLimitedByTheSizeOfTheGuest(t *testing.T) {
+	for nonZeroCount, expected := range map[int]bool{500: false, 5000: true} {
+		state := observation{linkRate: 1e6, nonZeroCount: nonZeroCount, roundIndex: 1}
+		if actual := state.shouldFinishRound(80); actual != expected || !state.shouldFinishRound(minPausePages) || state.shouldFinishRound(200) {
+			t.Errorf("%d pages: shouldFinishRound(80) is %t, expected %t; or it is wrong for %d or 200 pages", nonZeroCount, actual, expected, minPausePages)
+		}
+	}
+}
+
 func TestFaultQueueLimitsWritersAndServesLightThreadAtOnce(t *testing.T) {
 	const lightThread, writerCount = 99, 8
 	queue := faultQueue{shared: &sharedBucket{}}

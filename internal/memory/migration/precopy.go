@@ -41,7 +41,7 @@ type precopyState struct {
 	recent           *memory.Bitmap
 	lastScanTime     time.Time
 	lastThrottleTime time.Time
-	lateStartTime    time.Time
+	lateness         latenessTimer
 	// sendRateDeficit is the share of the link rate that the sender did not achieve while it had
 	// pages queued, for example because the target is short of CPU time.
 	sendRateDeficit       float64
@@ -213,15 +213,9 @@ func (s *Sender) advanceRounds() action {
 			s.isNearDeadline.Store(true)
 		}
 	}
-	if !state.isLate() || s.options.Rank > 1 || s.precopy.lateStartTime.IsZero() {
-		s.precopy.lateStartTime = time.Now()
-	}
-	state.lateDuration = time.Since(s.precopy.lateStartTime)
+	state.lateDuration = s.precopy.lateness.updateDuration(state.isLate(), s.options.Rank, time.Now())
 	next := decideAction(*state)
-	// The rates count a page at every scan, so a few pages can exceed a slow link. A round is finished
-	// while what it leaves behind may fit the pause as patches, and a second round measures those.
-	smallRoundPages := 2 * computePausePages(state.linkRate)
-	if s.pages.deferred.GetCount() <= max(smallRoundPages, min(minPausePages/minPatchRatio, int(maxWasteFraction*float64(state.nonZeroCount)))) && next != actionPause && (!state.isDrained || state.roundIndex < 2) {
+	if next != actionPause && state.shouldFinishRound(s.pages.deferred.GetCount()) {
 		next = actionContinue
 	}
 	isLast := next == actionPause || next == actionPostcopy
@@ -235,7 +229,7 @@ func (s *Sender) advanceRounds() action {
 	}
 	// A large round follows its predecessor at once. A small one waits for the acknowledgements,
 	// so that its size shows whether the transfer still converges.
-	isSmall := s.pages.deferred.GetCount() <= smallRoundPages
+	isSmall := s.pages.deferred.GetCount() <= 2*computePausePages(state.linkRate)
 	if state.roundIndex == 0 || state.isDrained || isRoundSent && !isSmall && s.pages.deferred.GetCount() > 4*s.pages.inFlight.GetCount() {
 		s.startRoundLocked(isSmall)
 	}

@@ -90,6 +90,8 @@ type clusterShape struct {
 	expectedNotice time.Duration
 	// heapWriteInterval, unless it is zero, gives each guest the writes of writeHeap.
 	heapWriteInterval time.Duration
+	// busyFraction is the part of each host's CPU time that is not idle.
+	busyFraction float64
 	// getObjectStore may be nil.
 	getObjectStore func(*testHost) *objectstore.Store
 }
@@ -118,6 +120,7 @@ func runShapedCluster(t *testing.T, shape clusterShape, options Options, test fu
 
 func (c *testCluster) startHost(id ids.HostID, fs *vfs.MemFS) {
 	host := &testHost{id: id, fs: fs, link: linksched.New(c.linkRate)}
+	host.link.SetIdleMeter(func() float64 { return 1 - c.busyFraction })
 	c.t.Cleanup(host.link.Close)
 	peers, err := c.network.NewPacedTransport(id, host.link)
 	requireSuccess(c.t, err)
