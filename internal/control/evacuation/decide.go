@@ -44,6 +44,8 @@ type Assignment struct {
 	Lease    linksched.Lease
 	// MinRate is the rate below which the transfer would end after all others.
 	MinRate float64
+	// TimeToGoal is positive.
+	TimeToGoal time.Duration
 }
 
 // Decision is the result of Decide.
@@ -95,12 +97,12 @@ func (d *decider) computeReservedRate() float64 {
 }
 
 // orderTransfers follows the plan, except that critical transfers lead their priority, longest first. One that
-// would miss the goal even so leads all but those past their cutover, for as long as every VM fits.
+// would miss the goal even so leads all others, post-copies included, for as long as every VM fits.
 func (d *decider) orderTransfers() {
 	d.order = slices.Concat(d.Plan.Saved, d.Plan.AtRisk)
 	for index, transfer := range d.Plan.Saved {
 		if duration := d.getCriticalTime(transfer); duration > 0 && len(d.Plan.AtRisk) == 0 && duration > d.TimeToGoal {
-			d.order[index].Priority = max(transfer.Priority, math.MaxInt32-1)
+			d.order[index].Priority = math.MaxInt32
 		}
 	}
 	slices.SortStableFunc(d.order[:len(d.Plan.Saved)], func(a, b Transfer) int {
@@ -216,19 +218,41 @@ func (d *decider) startLoad(isLinkUnclaimed bool) {
 		return
 	}
 	var next *VM
+	areLinksScarce := d.areTargetLinksScarce()
 	for _, transfer := range d.Plan.Saved {
 		vm := transfer.state
 		if loadTime, isKnown := vm.estimateLoadTime(); !vm.needsLoad() || isKnown && !isLinkUnclaimed && d.setupTime+loadTime < leadTime {
 			continue
 		}
-		// A load that crosses a link can outlast all transfers together, but an idle local link comes first.
-		if next == nil || backlogBytes > 0 && vm.getRemoteLoadBytes() > next.getRemoteLoadBytes() {
+		switch {
+		case next == nil:
+			next = vm
+		case areLinksScarce && next.hasRemoteLoad() && vm.hasRemoteLoad():
+			// As on the local link, smallest first within a priority saves the most VMs.
+			if vm.Record.Spec.Priority == next.Record.Spec.Priority && vm.estimateReceivedBytes(d.LinkRate) < next.estimateReceivedBytes(d.LinkRate) {
+				next = vm
+			}
+		case backlogBytes > 0 && vm.getRemoteLoadBytes() > next.getRemoteLoadBytes():
+			// A load that crosses a link can outlast all transfers together, but an idle local link comes first.
 			next = vm
 		}
 	}
 	if next != nil {
 		d.Actions = append(d.Actions, Action{Kind: ActionLoad, VM: next})
 	}
+}
+
+// areTargetLinksScarce reports whether some remote loads may miss the goal because they share their targets' links.
+func (d *decider) areTargetLinksScarce() bool {
+	receivedBytes := map[ids.HostID]int64{}
+	for _, vm := range d.VMs {
+		if target := vm.Target; vm.hasRemoteLoad() && target.Rate > 0 {
+			if receivedBytes[target.Host] += vm.estimateReceivedBytes(d.LinkRate); computeLinkTime(receivedBytes[target.Host], target.Rate) > d.TimeToGoal {
+				return true
+			}
+		}
+	}
+	return d.HasRefusedLoad
 }
 
 // assignLink follows the other steps, because it includes the transfer that they have started.
@@ -240,8 +264,13 @@ func (d *decider) assignLink() {
 		assigned := Assignment{
 			Strategy: d.chooseStrategy(vm),
 			// A guest that has not been scanned yet shows no bytes, which would end its lease.
-			Lease:   linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: max(transfer.Bytes+vm.getRemoteLoadBytes(), 1)},
-			MinRate: min(float64(transfer.Bytes)/float64(max(d.Plan.Bytes, 1)), sufficientFraction) * rate,
+			Lease:      linksched.Lease{VM: transfer.VM, Class: linksched.ClassMigration, Bytes: max(transfer.Bytes+vm.getRemoteLoadBytes(), 1)},
+			MinRate:    min(float64(transfer.Bytes)/float64(max(d.Plan.Bytes, 1)), sufficientFraction) * rate,
+			TimeToGoal: max(d.TimeToGoal, planInterval),
+		}
+		if assigned.Lease.HasLoad = vm.hasRemoteLoad(); assigned.Lease.HasLoad {
+			// The pages that the source reclaims are in both terms.
+			assigned.Lease.Bytes = max(min(assigned.Lease.Bytes, vm.estimateReceivedBytes(d.LinkRate)), 1)
 		}
 		if vm.isTransferring() || slices.ContainsFunc(d.Actions, func(action Action) bool { return action.Kind == ActionStart && action.VM == vm }) {
 			rank++
@@ -249,7 +278,7 @@ func (d *decider) assignLink() {
 			assigned.Lease.MaxRate, assigned.Lease.RequiredRate = int64(rate), int64(d.ReservedRate)
 		} else if loadBytes := vm.getRemoteLoadBytes(); loadBytes > 0 {
 			assigned.Lease.Sender, assigned.Lease.MaxRate = vm.Standby.Holder, cmp.Or(vm.Standby.LoadBytesPerSecond, d.LinkRate)
-			assigned.Lease.IsLoad, assigned.Lease.RequiredRate = true, int64(float64(loadBytes)/max(d.TimeToGoal, planInterval).Seconds())
+			assigned.Lease.IsLoad, assigned.Lease.RequiredRate = true, int64(float64(loadBytes)/assigned.TimeToGoal.Seconds())
 		}
 		d.Assignments[vm.Key] = assigned
 	}

@@ -69,6 +69,12 @@ func TestDecideActions(t *testing.T) {
 	setPatching := func(vm *VM) { vm.Outgoing.PatchGain, vm.Outgoing.SavedBytes = 5, 1 }
 	setDelayed := func(vm *VM) { vm.Target.Delay = 5 * time.Second }
 	setResident := func(vm *VM) { vm.Standby.IsResident = true }
+	setRefusing := func(vm *VM) { vm.Target.IsRefusingLoads = true }
+	setAbandoned := func(linkFraction float64) func(*VM) {
+		return func(vm *VM) { vm.AbandonedRate = linkFraction * testRate }
+	}
+	setShortOfCPU := func(s *Snapshot) { s.IsShortOfCPU = true }
+	setLoads := func(vm *VM) { vm.Target.LoadTime = 3 * time.Second }
 	setIdle := func(s *Snapshot) { s.IdleFraction = 0.2 }
 	setNotice := func(seconds time.Duration) func(*Snapshot) {
 		return func(s *Snapshot) { *s = *newSnapshot(seconds*time.Second, s.VMs...) }
@@ -79,68 +85,84 @@ func TestDecideActions(t *testing.T) {
 		change   func(*Snapshot)
 		expected string
 	}{
-		"smallest first":               {[]*VM{newVM(1, 7), next}, nil, "start 2"},
-		"no target":                    {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
-		"the link is full":             {[]*VM{running, newVM(2, 1)}, nil, ""},
-		"a higher priority":            {[]*VM{running, newVM(2, 6, setImportant)}, nil, "start 2"},
-		"ends within the setup":        {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
-		"ends after the setup":         {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
-		"setup over a long path":       {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
-		"unused target first":          {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},
-		"arriving VM last":             {[]*VM{newVM(1, 1, setArriving), next}, nil, "start 2"},
-		"a slow target":                {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
-		"two slow targets":             {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(3, 0.6)), next}, nil, ""},
-		"one slow target for two":      {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
-		"underused by one":             {[]*VM{running, next}, setIdle, "start 2"},
-		"underused by two":             {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
-		"too many transfers":           {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
-		"a reclaiming transfer":        {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},
-		"critical":                     {[]*VM{running, newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
-		"not critical yet":             {[]*VM{running, newVM(2, 4, setTarget(2, 0.6))}, nil, ""},
-		"critical without time":        {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, setNotice(60), ""},
-		"critical with time":           {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
-		"critical on the same host":    {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
-		"critical beside a VM at risk": {[]*VM{running, newVM(2, 20, setTarget(2, 0.4)), newVM(3, 21)}, setNotice(40), ""},
-		"critical in a lower priority": {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, nil, ""},
-		"late in a lower priority":     {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
-		"no longer critical":           {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
+		"smallest first":                  {[]*VM{newVM(1, 7), next}, nil, "start 2"},
+		"no target":                       {[]*VM{newVM(1, 1, setTarget(0, 0)), next}, nil, "start 2"},
+		"the link is full":                {[]*VM{running, newVM(2, 1)}, nil, ""},
+		"a higher priority":               {[]*VM{running, newVM(2, 6, setImportant)}, nil, "start 2"},
+		"ends within the setup":           {[]*VM{newVM(1, 0.1, setStarted), next}, nil, "start 2"},
+		"ends after the setup":            {[]*VM{newVM(1, 0.5, setStarted), next}, nil, ""},
+		"setup over a long path":          {[]*VM{newVM(1, 0.5, setStarted, func(vm *VM) { vm.Target.RoundTrip = 100 * time.Millisecond }), next}, nil, "start 2"},
+		"unused target first":             {[]*VM{newVM(1, 0.1, setStarted), newVM(3, 1, setTarget(1, 1)), next}, nil, "start 2"},
+		"arriving VM last":                {[]*VM{newVM(1, 1, setArriving), next}, nil, "start 2"},
+		"a slow target":                   {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"two slow targets":                {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(3, 0.6)), next}, nil, ""},
+		"one slow target for two":         {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), newVM(3, 5, setStarted, setTarget(1, 0.6)), next}, nil, "start 2"},
+		"underused by one":                {[]*VM{running, next}, setIdle, "start 2"},
+		"underused by two":                {[]*VM{running, newVM(3, 5, setStarted), next}, setIdle, ""},
+		"too many transfers":              {[]*VM{running, running, running, running, next}, func(s *Snapshot) { s.IdleFraction = 1 }, ""},
+		"a reclaiming transfer":           {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.IsReclaiming = true }), next}, nil, "start 2"},
+		"critical":                        {[]*VM{running, newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
+		"not critical yet":                {[]*VM{running, newVM(2, 4, setTarget(2, 0.6))}, nil, ""},
+		"just critical":                   {[]*VM{running, newVM(2, 8, setTarget(2, 0.6))}, nil, "start 2 early"},
+		"nearly critical":                 {[]*VM{running, newVM(2, 7, setTarget(2, 0.6))}, nil, ""},
+		"a target that is nearly as fast": {[]*VM{running, newVM(2, 60, setTarget(2, 0.9))}, nil, ""},
+		"critical without time":           {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, setNotice(60), ""},
+		"critical with time":              {[]*VM{running, newVM(2, 20, setTarget(2, 0.6)), newVM(3, 1, setTarget(2, 0.6))}, nil, "start 2 early"},
+		"critical on the same host":       {[]*VM{newVM(1, 5, setTarget(2, 0.6)), newVM(2, 20, setTarget(2, 0.6))}, nil, "start 1"},
+		"critical beside a VM at risk":    {[]*VM{running, newVM(2, 20, setTarget(2, 0.4)), newVM(3, 21)}, setNotice(40), ""},
+		"critical in a lower priority":    {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, nil, ""},
+		"late in a lower priority":        {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
+		"no longer critical":              {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
 
-		"at risk on an idle link":   {[]*VM{next}, setNotice(3), "start 2 early"},
-		"at risk beside another":    {[]*VM{newVM(1, 1, setStarted), next}, setNotice(3), ""},
-		"at risk beside a slow one": {[]*VM{newVM(1, 1, setStarted, setTarget(1, 0.6)), next}, setNotice(3), "start 2 early"},
-		"two at risk":               {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, setNotice(3), ""},
-		"at risk and in the way":    {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
-		"at risk but only queued":   {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
-		"at risk behind a load":     {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
-		"at risk and alone":         {[]*VM{running}, setNotice(3), ""},
-		"past the cutover":          {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
-		"a leaving target":          {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
-		"an urgent copy":            {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
-		"a restart takes longer":    {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
-		"an operator's target":      {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
-		"a third urgent copy":       {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
-		"starved a third time":      {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
-		"degraded":                  {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
-		"degraded without time":     {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
-		"starved":                   {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
-		"starved on the holder":     {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
-		"starved while patching":    {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
-		"patching within the goal":  {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
-		"patching without time":     {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
-		"starved briefly":           {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
-		"starved but not the last":  {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
+		"at risk on an idle link":       {[]*VM{next}, setNotice(3), "start 2 early"},
+		"at risk beside another":        {[]*VM{newVM(1, 1, setStarted), next}, setNotice(3), ""},
+		"at risk beside a slow one":     {[]*VM{newVM(1, 1, setStarted, setTarget(1, 0.6)), next}, setNotice(3), "start 2 early"},
+		"two at risk":                   {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, setNotice(3), ""},
+		"at risk and in the way":        {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
+		"at risk but only queued":       {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
+		"at risk behind a load":         {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
+		"at risk and alone":             {[]*VM{running}, setNotice(3), ""},
+		"past the cutover":              {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
+		"a leaving target":              {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
+		"an urgent copy":                {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
+		"a restart takes longer":        {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
+		"an operator's target":          {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
+		"a third urgent copy":           {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
+		"starved a third time":          {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
+		"degraded":                      {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
+		"degraded without time":         {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
+		"starved":                       {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
+		"starved on the holder":         {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
+		"starved while patching":        {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
+		"patching within the goal":      {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
+		"patching without time":         {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
+		"starved and short of CPU":      {[]*VM{newVM(1, 5, setStarted, setStarved)}, setShortOfCPU, ""},
+		"short of CPU and of time":      {[]*VM{newVM(1, 10, setStarted, setStarved)}, setShortOfCPU, "retarget 1"},
+		"as slow as the last target":    {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.08))}, nil, ""},
+		"faster than the last target":   {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.01))}, nil, "retarget 1"},
+		"an urgent copy on the holder":  {[]*VM{newVM(1, 5, addCopy(1, 0.1), setStarted, setDelayed)}, nil, ""},
+		"starved by other loads":        {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads)}, nil, ""},
+		"starved for longer than those": {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads, func(vm *VM) { vm.Target.StarvedCount = 20 })}, nil, "retarget 1"},
+		"starved briefly":               {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
+		"starved but not the last":      {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
 
-		"load on an idle link":      {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
-		"resident on the target":    {[]*VM{newVM(2, 1, addCopy(2, 1), setResident)}, nil, "start 2"},
-		"resident elsewhere":        {[]*VM{newVM(2, 1, addCopy(3, 1), setResident)}, nil, "load 2"},
-		"load is not due":           {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, nil, ""},
-		"load is due":               {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, nil, "load 2"},
-		"backlog is stuck":          {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, setIdle, "load 2"},
-		"loads start apart":         {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, func(s *Snapshot) { s.TimeSinceLoad = minSetupTime / 2 }, ""},
-		"largest remote load":       {[]*VM{running, newVM(2, 1, addCopy(8, 0.5)), newVM(3, 2, addCopy(9, 1))}, nil, "load 3"},
-		"remote load after backlog": {[]*VM{newVM(2, 1, addCopy(2, 1)), newVM(3, 2, addCopy(9, 1))}, nil, "load 2"},
-		"too many loads":            {append(slices.Repeat([]*VM{newVM(3, 0.01, setQueued)}, maxMigrationCount), running, newVM(2, 1, addCopy(9, 1))), nil, ""},
-		"loaded VM first":           {[]*VM{newVM(1, 1, addCopy(1, 1), setQueued), newVM(2, 2, setQueued)}, nil, "start 2"},
+		"load on an idle link":         {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
+		"resident on the target":       {[]*VM{newVM(2, 1, addCopy(2, 1), setResident)}, nil, "start 2"},
+		"resident elsewhere":           {[]*VM{newVM(2, 1, addCopy(3, 1), setResident)}, nil, "load 2"},
+		"load is not due":              {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, nil, ""},
+		"load is due":                  {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, nil, "load 2"},
+		"backlog is stuck":             {[]*VM{running, newVM(2, 1, addCopy(2, 1))}, setIdle, "load 2"},
+		"loads start apart":            {[]*VM{running, newVM(2, 1, addCopy(2, 2))}, func(s *Snapshot) { s.TimeSinceLoad = minSetupTime / 2 }, ""},
+		"largest remote load":          {[]*VM{running, newVM(2, 1, addCopy(8, 0.5)), newVM(3, 2, addCopy(9, 1))}, setNotice(300), "load 3"},
+		"smallest if links are scarce": {[]*VM{running, newVM(2, 1, addCopy(8, 1)), newVM(3, 2, addCopy(9, 0.5))}, nil, "load 3"},
+		"scarce by the sum":            {[]*VM{running, newVM(2, 1, addCopy(8, 0.4)), newVM(3, 2, addCopy(9, 0.6), setTarget(2, 1))}, nil, "load 2"},
+		"scarce after a refusal":       {[]*VM{running, newVM(2, 1, addCopy(8, 0.1)), newVM(3, 2, addCopy(9, 0.2))}, func(s *Snapshot) { s.HasRefusedLoad = true }, "load 2"},
+		"priority before size":         {[]*VM{running, newVM(2, 1, addCopy(8, 1), setImportant), newVM(3, 2, addCopy(9, 0.5))}, nil, "load 2"},
+		"a target refuses loads":       {[]*VM{newVM(2, 1, addCopy(8, 0.5), setRefusing), newVM(3, 2, addCopy(9, 1))}, nil, "load 3"},
+		"a holder refuses loads":       {[]*VM{newVM(2, 1, addCopy(2, 1), setRefusing)}, nil, "load 2"},
+		"remote load after backlog":    {[]*VM{newVM(2, 1, addCopy(2, 1)), newVM(3, 2, addCopy(9, 1))}, nil, "load 2"},
+		"too many loads":               {append(slices.Repeat([]*VM{newVM(3, 0.01, setQueued)}, maxMigrationCount), running, newVM(2, 1, addCopy(9, 1))), nil, ""},
+		"loaded VM first":              {[]*VM{newVM(1, 1, addCopy(1, 1), setQueued), newVM(2, 2, setQueued)}, nil, "start 2"},
 	} {
 		snapshot := newSnapshot(2*time.Minute, test.vms...)
 		if test.change != nil {
@@ -163,6 +185,16 @@ func TestCriticalTransferLeadsUntilItsRateEndangersTheOthers(t *testing.T) {
 		assignments := Decide(newSnapshot(2*time.Minute, newVM(1, 1, setStarted, setTarget(2, linkFraction)), large, postcopy)).Assignments
 		if assignments[postcopy.Key].Rank != 1 || assignments[large.Key].Rank != expectedRank {
 			t.Errorf("target at %g of the link: the assignments are %+v, expected rank %d", linkFraction, assignments, expectedRank)
+		}
+	}
+}
+
+func TestLateTransferLeadsAPostcopyWhileBothFit(t *testing.T) {
+	postcopy := newVM(1, 5, setStarted, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })
+	late := newVM(2, 20, setStarted, setTarget(2, 0.6))
+	for notice, expectedRank := range map[time.Duration]int{time.Minute: 2, 40 * time.Second: 1, 25 * time.Second: 2} {
+		if rank := Decide(newSnapshot(notice, postcopy, late)).Assignments[late.Key].Rank; rank != expectedRank {
+			t.Errorf("notice %v: the rank is %d, expected %d", notice, rank, expectedRank)
 		}
 	}
 }

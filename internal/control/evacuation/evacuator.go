@@ -66,6 +66,8 @@ type Evacuator struct {
 	// announcedMoves holds VM names.
 	announcedMoves []string
 	attempts       map[migration.Key]Attempts
+	// loadRetryTimes holds the targets that have refused a load under the current notice.
+	loadRetryTimes map[ids.HostID]time.Time
 
 	// Only the run goroutine uses the rest.
 	lastLoadTime, lastStartTime time.Time
@@ -76,6 +78,7 @@ type Evacuator struct {
 // Start returns an idle evacuator.
 func Start(config Config) *Evacuator {
 	e := &Evacuator{Config: config, migrations: map[migration.Key]*managedMigration{}, shortages: map[migration.Key]string{}, attempts: map[migration.Key]Attempts{}}
+	e.loadRetryTimes = map[ids.HostID]time.Time{}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
@@ -120,6 +123,7 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 	}
 	e.leaving, e.deadline = leaving, deadline
 	clear(e.attempts)
+	clear(e.loadRetryTimes)
 	if !leaving {
 		e.stoppedVMs = nil
 		for key := range e.shortages {

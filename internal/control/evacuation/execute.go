@@ -107,10 +107,12 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.mu.Unlock()
 	e.group.Go(func() {
 		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
-		ctx, releaseLease := context.WithCancel(e.ctx)
-		defer releaseLease()
-		e.group.Go(func() { e.holdLease(ctx, m, request.Target) })
-		_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
+		if !assigned.Lease.HasLoad || vm.Standby.IsHolder(request.Target.Host) || e.admitLoad(vm, assigned, request.Target) {
+			ctx, releaseLease := context.WithCancel(e.ctx)
+			defer releaseLease()
+			e.group.Go(func() { e.holdLease(ctx, m, request.Target) })
+			_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
+		}
 		e.mu.Lock()
 		delete(e.migrations, vm.Key)
 		e.endShortageLocked(vm.Key)
@@ -155,7 +157,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 		return
 	}
 	if !errors.Is(reason, errUrgentCopy) {
-		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount++ })
+		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount, a.AbandonedRate = a.RetargetCount+1, vm.Target.Rate })
 	}
 	if status, err := e.Supervisor.GetInstanceStatus(vm.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == vm.Outgoing.Epoch {
 		_ = e.Supervisor.CancelMigration(vm.Key, reason)

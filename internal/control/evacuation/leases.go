@@ -1,7 +1,6 @@
 package evacuation
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
@@ -18,6 +17,29 @@ type leaseRequest struct {
 	Lease linksched.Lease `cbor:"1,keyasint"`
 	// MinRate, unless it is zero, makes the request conditional on a free link of at least that rate.
 	MinRate int64 `cbor:"2,keyasint,omitempty"`
+	// TimeToGoal, unless it is zero, makes the request conditional on canAdmitLoad.
+	TimeToGoal time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+func (r leaseRequest) isAcceptable(offer linksched.Offer) bool {
+	isFree := offer.Delay < minSetupTime && float64(offer.FreeRate) >= sufficientFraction*float64(min(offer.UnsharedRate, r.Lease.MaxRate))
+	return (r.MinRate == 0 || isFree && offer.Rate >= r.MinRate) && (r.TimeToGoal == 0 || r.canAdmitLoad(offer))
+}
+
+// canAdmitLoad reports whether another load may share the link. Loads share it evenly and so end together, and
+// all would miss a deadline that is too short for their sum. The count keeps each above its stall timeout's rate.
+func (r leaseRequest) canAdmitLoad(offer linksched.Offer) bool {
+	rate := float64(offer.UnsharedRate)
+	return rate == 0 || computeLinkTime(offer.LoadBytes, rate) < minSetupTime ||
+		offer.LoadCount < maxTransferCount && offer.Delay+computeLinkTime(offer.LoadBytes+r.Lease.Bytes, rate) <= r.TimeToGoal
+}
+
+// estimateLeaseDuration returns when lease would end after the ownBytes that this host still sends to the target.
+// Other senders slow it only until their own leases end.
+func estimateLeaseDuration(lease linksched.Lease, offer linksched.Offer, ownBytes int64) time.Duration {
+	lease.Bytes += ownBytes
+	sharedTime := min(computeLinkTime(lease.Bytes, float64(offer.Rate)), computeLinkTime(lease.Bytes+offer.SharedBytes, float64(offer.UnsharedRate)))
+	return offer.Delay + max(sharedTime, computeLinkTime(lease.Bytes, float64(lease.MaxRate)))
 }
 
 type leaseReply struct {
@@ -30,10 +52,7 @@ var leaseMethod = transport.Method[leaseRequest, leaseReply]{Name: "evacuation.l
 
 func (e *Evacuator) handleLease(_ context.Context, _ ids.HostID, request leaseRequest) (reply leaseReply, _ error) {
 	request.Lease.Class = linksched.ClassMigration
-	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, func(offer linksched.Offer) bool {
-		isFree := offer.Delay < minSetupTime && float64(offer.FreeRate) >= sufficientFraction*float64(min(offer.UnsharedRate, request.Lease.MaxRate))
-		return request.MinRate == 0 || isFree && offer.Rate >= request.MinRate
-	})
+	reply.Offer, reply.IsGranted = e.Link.RequestLease(request.Lease, request.isAcceptable)
 	local, _ := e.Placer.Members.GetMember(e.Transport.GetHost())
 	reply.IsDegraded = local.IsDegraded()
 	return reply, nil
@@ -66,7 +85,7 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 			request.MinRate = math.MaxInt64
 		}
 		reply, err := e.requestLease(target, request, searchTime)
-		reply.Offer.Delay += computeLinkTime(busyTargets[target.Host], float64(min(reply.Offer.Rate, assigned.Lease.MaxRate)))
+		e.Logger.Debug("link offered", "vm", record.Spec.Name, "target", target.Name, "min_rate", request.MinRate, "offer", reply.Offer, "granted", reply.IsGranted)
 		return reply, err
 	}
 	startTime := time.Now()
@@ -74,8 +93,8 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 	if err != nil {
 		return best
 	}
-	getDuration := func(offer linksched.Offer) time.Duration {
-		return offer.Delay + computeLinkTime(assigned.Lease.Bytes, float64(min(offer.Rate, assigned.Lease.MaxRate)))
+	getDuration := func(target vmrecord.Owner, reply leaseReply) time.Duration {
+		return estimateLeaseDuration(assigned.Lease, reply.Offer, busyTargets[target.Host])
 	}
 	for excluded := e.reservations.listExcluded(record, true); time.Since(startTime) < searchTime && !bestReply.IsGranted; {
 		candidate, err := e.Placer.ReserveAlternative(e.ctx, supervisor.GetDemand(record, true), vm.Target.Host, excluded...)
@@ -83,12 +102,27 @@ func (e *Evacuator) selectTarget(vm *VM, assigned Assignment, busyTargets map[id
 			break
 		}
 		excluded = append(excluded, candidate.Host)
-		if reply, err := askTarget(candidate); err == nil && (reply.IsGranted || getDuration(reply.Offer) < getDuration(bestReply.Offer)) {
+		if reply, err := askTarget(candidate); err == nil && (reply.IsGranted || getDuration(candidate, reply) < getDuration(best, bestReply)) {
 			best, candidate, bestReply = candidate, best, reply
 		}
 		e.Placer.CancelReservation(e.ctx, candidate.Host, record.ID)
 	}
 	return best
+}
+
+// admitLoad reports whether target takes another load. If not, vm keeps its reservation and waits again, as do
+// the other loads for target, until the link is about to be free or a lease may have ended early.
+func (e *Evacuator) admitLoad(vm *VM, assigned Assignment, target vmrecord.Owner) bool {
+	reply, err := e.requestLease(target, leaseRequest{Lease: assigned.Lease, TimeToGoal: assigned.TimeToGoal}, linksched.LeaseLifetime)
+	if err != nil || reply.IsGranted {
+		return true
+	}
+	waitTime := computeLinkTime(reply.Offer.LoadBytes, float64(reply.Offer.UnsharedRate)) - minSetupTime
+	e.mu.Lock()
+	e.loadRetryTimes[target.Host] = time.Now().Add(min(waitTime, linksched.LeaseLifetime))
+	e.mu.Unlock()
+	e.reservations.returnReservation(vm.Record, target)
+	return false
 }
 
 // holdLease renews the lease of m until ctx ends, and then gives it back. The renewals take the path and the
@@ -100,7 +134,7 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target v
 		assigned := m.assignment
 		e.mu.Unlock()
 		interval := minSetupTime
-		if assigned.Rank == 0 {
+		if assigned.Lease.MaxRate == 0 {
 			interval = linksched.LeaseLifetime - minSetupTime
 		}
 		if time.Since(renewTime) < interval && assigned.Lease.Sender == lease.Sender {
@@ -110,7 +144,7 @@ func (e *Evacuator) holdLease(ctx context.Context, m *managedMigration, target v
 		reply, err := e.requestLease(target, leaseRequest{Lease: lease}, linksched.LeaseLifetime)
 		if roundTrip := time.Since(renewTime); err == nil {
 			e.mu.Lock()
-			m.reply, m.roundTrip = reply, (3*cmp.Or(m.roundTrip, roundTrip)+roundTrip)/4
+			m.addReply(reply, roundTrip)
 			e.mu.Unlock()
 		}
 	}

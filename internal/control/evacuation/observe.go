@@ -21,14 +21,23 @@ type managedMigration struct {
 	reply     leaseReply
 	roundTrip time.Duration
 	transferMeasure
-	retargetTime time.Time
+	// peakLoadBytes is the highest Offer.LoadBytes since starvedCount was zero.
+	peakLoadBytes int64
+	retargetTime  time.Time
+}
+
+func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
+	if m.starvedCount == 0 {
+		m.peakLoadBytes = 0
+	}
+	m.reply, m.roundTrip, m.peakLoadBytes = reply, (3*cmp.Or(m.roundTrip, roundTrip)+roundTrip)/4, max(m.peakLoadBytes, reply.Offer.LoadBytes)
 }
 
 // takeSnapshot leaves the fields unset that only the planning goroutine knows.
 func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDeadline time.Duration) *Snapshot {
 	s := &Snapshot{
 		TimeToDeadline: timeToDeadline, TimeToGoal: computeTimeToGoal(timeToDeadline),
-		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress),
+		LinkRate: e.Link.GetAverageRate(), Budget: e.Link.GetBudget(linksched.Egress), IsShortOfCPU: e.Link.IsShortOfCPU(),
 	}
 	for _, instance := range instances {
 		s.VMs = append(s.VMs, &VM{InstanceStatus: instance, Target: e.describeTarget(instance), IsUnplaced: e.isUnplaced(instance.Key)})
@@ -38,8 +47,9 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 	if !e.deadline.IsZero() {
 		s.TimeToGoal = min(s.TimeToGoal, time.Until(e.goalTime))
 	}
+	s.HasRefusedLoad = len(e.loadRetryTimes) > 0
 	for _, vm := range s.VMs {
-		vm.Attempts = e.attempts[vm.Key]
+		vm.Attempts, vm.Target.IsRefusingLoads = e.attempts[vm.Key], time.Now().Before(e.loadRetryTimes[vm.Target.Host])
 		m := e.migrations[vm.Key]
 		if m == nil {
 			continue
@@ -51,6 +61,7 @@ func (e *Evacuator) takeSnapshot(instances []supervisor.InstanceStatus, timeToDe
 		vm.PacketRate = float64(vm.SentPacketCount-m.startPacketCount) / max(time.Since(m.startTime), planInterval).Seconds()
 		target := &vm.Target
 		target.Delay, target.RoundTrip, target.IsDegraded, target.StarvedCount = m.reply.Offer.Delay, m.roundTrip, m.reply.IsDegraded, m.starvedCount
+		target.LoadTime = computeLinkTime(m.peakLoadBytes, target.Rate)
 		target.Rate = cmp.Or(float64(m.reply.Offer.Rate), target.Rate, m.limitedRate)
 		target.Rate = min(target.Rate, cmp.Or(m.limitedRate, target.Rate))
 	}

@@ -77,6 +77,13 @@ func (r *reservations) takeReservation(vm ids.VMID) {
 	r.waiting = slices.DeleteFunc(slices.Clone(r.waiting), func(record vmrecord.Record) bool { return record.ID == vm })
 }
 
+// returnReservation undoes takeReservation. The reservation is renewed in the next pass.
+func (r *reservations) returnReservation(record vmrecord.Record, target vmrecord.Owner) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held[record.ID], r.waiting = reservation{target: target}, append(slices.Clip(r.waiting), record)
+}
+
 // avoidTarget forgets the reservations on host and looks for room elsewhere.
 func (r *reservations) avoidTarget(host ids.HostID) {
 	r.mu.Lock()

@@ -25,9 +25,11 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	sentBytes, rate := getSentWireBytes(vm.Outgoing), d.getBestRate()
 	restartCost := computeLinkTime(sentBytes, rate) + safetyFactor*d.setupTime
 	// Another target would have to receive the standby pages too.
-	fullCopyTime := computeLinkTime(transfer.Bytes+migration.ConvertToWireBytes(vm.Profile, vm.Standby.CurrentBytes), rate)
-	if vm.Outgoing.SavedBytes > vm.Outgoing.SentBytes {
-		// Patches need more CPU time per wire byte, so a low rate may be this host's and would follow the VM.
+	reloadTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Standby.GetAvoidedBytes()), rate)
+	fullCopyTime := computeLinkTime(transfer.Bytes, rate) + reloadTime
+	// A low rate may be this host's and would then follow the VM. Patches need more CPU time per wire byte.
+	wasAsSlow := target.Rate < safetyFactor*vm.AbandonedRate && vm.AbandonedRate < safetyFactor*target.Rate
+	if vm.Outgoing.SavedBytes > vm.Outgoing.SentBytes || d.IsShortOfCPU || wasAsSlow {
 		wholeTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), rate)
 		// Under a deadline, a transfer that meets the goal is therefore never given up for a full copy.
 		if fullCopyTime = safetyFactor * wholeTime; d.TimeToDeadline != noDeadline {
@@ -36,6 +38,8 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	}
 	slack := d.TimeToDeadline - d.Plan.Duration
 	progress := float64(sentBytes) / float64(max(sentBytes+transfer.Bytes, 1))
+	// Loads have several streams each, so they can starve a transfer to a healthy target until they end.
+	isStarved := target.StarvedCount > safetyFactor+int(target.LoadTime/d.setupTime)
 	action := Action{Kind: ActionRetarget, VM: vm}
 	switch {
 	case isAtRisk && !vm.isQueued() && d.isSavedVMWaiting():
@@ -44,14 +48,14 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 		action.Kind, action.Reason = ActionCancel, fmt.Errorf("host %s is leaving", target.Name)
 	case !vm.IsManaged: // An operator has chosen the target.
 		return
-	case target.Delay > restartCost+linksched.LeaseLifetime:
+	case target.Delay > restartCost+reloadTime+linksched.LeaseLifetime:
 		action.Reason = fmt.Errorf("host %s receives %w for %v", target.Name, errUrgentCopy, target.Delay.Round(time.Second))
 	case vm.RetargetCount >= maxRetargetCount:
 		return
 	case target.IsDegraded && slack-StopMargin > 2*restartCost:
 		// A VM that reaches a degraded host keeps its memory, so this change needs time to spare.
 		action.Reason = errTargetDegraded
-	case target.StarvedCount > safetyFactor && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
+	case isStarved && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
 		action.Reason = fmt.Errorf("host %s receives only %.0f bytes per second", target.Name, target.Rate)
 	default:
 		return

@@ -23,7 +23,10 @@ type Snapshot struct {
 	IdleFraction float64
 	// TimeSinceLoad counts from the last ActionLoad.
 	TimeSinceLoad time.Duration
-	VMs           []*VM
+	// HasRefusedLoad is set once any target has refused a load.
+	HasRefusedLoad bool
+	IsShortOfCPU   bool
+	VMs            []*VM
 }
 
 // VM is an instance and what has been measured about its way out.
@@ -48,6 +51,8 @@ type Attempts struct {
 	PreemptedBytes int64
 	// RetargetCount omits the changes of target for an urgent disk copy, whose cause cannot be local.
 	RetargetCount int
+	// AbandonedRate is the Target.Rate at the last of those changes.
+	AbandonedRate float64
 }
 
 // Target describes the host to which a VM moves.
@@ -59,8 +64,12 @@ type Target struct {
 	Delay     time.Duration
 	RoundTrip time.Duration
 	// StarvedCount counts the consecutive samples in which the transfer used little of what it was given.
-	StarvedCount          int
+	StarvedCount int
+	// LoadTime is the longest backlog of other VMs' loads during those samples, at the configured rate.
+	LoadTime              time.Duration
 	IsDegraded, IsLeaving bool
+	// IsRefusingLoads is set while the loads that the target has admitted need its link.
+	IsRefusingLoads bool
 	// Slack is the time that a leaving target has beyond moving its own VMs.
 	Slack time.Duration
 }
@@ -84,7 +93,14 @@ func (vm *VM) isWaiting() bool {
 	return vm.isQueued() || vm.Movable && !vm.IsManaged && (vm.Incoming == nil || vm.Standby.GetLoadBytes() == 0)
 }
 
-func (vm *VM) canStart() bool { return vm.isWaiting() && vm.Target.Host != 0 }
+func (vm *VM) canStart() bool {
+	return vm.isWaiting() && vm.Target.Host != 0 && (vm.isQueued() || !vm.Target.IsRefusingLoads || !vm.hasRemoteLoad())
+}
+
+// hasRemoteLoad reports whether a substantial copy crosses the target's link. It stays true until the migration ends.
+func (vm *VM) hasRemoteLoad() bool {
+	return hasSubstantialCopy(vm.InstanceStatus) && !vm.Standby.IsHolder(vm.Target.Host) && !vm.isAdoptable()
+}
 
 // needsLoad reports whether the VM begins with an ActionLoad.
 func (vm *VM) needsLoad() bool {

@@ -27,6 +27,8 @@ type Lease struct {
 	RequiredRate int64 `cbor:"7,keyasint,omitempty"`
 	// IsLoad marks a standby load, which its sender does not order against its other leases.
 	IsLoad bool `cbor:"20,keyasint,omitempty"`
+	// HasLoad marks a migration that includes standby pages from a third host, until all of its pages have arrived.
+	HasLoad bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Offer is what a lease would get.
@@ -40,6 +42,11 @@ type Offer struct {
 	Rate         int64 `cbor:"4,keyasint,omitempty"`
 	// PrecedingRepairCount counts the disks whose repair has at most the rank of the lease.
 	PrecedingRepairCount int `cbor:"5,keyasint,omitempty"`
+	// LoadCount and LoadBytes cover the other leases with HasLoad.
+	LoadCount int   `cbor:"6,keyasint,omitempty"`
+	LoadBytes int64 `cbor:"7,keyasint,omitempty"`
+	// SharedBytes is the most that the other senders of the class deliver until the lease ends.
+	SharedBytes int64 `cbor:"8,keyasint,omitempty"`
 }
 
 type leaseKey struct {
@@ -113,6 +120,10 @@ func computeOffer(lease Lease, others []Lease, budget Budget) (offer Offer) {
 			precedingBytes += float64(other.Bytes)
 		} else if other.Class == lease.Class && (other.Sender != lease.Sender || lease.IsLoad) && other.VM != lease.VM && other.MaxRate > 0 {
 			senderRates[other.Sender] = max(senderRates[other.Sender], float64(other.MaxRate))
+			offer.SharedBytes += min(other.Bytes, lease.Bytes)
+		}
+		if other.HasLoad && other.VM != lease.VM {
+			offer.LoadCount, offer.LoadBytes = offer.LoadCount+1, offer.LoadBytes+other.Bytes
 		}
 		if other.Class.isRepair() && other.Rank <= lease.Rank && !slices.Contains(precedingDisks, other.VM) {
 			precedingDisks = append(precedingDisks, other.VM)

@@ -34,6 +34,11 @@ func TestLeasesShareADownlinkByClassAndSender(t *testing.T) {
 		time.Sleep(LeaseLifetime * 3 / 4)
 		requireOffer(5, 4, 1, 0.6)
 
+		s.RequestLease(Lease{VM: 6, Sender: 5, Class: ClassMigration, Bytes: 5000, MaxRate: 1, HasLoad: true}, func(Offer) bool { return true })
+		if offer := s.GetOffer(Lease{VM: 7, Sender: 1, Class: ClassMigration, Bytes: 2000}); offer.LoadCount != 1 || offer.LoadBytes != 5000 || offer.SharedBytes != 3000 {
+			t.Errorf("the offer is %+v, expected one load of 5000 bytes, and 3000 shared bytes", offer)
+		}
+
 		s.SetLocalLeases(func() []Lease {
 			return []Lease{{VM: 1, Class: ClassUrgentRepair, Rank: 1, Bytes: 2 * capacity}, {VM: 2, Class: ClassRepair, Rank: 2, Bytes: capacity}}
 		})
