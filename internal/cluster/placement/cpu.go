@@ -50,11 +50,9 @@ func (l MemoryLoad) lacksCPUs(demand Demand) bool {
 	return l.CPU.Capacity > 0 && demand.CPU.Count > 0 && usedCount+demand.CPU.Count > l.CPU.Capacity
 }
 
-// checkCPUs returns a description of the host, if it cannot take demand.
+// checkCPUs accepts a host that does not know its platform yet. Its supervisor compares them before a guest arrives.
 func (l MemoryLoad) checkCPUs(demand Demand) error {
 	switch cpu, host := demand.CPU, l.CPU.Host; {
-	case host == nil && cpu.Platform != vmrecord.Platform{}:
-		return fmt.Errorf("%w: platform: the host cannot run QEMU", ErrNoCapacity)
 	case host != nil && !cpu.Platform.CanRunOn(host.Platform):
 		return fmt.Errorf("%w: platform: the guest runs under %v, and the host has %v", ErrNoCapacity, cpu.Platform, host.Platform)
 	case host != nil && cpu.Model != "" && !slices.Contains(host.CPUModels, cpu.Model):

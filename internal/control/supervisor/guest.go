@@ -56,6 +56,9 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 		return err
 	}
 	i.guest = guest
+	if platform := i.getPlatform(); !record.Platform.CanRunOn(platform) {
+		return fmt.Errorf("the guest runs under %v, and host %s has %v", record.Platform, i.Local.Name, platform)
+	}
 	// See attachStreamedMemory for the exception.
 	if !i.isStreamed() || i.incoming == nil {
 		if err := i.region.Attach(guest.GetMapping()); err != nil {
@@ -68,6 +71,14 @@ func (i *instance) createGuest(ctx context.Context) (err error) {
 	i.startFirewall()
 	i.superviseGuest()
 	return nil
+}
+
+// getPlatform follows a successful start of the guest.
+func (i *instance) getPlatform() vmrecord.Platform {
+	if provider, ok := i.Drivers[i.getRecord().Spec.Driver].(driver.PlatformProvider); ok {
+		return provider.GetPlatform().Platform
+	}
+	return vmrecord.Platform{}
 }
 
 // buildDriverConfig omits the memory.
@@ -185,9 +196,7 @@ func (i *instance) bootGuest() error {
 	}
 	bootID := ids.New[ids.BootID]()
 	command := vmrecord.Boot(i.key.Epoch, bootID)
-	if provider, ok := i.Drivers[i.getRecord().Spec.Driver].(driver.PlatformProvider); ok {
-		command.Platform = provider.GetPlatform().Platform
-	}
+	command.Platform = i.getPlatform()
 	record, err := i.proposeUntilDecided(i.ctx, i.key.VM, command)
 	if err != nil {
 		return err
