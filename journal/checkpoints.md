@@ -62,6 +62,8 @@ for 15 disks. A listing every 15 s for every backed replica would cost $5 per ho
 - A drill seeds its disks with the link caps lifted, but the agents still paced their uploads at the scaled rate: six minutes for
   `filled-disks-short-notice` (arithmetic). The failpoint `seeding` lifts that pacing for the same phase.
 
+[A review](checkpoint-review.md) has since changed how objects are verified.
+
 ## Measurements and misses
 
 [The figures](../docs/performance.md#checkpoints) are from the first day of this code.

@@ -13,12 +13,17 @@ import (
 	"evac/internal/disk/objectstore/objectstoretest"
 )
 
-// loseFullReplicas crashes the first holders once their successors are backed, and before those have fetched a block.
-func (c *testCluster) loseFullReplicas(whileBacked func()) {
+// backNewReplicas replaces the first holders, and stalls the store so that their successors fetch no block.
+func (c *testCluster) backNewReplicas() {
 	c.t.Helper()
 	c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
 	c.revokeFirstHolders()
 	c.waitUntil("three more replicas are complete", func() bool { return len(c.readRecord().ListCompleteHosts()) == 6 })
+}
+
+func (c *testCluster) loseFullReplicas(whileBacked func()) {
+	c.t.Helper()
+	c.backNewReplicas()
 	c.crashHosts(1, 2, 3)
 	whileBacked()
 	c.options.bucket.SetFaults(objectstoretest.Faults{})
@@ -152,4 +157,28 @@ func TestBlockIsNotCheckpointedAsCorruptWhileAReplicaHasIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackedReplicasGrowWithinAnAbsentExtent(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		const partialBytes, finalBytes = testSizeBytes + 3*blockSize, 2 * testSizeBytes
+		requireNoError(t, c.growDisk(partialBytes))
+		c.writeBlock(c.attachGrownDisk(partialBytes, 2), testBlockCount, 3)
+		c.pinCheckpoint("partial")
+		c.backNewReplicas()
+		requireNoError(t, c.growDisk(finalBytes))
+		device := c.attachGrownDisk(finalBytes, 3)
+		c.writeBlock(device, testBlockCount+4, 4)
+		c.crashHosts(1, 2, 3)
+		for _, host := range subtractHosts(c.readRecord().ListHosts(), 1, 2, 3) {
+			c.crashHost(host)
+			c.startHost(host)
+		}
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 })
+		c.requireFilledDisk(device)
+		for offset, value := range []uint64{3, 0, 0, 0, 4, 0} {
+			c.requireBlock(device, testBlockCount+int64(offset), value)
+		}
+	})
 }
