@@ -47,3 +47,18 @@ The feature list of the psABI was a wrong guess for `x86-64-v3`: Linux 6.1 hung 
 
 A guest may read the drive across a migration, so each host must produce the same bytes. Forty lines write an ISO 9660 volume without
 timestamps into a memfd. No library was tried.
+
+## Ten Debian VMs
+
+One run of `TestDebianFleet` under TCG, with six agents and their data in memory on one busy 32-core machine:
+
+| Step | Time |
+|---|---|
+| Import of a 136 MiB qcow2 image | 7.0 s |
+| `apply`: ten creations; ten growths | 0.25 s; 0.10 s |
+| First boot, until PostgreSQL acknowledges rows | 82 s |
+| Rolling restart in two batches | 106 s |
+| Four VMs leave two revoked hosts | 0.5 s |
+| Snapshot, restore and boot | 71 s |
+
+The boots are emulation. The hosts were released only 5 s before their deadline, because four hosts remained for the five voters of the catalog.

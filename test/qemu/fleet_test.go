@@ -174,7 +174,7 @@ func runConcurrently(t *testing.T, step string, guests []*debianGuest, run func(
 	t.Logf("%s: %v", step, time.Since(start).Round(time.Millisecond))
 }
 
-// TestDebianFleet takes about ten minutes and 12 GiB of memory.
+// TestDebianFleet takes about seven minutes, and 20 GiB of temporary files.
 func TestDebianFleet(t *testing.T) {
 	if debianDirectory == "" {
 		t.Skip("EVAC_TEST_DEBIAN_DIR is not set")
