@@ -20,12 +20,13 @@ const (
 	promiseRestartEvent = "restart_event" // Each restart has an event with a cause.
 	promiseAvailability = "availability"  // Each VM serves at its address by the end of a window.
 	promiseCapacity     = "capacity"      // No overcommitment; a refusal names the resource.
+	promiseSnapshot     = "snapshot"      // A snapshot is the disk at one instant of its request.
 	promiseContract     = "contract"      // API and CLI results are as documented.
 )
 
 var promiseNames = []string{
 	promiseDurability, promiseFencing, promiseStream, promiseConnections, promiseMemory, promisePause,
-	promiseNoRestart, promiseRestartEvent, promiseAvailability, promiseCapacity, promiseContract,
+	promiseNoRestart, promiseRestartEvent, promiseAvailability, promiseCapacity, promiseSnapshot, promiseContract,
 }
 
 // faultKind says what the guarantees permit during a window.
@@ -46,6 +47,10 @@ var faultKinds = map[string]faultKind{
 	"clock_skew":      {},
 	"return":          {},
 	"fill":            {},
+	"store_outage":    {},
+	"agent_kill":      {stallsTraffic: true},
+	"short_partition": {stallsTraffic: true},                      // It ends before the failover timeout of the hosts' VMs.
+	"backed_outage":   {stallsTraffic: true, permitsOutage: true}, // The store is down while a disk has no full replica.
 	"restart_gateway": {stallsTraffic: true},
 	"short_freeze":    {stallsTraffic: true},
 	"degraded":        {stallsTraffic: true},
@@ -85,6 +90,14 @@ func (r *checkResult) judge(promise string, holds bool, entry *record, format st
 		prefix := fmt.Sprintf("%s [%s] client %d %s: ", formatTime(entry.End), r.findWindow(entry.End).name, entry.Client, entry.VM)
 		r.violations[promise] = append(r.violations[promise], prefix+fmt.Sprintf(format, arguments...))
 	}
+}
+
+// isSentAfter reports whether entry started after other had ended, whatever the clocks' offset.
+func (r *checkResult) isSentAfter(entry, other *record) bool {
+	if entry.Client == other.Client {
+		return entry.Start > other.End
+	}
+	return entry.Start > other.End+r.clockTolerance
 }
 
 func (r *checkResult) findWindow(microseconds int64) *window {
@@ -127,7 +140,7 @@ func checkHistory(records []record, clockTolerance time.Duration) *checkResult {
 	}
 	for _, name := range slices.Sorted(maps.Keys(loadedVMs)) {
 		for _, check := range []func([]*record){
-			result.checkDisk, result.checkStreams, result.checkMemory, result.checkFencing,
+			result.checkDisk, result.checkSnapshots, result.checkStreams, result.checkMemory, result.checkFencing,
 			result.checkRestarts, result.checkAvailability, result.measurePauses,
 		} {
 			check(recordsByVM[name])

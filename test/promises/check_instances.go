@@ -48,26 +48,20 @@ func listBoots(records []*record) (boots []*boot, indexByID map[string]int) {
 // or epoch had answered. Replies to earlier requests may have been delayed by the network.
 func (r *checkResult) checkFencing(records []*record) {
 	boots, indexByID := listBoots(records)
-	isSentAfter := func(entry, successor *record) bool {
-		if entry.Client == successor.Client {
-			return entry.Start > successor.End
-		}
-		return entry.Start > successor.End+r.clockTolerance
-	}
 	var epochStarts []*record
 	bootByEpoch := map[int64]string{}
 	for _, entry := range records {
 		if !isGuestReply(entry) {
 			continue
 		}
-		isStale := slices.ContainsFunc(boots[indexByID[entry.BootID]+1:], func(b *boot) bool { return isSentAfter(entry, b.first) })
+		isStale := slices.ContainsFunc(boots[indexByID[entry.BootID]+1:], func(b *boot) bool { return r.isSentAfter(entry, b.first) })
 		if entry.Epoch != 0 {
 			if bootByEpoch[entry.Epoch] == "" {
 				bootByEpoch[entry.Epoch] = entry.BootID
 				epochStarts = append(epochStarts, entry)
 			}
 			isStale = isStale || bootByEpoch[entry.Epoch] != entry.BootID ||
-				slices.ContainsFunc(epochStarts, func(first *record) bool { return first.Epoch > entry.Epoch && isSentAfter(entry, first) })
+				slices.ContainsFunc(epochStarts, func(first *record) bool { return first.Epoch > entry.Epoch && r.isSentAfter(entry, first) })
 		}
 		r.judge(promiseFencing, !isStale, entry, "boot %s, epoch %d answered a %s request although another instance had", entry.BootID, entry.Epoch, entry.Kind)
 		if entry.Kind == kindInfo && entry.Received != entry.VM {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -54,6 +55,15 @@ func buildValidHistory() namedHistory {
 	addRecord("usage", 33000, record{Kind: kindUsage, Name: "memory", Number: 8, Limit: 8})
 	addRecord("refusal", 34000, record{Kind: kindRefusal, Name: "memory", Received: "resource_exhausted", Error: "no memory"})
 	addRecord("call", 35000, record{Kind: kindCall, Sent: "ok", Received: "ok"})
+	addRecord("snapshot", 19500, record{Kind: kindSnapshot, Snapshot: "s"})
+	history["snapshot"].Start = 19_300_000
+	addRecord("early concurrent write", 19350, record{Kind: kindWrite, BootID: "new", Number: 9, Sent: "v5"})
+	addRecord("late concurrent write", 19400, record{Kind: kindWrite, BootID: "new", Number: 10, Sent: "v6"})
+	addRecord("range write", 19200, record{Kind: kindWrite, BootID: "new", Name: nameRange, Number: 11, Sent: "v7"})
+	for block, value := range map[int64]string{8: "", 9: "v5", 10: "", 11: "v7"} {
+		addRecord(fmt.Sprint("snapshot block ", block), 36000, record{Kind: kindSnapshotRead, Snapshot: "s", Number: block, Received: value})
+	}
+	history["snapshot block 11"].Name = nameRange
 	return history
 }
 
@@ -131,6 +141,15 @@ func TestPlantedFaults(t *testing.T) {
 		{"overcommitment", promiseCapacity, func(h namedHistory) { h["usage"].Number++ }},
 		{"refusal with another code", promiseCapacity, func(h namedHistory) { h["refusal"].Received = "unavailable" }},
 		{"refusal without the resource", promiseCapacity, func(h namedHistory) { h["refusal"].Error = "no" }},
+		{"restart after an agent's SIGKILL", promiseNoRestart, func(h namedHistory) { h["crash"].Name = "agent_kill" }},
+		{"snapshot lacks an earlier write", promiseSnapshot, func(h namedHistory) { h["snapshot block 11"].Received = "" }},
+		{"snapshot has a later write", promiseSnapshot, func(h namedHistory) { h["snapshot block 8"].Received = "v4" }},
+		{"snapshot has both concurrent writes", "", func(h namedHistory) { h["snapshot block 10"].Received = "v6" }},
+		{"snapshot skips a concurrent write", promiseSnapshot, func(h namedHistory) { h["snapshot block 9"].Received, h["snapshot block 10"].Received = "", "v6" }},
+		{"snapshot has a corrupt block", promiseSnapshot, func(h namedHistory) { h["snapshot block 9"].Received = "other" }},
+		{"snapshot has a corrupt range", promiseSnapshot, func(h namedHistory) { h["snapshot block 11"].Received = "other" }},
+		{"snapshot splits a concurrent range", "", func(h namedHistory) { h["snapshot block 11"].Received, h["range write"].End = "other", 19_450_000 }},
+		{"snapshot is lost", promiseSnapshot, func(h namedHistory) { h["snapshot"].Snapshot = "lost" }},
 		{"undocumented result", promiseContract, func(h namedHistory) { h["call"].Received = "internal" }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

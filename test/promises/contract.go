@@ -99,6 +99,20 @@ func recordContract(ctx context.Context, agents agentClients, history *historyWr
 	runCLI(0, "vm", "disk", "import", name, imagePath)
 	runCLI(0, "vm", "start", name)
 	history.recordCall("the guest reads an import", "imported", callGuest("DISK.READ", "0"))
+	runCLI(0, "vm", "update", name, "--disk", "2MiB", "--memory", "16MiB")
+	runCLI(0, "vm", "restart", name)
+	history.recordCall("a grown disk keeps its data and has empty new blocks", "importedOK", callGuest("DISK.READ", "0")+callGuest("DISK.READ", "511")+callGuest("DISK.WRITE", "511", "grown"))
+	connection, err := waitForGuest(ctx, vm)
+	if err != nil {
+		return err
+	}
+	defer connection.socket.Close()
+	runCLI(0, "vm", "update", name, "--ingress", "none")
+	runCLI(0, "vm", "migrate", name)
+	reply, err := connection.callCommand("DISK.READ", "511")
+	history.recordCall("a connection outlasts its ingress rule and a migration", "grown", reply+formatError(err))
+	_, err = dialGuest(ctx, name, vm.GetAddress())
+	history.recordCall("ingress none admits a connection", "false", fmt.Sprint(err == nil))
 	runCLI(0, "vm", "delete", name, "--yes")
 	runCLI(3, "vm", "show", name)
 	runCLI(3, "host", "revoke", "no-such-host")

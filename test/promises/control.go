@@ -72,13 +72,13 @@ func prepareLoad(ctx context.Context, agent *client.Client, history *historyWrit
 	}
 	load := &vmLoad{name: name, address: response.GetVm().GetAddress(), history: history}
 	if config.clientIndex == 0 {
-		_, err = connection.callCommand("DISK.FILL", staticFirstBlock, staticBlockCount, fmt.Sprint(index+1))
+		_, err = connection.callCommand("DISK.FILL", fmt.Sprint(staticFirstBlock), fmt.Sprint(staticBlockCount), fmt.Sprint(index+1))
 		if config.rangeCount > 0 {
 			load.ranges = &rangeWriter{load: load, rangeCount: config.rangeCount}
 			err = errors.Join(err, load.ranges.visitRanges(connection, load.ranges.writeRange))
 		}
 	}
-	err = errors.Join(err, load.exchangeCommand(connection, kindHash, "DISK.HASH", staticFirstBlock, staticBlockCount))
+	err = errors.Join(err, load.exchangeCommand(connection, kindHash, "DISK.HASH", fmt.Sprint(staticFirstBlock), fmt.Sprint(staticBlockCount)))
 	if err = errors.Join(err, connection.socket.Close()); err != nil {
 		return nil, fmt.Errorf("fill the disk of %s: %w", name, err)
 	}

@@ -34,6 +34,9 @@ const (
 	kindUsage     = "usage"     // Number of Limit bytes of the resource Name are in use on Host.
 	kindRefusal   = "refusal"   // A create past the capacity of the resource Name failed.
 	kindCall      = "call"      // Sent is the documented result and Received the actual one.
+
+	kindSnapshot     = "snapshot"      // CreateSnapshot.
+	kindSnapshotRead = "snapshot_read" // A block or range of an exported snapshot.
 )
 
 // nameRange is the Name of a write or read of blocksPerRange blocks, by DISK.FILL or DISK.HASH.
@@ -53,6 +56,7 @@ type record struct {
 	Host       string   `json:"host,omitempty"`
 	Hosts      []string `json:"hosts,omitempty"`
 	Name       string   `json:"name,omitempty"`
+	Snapshot   string   `json:"snapshot,omitempty"`
 	Number     int64    `json:"number,omitempty"`
 	Limit      int64    `json:"limit,omitempty"`
 	Sent       string   `json:"sent,omitempty"`

@@ -15,12 +15,13 @@ import (
 const (
 	blocksPerWriter  = 256
 	writersPerClient = 2
+	maxClientCount   = 4
 	// sweepStep blocks are read before each write, so that all are read within 128 writes.
 	sweepStep = 2
 	// The static range follows the blocks of four clients. It is written once, so that a replica
 	// that was rebuilt incompletely cannot be hidden by later writes.
-	staticFirstBlock = "4096"
-	staticBlockCount = "4096"
+	staticFirstBlock = 4096
+	staticBlockCount = 4096
 	loadDiskBytes    = 64 << 20
 )
 
@@ -62,7 +63,7 @@ func (l *vmLoad) runClients(ctx context.Context, config loadConfig) {
 		if err := l.exchangeCommand(c, kindVerify, "VM.VERIFY"); err != nil {
 			return err
 		}
-		return l.exchangeCommand(c, kindHash, "DISK.HASH", staticFirstBlock, staticBlockCount)
+		return l.exchangeCommand(c, kindHash, "DISK.HASH", fmt.Sprint(staticFirstBlock), fmt.Sprint(staticBlockCount))
 	})
 	for index := range writersPerClient {
 		firstBlock := int64((config.clientIndex*writersPerClient + index) * blocksPerWriter)

@@ -6,6 +6,8 @@
 //	promises mark     --history FILE KIND [HOST...]   start a fault window, which the next mark ends
 //	promises fill     --history FILE   create VMs past the memory and the disk capacity
 //	promises contract --history FILE   exercise the documented API errors and notice rules
+//	promises snapshot --history FILE VM   take a snapshot; --client-index names the machine's clock
+//	promises export   --history FILE VM   export and clone all snapshots of a VM
 //	promises failpoint --hold DURATION NAME [VM]   arm a failpoint on each of EVAC_SERVER; 0 disarms it
 //	promises check    FILE...          judge the merged histories; exit status 1 on a violation
 //
@@ -40,7 +42,7 @@ func main() {
 
 func runCommand(ctx context.Context, arguments []string) (err error) {
 	if len(arguments) == 0 {
-		return errors.New("expected a command: record, mark, fill, contract, failpoint or check")
+		return errors.New("expected a command: record, mark, fill, contract, snapshot, export, failpoint or check")
 	}
 	var config loadConfig
 	flags := flag.NewFlagSet(arguments[0], flag.ContinueOnError)
@@ -51,7 +53,7 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 	flags.Int64Var(&config.memoryMiB, "memory-mib", 64, "record: memory per VM")
 	flags.StringVar(&config.dirtyRate, "dirty-rate", "4MiB/s", "record: page write rate per VM")
 	flags.StringVar(&config.writeSize, "write-size", "64B..512B", "record: bytes that a page write changes")
-	flags.Int64Var(&config.rangeCount, "ranges", 8, "record: ranges of about 1 MiB per disk that are filled and then overwritten")
+	flags.Int64Var(&config.rangeCount, "ranges", 8, "record, export: ranges of about 1 MiB per disk that are filled and then overwritten")
 	maxHold := flags.Duration("hold", 0, "failpoint: longest hold")
 	flags.DurationVar(&config.probeInterval, "probe-interval", 10*time.Millisecond, "record: resolution of the pause measurement")
 	clockTolerance := flags.Duration("clock-tolerance", 100*time.Millisecond, "check: largest clock offset between recorders")
@@ -96,6 +98,10 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 		return recordFill(ctx, agents, history)
 	case "failpoint":
 		return agents.setFailpoint(ctx, &evacv1.SetFailpointRequest{Name: flags.Arg(0), Vm: flags.Arg(1), Armed: *maxHold > 0, MaxHold: durationpb.New(*maxHold)})
+	case "snapshot":
+		return recordSnapshot(ctx, agents, history, flags.Arg(0))
+	case "export":
+		return recordSnapshotContents(ctx, agents, history, flags.Arg(0), config.rangeCount)
 	case "contract":
 		return recordContract(ctx, agents, history)
 	}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Applies a revocation, a freeze, creates past capacity and a crash to a cluster from "evac dev up",
+# Applies a snapshot, a revocation, a freeze, creates past capacity and a crash to a cluster from "evac dev up",
 # and judges the history. Run it through "evac dev exec", with promises on PATH.
 # Usage: faults.sh STATE_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
@@ -15,6 +15,8 @@ recorder_pid=$!
 trap 'kill $recorder_pid 2>/dev/null || true' EXIT
 until grep -q ready record.log; do kill -0 $recorder_pid && sleep 0.2 || exit 1; done
 sleep 2
+
+promises snapshot --history calls.jsonl load-0
 
 host=$(get_owner)
 mark_fault revoke "$host"
@@ -40,5 +42,6 @@ sleep 30
 
 mark_fault none
 kill $recorder_pid && wait $recorder_pid
+promises export --history calls.jsonl load-0
 # A pause is a speed measurement, which a shared test machine cannot judge.
 promises check --ignore pause ./*.jsonl
