@@ -19,6 +19,7 @@ Each has a test that failed before its fix, in `blockstore/checkpoint_damage_tes
 | A tail block is corrupt on every replica | No further checkpoint, so the tail grew until a notice lost the disk | The checkpoint records the block as corrupt |
 | A snapshot has a damaged byte | Its restore emptied the disk, failed, and left a VM that could not start | Every object is read first |
 | A recovery without a running host that knew the settings | The store's key and the list of images were lost, and returning hosts had them only in a fenced log | Each host keeps them in a file, and proposes those that the catalog lacks |
+| The latest checkpoint of a lost cluster lacks an object | Its restore started the VM from an older one, such as a snapshot's, and reported success | The VM stays stopped, with an error |
 | A slow store, or a large import | The status showed no risk; backed replicas counted as full strength | Both are reported |
 
 ## Options
@@ -56,6 +57,5 @@ the marker. A restore cannot write such a block, so the record pins the last int
 - A large disk under a deadline loses the blocks of an object that was damaged since its last scrub, up to a day. A new snapshot can share such an object.
 - Objects that only snapshots or unused images list are not scrubbed, and nothing could repair them.
 - A disk whose replicas are all gone can return to its checkpoint only through another cluster.
-- The restore of a cluster goes back to an older checkpoint, such as a snapshot's, if the latest lacks an object. It prints the time, and starts the VM.
 - A cluster that is lost in the seconds between the start of an import and the update of its VM's document restores a partial disk.
 - A backed replica that a recovery adopts is recorded as full while it fetches, so the status overstates it.

@@ -39,6 +39,9 @@ const (
 // ErrNotFound is returned for a snapshot, and for a VM or image of another cluster.
 var ErrNotFound = wire.NewError("backup.not_found", "not found")
 
+// ErrOutdated is returned for a VM that was restored, but not from its latest checkpoint.
+var ErrOutdated = wire.NewError("backup.outdated", "a later checkpoint is damaged or has corrupt blocks")
+
 var (
 	metadataPriority = objectstore.FixedPriority(linksched.ClassControl)
 	copyPriority     = objectstore.FixedPriority(linksched.ClassRepair)

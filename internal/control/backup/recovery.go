@@ -105,7 +105,7 @@ type RestoredVM struct {
 }
 
 // RestoreVM creates a VM of source with its latest checkpoint, and starts it if it was running. It
-// writes only to the disk of a VM with an equal spec that awaits its first import.
+// writes only to the disk of a VM with an equal spec that awaits its first import. After ErrOutdated the VM is stopped.
 func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, staysStopped bool) (result RestoredVM, err error) {
 	document, manifest, err := s.loadBackup(ctx, source, vm)
 	if err != nil {
@@ -132,15 +132,24 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, sta
 		})
 		result.IsRestored, result.CheckpointTime = true, manifest.ModifiedTime
 	}
-	if err == nil && document.IsRunning && !staysStopped && record.ImportState == vmrecord.ImportComplete && record.BootID == 0 {
+	mustStart := document.IsRunning && !staysStopped && record.ImportState == vmrecord.ImportComplete && record.BootID == 0
+	if err == nil && manifest.isOutdated && (mustStart || result.IsRestored) {
+		err = fmt.Errorf("%w; the VM is stopped and has its disk as of %s; evac vm start %s accepts that", ErrOutdated, manifest.ModifiedTime.UTC().Format(time.RFC3339), record.Spec.Name)
+	} else if err == nil && mustStart {
 		record, err = p.SetIntent(ctx, record.ID, vmrecord.IntentRunning)
 	}
 	result.Entry.Record = record
 	return result, err
 }
 
+type storedManifest struct {
+	objectstore.ObjectInfo
+	// isOutdated reports that the source has the manifest of a later checkpoint, which cannot be restored.
+	isOutdated bool
+}
+
 // loadBackup returns no manifest for a disk that never had a checkpoint.
-func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (document Document, manifest objectstore.ObjectInfo, err error) {
+func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (document Document, manifest storedManifest, err error) {
 	store, err := s.openSource(ctx, source)
 	if err != nil {
 		return document, manifest, err
@@ -154,7 +163,8 @@ func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (d
 	} else if document.IsImporting {
 		return document, manifest, fmt.Errorf("an import into VM %s was unfinished, so its checkpoint is no whole disk: %w", document.Spec.Name, vmrecord.ErrConflict)
 	}
-	if names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(vm)); err != nil || document.IsEmpty && !slices.ContainsFunc(names, checkpoint.IsManifestName) {
+	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(vm))
+	if err != nil || document.IsEmpty && !slices.ContainsFunc(names, checkpoint.IsManifestName) {
 		return document, manifest, err
 	}
 	reader, err := checkpoint.OpenLatestIntact(ctx, store, vm, copyPriority)
@@ -165,5 +175,5 @@ func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (d
 	if len(objects) == 0 {
 		return document, manifest, cmp.Or(err, objectstore.ErrNotFound)
 	}
-	return document, objectstore.ObjectInfo{Name: reader.Name, ModifiedTime: objects[0].ModifiedTime}, nil
+	return document, storedManifest{objectstore.ObjectInfo{Name: reader.Name, ModifiedTime: objects[0].ModifiedTime}, checkpoint.HasLaterManifest(names, reader.Name)}, nil
 }

@@ -77,6 +77,15 @@ func ListNames(ctx context.Context, store *objectstore.Store, prefix string) (na
 // IsManifestName tells the manifests among the results of ListNames.
 func IsManifestName(name string) bool { return path.Ext(name) == manifestSuffix }
 
+// HasLaterManifest reports whether names has a manifest of a later version than manifestName.
+func HasLaterManifest(names []string, manifestName string) bool {
+	version, _ := parseVersion(manifestName)
+	return slices.ContainsFunc(names, func(name string) bool {
+		otherVersion, _ := parseVersion(name)
+		return IsManifestName(name) && otherVersion > version
+	})
+}
+
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {

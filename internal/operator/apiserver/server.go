@@ -119,6 +119,7 @@ var errorCodes = []struct {
 	{image.ErrExists, connect.CodeAlreadyExists},
 	{image.ErrTooMany, connect.CodeResourceExhausted},
 	{backup.ErrNotFound, connect.CodeNotFound},
+	{backup.ErrOutdated, connect.CodeDataLoss},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},

@@ -4,11 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/backup"
+	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/wire"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/problems"
 )
@@ -122,5 +127,34 @@ func TestObjectsOfADeletedVMAreCollectedAlthoughEveryHostRestarts(t *testing.T) 
 			}
 			return nil
 		})
+	})
+}
+
+func TestClusterRestoreDoesNotStartAVMFromAnEarlierCheckpoint(t *testing.T) {
+	runParallelCluster(t, Options{HasObjectStore: true, GroupSize: 5, Workload: BusyWorkload}, func(t *testing.T, c *Cluster) {
+		name, host := createVMs(c, 1)[0], getAPIHost(c)
+		createSnapshot(c, name, "old")
+		kept := listObjectNames(c, ".blocks")
+		time.Sleep(3 * checkpointInterval)
+		vm, err := host.GetVM(name)
+		c.RequireNoError(errors.Join(err, host.StopVM(name)))
+		time.Sleep(3 * checkpointInterval)
+		for _, object := range listObjectNames(c, ".blocks") {
+			if !slices.Contains(kept, object) {
+				c.bucket.EditObject(object, func([]byte) []byte { return nil })
+			}
+		}
+		// The cluster's own objects stand for those of a lost one, in which the VM had another name.
+		store, documentName := c.bucket.OpenStore(nil), strings.TrimPrefix(listObjectNames(c, "vms/")[0], objectstoretest.Key.GetDirectory())
+		data, err := store.Get(t.Context(), documentName, oraclePriority)
+		c.RequireNoError(err)
+		document, err := wire.Decode[backup.Document](data)
+		document.Spec.Name, document.IsRunning = "restored", true
+		c.RequireNoError(errors.Join(err, store.Put(t.Context(), documentName, wire.Encode(document), oraclePriority)))
+		source := backup.Source{URL: objectStoreURL, Secrets: objectstore.Secrets{Key: objectstoretest.Key}}
+		result, err := host.GetNode().API.Backups.RestoreVM(t.Context(), source, parseVMID(vm), false)
+		if !errors.Is(err, backup.ErrOutdated) || !result.IsRestored || result.Entry.Record.Intent != vmrecord.IntentStopped {
+			t.Errorf("the restore returned %+v and %v, expected a stopped VM and %v", result, err, backup.ErrOutdated)
+		}
 	})
 }
