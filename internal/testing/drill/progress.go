@@ -121,7 +121,7 @@ func (p *progressDisplay) showStatus(lines []string) {
 func (p *progressDisplay) printEvents(events []*evacv1.Event) {
 	for _, event := range events {
 		switch {
-		case event.Vm == "", event.Type == "created", event.Type == "started":
+		case event.Vm == "", event.Type == "created", event.Type == "started", event.Type == "move_coming":
 		case event.Type == "migrated":
 			p.printLineAt(event.Time.AsTime(), fmt.Sprintf("  %s moved live, %s -> %s", event.Vm, event.PreviousHost, event.Host))
 		default:
