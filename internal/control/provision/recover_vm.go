@@ -83,9 +83,10 @@ func computeRecoveryEpoch(summary catalog.Summary) ids.Epoch {
 func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
 	return p.recoverGroups(ctx, listVMGroups(summary.Record.ID), func(group ids.GroupID, agents []ids.HostID) error {
 		var commands [][]byte
-		if group.Kind == ids.KindVM {
+		switch group.Kind {
+		case ids.KindVM:
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
-		} else if group.Kind == ids.KindDisk {
+		case ids.KindDisk:
 			commands = [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
 		}
 		if err := p.Groups.ForceRecover(ctx, group, agents, commands...); !errors.Is(err, multiraft.ErrGroupUnknown) {
