@@ -12,6 +12,7 @@ import (
 	"evac/api/client"
 	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/disk/blockstore"
+	"evac/internal/network/pki"
 )
 
 // unboundedProcedures are the unary calls to which requestTimeout does not apply.
@@ -35,7 +36,9 @@ func (s *Server) interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
 			defer cancel()
 		}
 		err = s.serveCall(ctx, request.Header(), request.Spec(), request.Any, func(ctx context.Context) error {
-			response, err = next(ctx, request)
+			if response, err = next(ctx, request); err == nil && getCaller(ctx).Role != pki.RoleAdmin {
+				redactResponse(response.Any())
+			}
 			return err
 		})
 		return response, err
