@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
 	"evac/internal/vm/guestcheck"
@@ -29,9 +30,28 @@ func (s *Supervisor) WarnGuest(key migration.Key, warning Warning) {
 	if i, err := s.getInstance(key); err == nil {
 		i.mu.Lock()
 		defer i.mu.Unlock()
-		i.warning = warning
+		if i.warning = warning; !warning.RestartTime.IsZero() {
+			i.expectShutdownLocked(warning.RestartTime.Add(restartShutdownTime))
+		}
 		i.prober.Warnings.NoteChange()
 	}
+}
+
+// expectShutdownLocked tells the VM's group, in the background, because the guest's shutdown can outlast the
+// warning, the instance and the agent. Until the commit, getExitReason covers a power-off on this host.
+func (i *instance) expectShutdownLocked(endTime time.Time) {
+	if i.state.Guest == lifecycle.GuestEnded {
+		return
+	}
+	// The supervisor's counter is positive, because run has not returned.
+	command := vmrecord.ExpectShutdown(i.record.BootID, endTime)
+	i.group.Go(func() {
+		ctx, cancel := context.WithDeadline(i.Supervisor.ctx, endTime)
+		defer cancel()
+		if _, err := i.proposeUntilDecided(ctx, i.key.VM, command); err != nil {
+			i.logger.Warn("recording the warning of a restart failed", "error", err)
+		}
+	})
 }
 
 func (i *instance) serveWarnings() {

@@ -53,6 +53,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.updateSpec(command)
 	case operationRestart:
 		return r.beginRestart(command)
+	case operationExpectShutdown:
+		return r.expectShutdown(command)
 	case operationClaimDisk:
 		return r.claimDisk(command)
 	case operationBeginImport:
@@ -130,6 +132,7 @@ func (r *Record) bootGuest(command Command) error {
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
 	r.RestartCause, r.PreviousHost, r.Platform = "", "", command.Platform
+	r.ExpectedShutdownEnd = time.Time{}
 	r.appendEvent(command.Time, event)
 	return nil
 }
@@ -141,6 +144,7 @@ func (r *Record) removeOwner(command Command) error {
 	if command.Operation == operationDecline && r.Booted {
 		return r.newConflict("it has booted")
 	}
+	command = r.interpretPowerOff(command)
 	switch {
 	case command.Cause == CauseStartFailure,
 		command.Cause.IsGuestFailure() && !r.hasRunStably(command.Time):

@@ -41,6 +41,7 @@ const (
 	operationEndWait        operation = 45
 	operationSetSilenceTime operation = 46
 	operationRestart        operation = 200
+	operationExpectShutdown operation = 201
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -65,6 +66,7 @@ var operationVersions = map[operation]version.Number{
 	operationSetSilenceTime:   version.V2,
 	operationEndWait:          version.V2,
 	operationRestart:          version.V2,
+	operationExpectShutdown:   version.V2,
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
 }
@@ -104,6 +106,8 @@ type Command struct {
 	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
 	// Platform belongs to a Boot.
 	Platform Platform `cbor:"200,keyasint,omitzero"`
+	// EndTime belongs to an ExpectShutdown.
+	EndTime time.Time `cbor:"201,keyasint,omitzero"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

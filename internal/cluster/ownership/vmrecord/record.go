@@ -99,6 +99,8 @@ type Record struct {
 	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`
 	// LastShutdown is how the guest of the previous owner ended.
 	LastShutdown Shutdown `cbor:"61,keyasint,omitempty"`
+	// ExpectedShutdownEnd is the time until which a power-off of the current guest restarts the VM.
+	ExpectedShutdownEnd time.Time `cbor:"203,keyasint,omitzero"`
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`

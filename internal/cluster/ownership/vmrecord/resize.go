@@ -2,11 +2,15 @@ package vmrecord
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/units"
 )
+
+// After maxFailoverStartFailures, a failover tries the pending resources, which may be the correction.
+const maxFailoverStartFailures = 3
 
 // GetDesiredSpec returns the spec of the latest update.
 func (r *Record) GetDesiredSpec() Spec {
@@ -34,6 +38,10 @@ func (s Spec) ValidateUpdate(next Spec) error {
 }
 
 func (r *Record) setDesiredSpec(desired Spec) {
+	// An update that leaves the resources alone does not apply pending ones in a failover.
+	if !r.HasOwner() && !r.GetDesiredSpec().HasEqualResources(desired) {
+		r.Spec = desired
+	}
 	if r.Spec, r.NextSpec = desired.WithResources(r.Spec), nil; !r.Spec.HasEqualResources(desired) {
 		r.NextSpec = new(Spec{}.WithResources(desired))
 	}
@@ -59,13 +67,19 @@ func (r *Record) beginRestart(command Command) error {
 	return nil
 }
 
+// isFailingOver reports whether the previous guest ended neither on request nor by its own fault.
+func (r *Record) isFailingOver() bool {
+	return !r.RestartCause.IsGuestFailure() && !slices.Contains([]Cause{"", CauseRequested, CauseStartFailure}, r.RestartCause)
+}
+
 // prepareNextGuest follows each change. A failover boots the resources that the lost guest had, because
 // the next ones are untested and may fit nowhere.
 func (r *Record) prepareNextGuest(command Command) {
 	if r.HasOwner() {
 		return
 	}
-	if r.Intent != IntentRunning || command.Operation == operationUpdateSpec || command.Cause.IsGuestFailure() || command.Cause == CauseStartFailure {
+	if r.Intent != IntentRunning || command.Cause.IsGuestFailure() ||
+		command.Cause == CauseStartFailure && (!r.isFailingOver() || r.FailureCount >= maxFailoverStartFailures) {
 		r.Spec, r.NextSpec = r.GetDesiredSpec(), nil
 	}
 	if r.IsRestarting {

@@ -57,3 +57,33 @@ func TestRestartHappensOnceAndYieldsToAStop(t *testing.T) {
 		t.Fatalf("record is %+v, expected a stopped VM", record)
 	}
 }
+
+func TestFailoverKeepsResourcesThroughALabelChangeAndAFailedStart(t *testing.T) {
+	record, apply := newResizedRecord(t)
+	requireMemory := func(occasion string, expectedBytes int64) {
+		t.Helper()
+		if record.Spec.MemoryBytes != expectedBytes {
+			t.Errorf("the VM has %d bytes of memory after %s, expected %d", record.Spec.MemoryBytes, occasion, expectedBytes)
+		}
+	}
+	failStart := func() {
+		apply(Assign(record.Epoch, Owner{Host: 2}, 0))
+		apply(Release(record.Epoch, CauseStartFailure, ""))
+	}
+	apply(Evict(1, CauseHostFailure))
+	spec := record.GetDesiredSpec()
+	spec.Labels = map[string]string{"app": "db"}
+	apply(UpdateSpec(record.Revision, spec))
+	requireMemory("a label change", 1<<20)
+	spec.MemoryBytes = 3 << 20
+	apply(UpdateSpec(record.Revision, spec))
+	requireMemory("a change of memory without an owner", 3<<20)
+
+	record, apply = newResizedRecord(t)
+	apply(Evict(1, CauseHostFailure))
+	failStart()
+	requireMemory("one failed start", 1<<20)
+	failStart()
+	failStart()
+	requireMemory("three failed starts", 2<<20)
+}

@@ -1,5 +1,11 @@
 package vmrecord
 
+import (
+	"time"
+
+	"evac/internal/base/ids"
+)
+
 // Shutdown says how a guest with a power button ended. It is zero if the guest was not asked or failed.
 type Shutdown uint8
 
@@ -12,6 +18,28 @@ const (
 	// ShutdownTimedOut is a guest that was killed after Record.ShutdownTimeout.
 	ShutdownTimedOut
 )
+
+// ExpectShutdown records that the guest of bootID was told to expect a restart. Its power-off before endTime
+// then does not stop the VM, under whichever owner or agent it happens.
+func ExpectShutdown(bootID ids.BootID, endTime time.Time) Command {
+	return Command{Operation: operationExpectShutdown, Time: time.Now(), BootID: bootID, EndTime: endTime}
+}
+
+func (r *Record) expectShutdown(command Command) error {
+	if !r.Booted || r.BootID != command.BootID || !command.EndTime.After(r.ExpectedShutdownEnd) {
+		return errNoChange
+	}
+	r.ExpectedShutdownEnd = command.EndTime
+	return nil
+}
+
+// interpretPowerOff replaces a ShutdownByGuest that ExpectShutdown covers by CauseMissedDeadline.
+func (r *Record) interpretPowerOff(command Command) Command {
+	if command.Shutdown == ShutdownByGuest && r.Intent == IntentRunning && command.Time.Before(r.ExpectedShutdownEnd) {
+		command.Shutdown, command.Cause, command.Message = 0, CauseMissedDeadline, "the guest shut down after the warning of a restart"
+	}
+	return command
+}
 
 // recordShutdown applies the Shutdown of a command that removes the owner.
 func (r *Record) recordShutdown(command Command) {
