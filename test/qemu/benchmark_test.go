@@ -13,6 +13,7 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/testing/drill/testbed"
 	"evac/test/sandboxtest"
 )
 
@@ -38,6 +39,14 @@ type subject struct {
 	// migrate returns when the source is no longer needed, or false if the system gave up.
 	migrate      func() (pause time.Duration, isFinished bool)
 	getSentBytes func() int64
+	// finish, if set, frees what a further migration does not need.
+	finish func()
+}
+
+func getSentBytes(b *testing.B, local *testbed.Local, nodeName string) int64 {
+	counters, err := local.GetLinkCounters(nodeName)
+	requireNoError(b, err)
+	return counters.SentBytes
 }
 
 // BenchmarkMigration moves one guest over a link of 1 Gbit/s, once per run. Use
@@ -45,8 +54,8 @@ type subject struct {
 func BenchmarkMigration(b *testing.B) {
 	for loadName, load := range benchmarkLoads {
 		for systemName, start := range map[string]func(*testing.B) subject{
-			"qemu-default": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{}) },
-			"qemu-tuned":   func(b *testing.B) subject { return startPlainQEMU(b, tunedSettings[loadName]) },
+			"qemu-default": func(b *testing.B) subject { return startPlainQEMU(b, 2, plainSettings{}) },
+			"qemu-tuned":   func(b *testing.B) subject { return startPlainQEMU(b, 2, tunedSettings[loadName]) },
 			"evac":         func(b *testing.B) subject { return startEvac(b, 2, false) },
 			"evac-stream":  func(b *testing.B) subject { return startEvac(b, 2, false, "--option=migration=qemu") },
 			"evac-standby": func(b *testing.B) subject { return startEvac(b, 2, true) },
@@ -74,11 +83,7 @@ func startEvac(b *testing.B, cpuCount int, hasStandby bool, flags ...string) sub
 	f := startFixture(b, gigabit, hasStandby)
 	vm := f.createGuest("guest", "guest_disk=none", append(flags, "--memory", fmt.Sprint(benchmarkMemoryMiB, "MiB"), "--option", fmt.Sprint("cpus=", cpuCount))...)
 	request := &evacv1.MigrateVMRequest{Name: "guest"}
-	s := subject{address: vm.Address, getSentBytes: func() int64 {
-		counters, err := f.testbed.GetLinkCounters(sourceHost)
-		requireNoError(b, err)
-		return counters.SentBytes
-	}}
+	s := subject{address: vm.Address, getSentBytes: func() int64 { return getSentBytes(b, f.testbed, sourceHost) }}
 	s.migrate = func() (time.Duration, bool) {
 		response, err := f.api.MigrateVM(b.Context(), request)
 		requireNoError(b, err)

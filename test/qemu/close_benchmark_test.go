@@ -24,7 +24,7 @@ const (
 // BenchmarkMassClose measures how long a session stalls while another process of its guest is killed with its connections.
 func BenchmarkMassClose(b *testing.B) {
 	for systemName, start := range map[string]func(*testing.B) subject{
-		"qemu": func(b *testing.B) subject { return startPlainQEMU(b, plainSettings{cpuCount: 1}) },
+		"qemu": func(b *testing.B) subject { return startPlainQEMU(b, 1, plainSettings{}) },
 		"evac": func(b *testing.B) subject { return startEvac(b, 1, false) },
 	} {
 		b.Run(systemName, func(b *testing.B) { measureInSandbox(b, func() { measureMassClose(b, start(b).address) }) })

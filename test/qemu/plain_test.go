@@ -3,7 +3,7 @@
 package qemu
 
 import (
-	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -14,25 +14,43 @@ import (
 	"time"
 
 	"evac/internal/testing/drill/testbed"
+	"evac/test/sandboxtest"
 )
 
-// plainTimeout is three and a half times as long as the link needs for all of the guest's memory.
-const plainTimeout = 30 * time.Second
+const (
+	// plainTimeout is three and a half times as long as 1 Gbit/s needs for 1 GiB.
+	plainTimeout      = 30 * time.Second
+	plainGuestAddress = "10.201.0.2"
+	// plainCPU is evac's default CPU model.
+	plainCPU = "qemu64,svm=off,+cx16,+lahf-lm,+pni,+popcnt,+sse4.1,+sse4.2,+ssse3,+aes,+pclmulqdq"
+	// fastAnnouncements makes the bridge learn the guest's new port at once.
+	fastAnnouncements = `"announce-initial": 5, "announce-step": 5, "announce-rounds": 10`
+)
 
-type plainSettings struct {
-	// parameters is the argument of migrate-set-parameters, or empty.
-	parameters  string
-	hasPostcopy bool
-	// cpuCount is 2 if it is zero.
-	cpuCount int
+// guestShape is what both systems are given.
+type guestShape struct {
+	memoryMiB, cpuCount int
+	linkBytesPerSecond  int64
+	kernelParameters    string
 }
 
-const tunedParameters = `{"max-bandwidth": 10000000000, "downtime-limit": 10, "announce-initial": 5, "announce-step": 5, "announce-rounds": 10}`
+type plainSettings struct {
+	// parameters has members of the argument of migrate-set-parameters, and capabilities has names.
+	parameters, capabilities string
+	// postcopySyncCount, if positive, is the number of dirty bitmap syncs after which post-copy starts. The first
+	// pass follows the first sync.
+	postcopySyncCount int
+}
+
+const (
+	tunedParameters      = `"max-bandwidth": 100000000000, "downtime-limit": 10, ` + fastAnnouncements
+	postcopyCapabilities = "postcopy-ram postcopy-preempt"
+)
 
 // tunedSettings aim at the shortest gap. journal/qemu-migration.md has the alternatives.
 var tunedSettings = map[string]plainSettings{
 	"calm": {parameters: tunedParameters},
-	"hot":  {parameters: tunedParameters, hasPostcopy: true},
+	"hot":  {parameters: tunedParameters, capabilities: postcopyCapabilities, postcopySyncCount: 2},
 }
 
 type plainMonitor struct {
@@ -43,6 +61,7 @@ type plainMonitor struct {
 
 type migrationInfo struct {
 	Status   string
+	Error    string `json:"error-desc"`
 	Downtime int64
 	RAM      struct {
 		SyncCount int `json:"dirty-sync-count"`
@@ -69,16 +88,56 @@ func runProgram(b *testing.B, commandLine string) {
 	requireNoError(b, expect(err == nil, "%s: %v: %s", commandLine, err, output))
 }
 
-// startPlainNode starts QEMU behind a capped link. Its TAP device is moved to a bridge in the
-// client's namespace, so the client's packets, unlike evac's, do not share that link.
-func startPlainNode(b *testing.B, local *testbed.Local, name string, settings plainSettings, arguments ...string) (testbed.Node, plainMonitor) {
-	node, err := local.AddNode(testbed.NodeSpec{Name: name, Zone: name, LinkBytesPerSecond: gigabit})
+func (m plainMonitor) applySettings(settings plainSettings) {
+	var capabilities []string
+	for _, name := range []string{"postcopy-ram", "postcopy-preempt", "multifd", "zero-copy-send"} {
+		capabilities = append(capabilities, fmt.Sprintf(`{"capability": %q, "state": %t}`, name, strings.Contains(settings.capabilities, name)))
+	}
+	// A source still has the settings of the migration that it received, and some exclude others.
+	m.executeCommand("migrate-set-parameters", `{"tls-creds": "", "multifd-compression": "none"}`)
+	m.executeCommand("migrate-set-capabilities", `{"capabilities": [`+strings.Join(capabilities, ",")+"]}")
+	m.executeCommand("migrate-set-parameters", "{"+settings.parameters+"}")
+}
+
+type plainNode struct {
+	testbed.Node
+	plainMonitor
+}
+
+// plainGuest is a guest under QEMU alone. Each migration takes it to a new node.
+type plainGuest struct {
+	b         *testing.B
+	local     *testbed.Local
+	shape     guestShape
+	current   plainNode
+	nodeCount int
+}
+
+func startPlainGuest(b *testing.B, local *testbed.Local, shape guestShape) *plainGuest {
+	runProgram(b, "ip link add guests up address 02:00:00:00:00:01 type bridge")
+	runProgram(b, "ip address add 10.201.0.1/24 dev guests")
+	requireNoError(b, os.WriteFile(sandboxtest.GetTestPath("data/keys.psk"), fmt.Appendf(nil, "qemu:%x\n", rand.Text()), 0o600))
+	g := &plainGuest{b: b, local: local, shape: shape}
+	g.current = g.startNode()
+	return g
+}
+
+// startNode starts QEMU behind a capped link, with all of its memory allocated. Its TAP device is moved to a bridge
+// in the client's namespace, so the client's packets, unlike evac's, do not share that link.
+func (g *plainGuest) startNode(arguments ...string) plainNode {
+	g.nodeCount++
+	b, name := g.b, fmt.Sprint("plain-", g.nodeCount)
+	node, err := g.local.AddNode(testbed.NodeSpec{Name: name, Zone: "plain", LinkBytesPerSecond: g.shape.linkBytesPerSecond})
 	requireNoError(b, err)
-	command := append(strings.Fields(fmt.Sprintf("qemu-system-x86_64 -M q35 -accel tcg,thread=multi -cpu qemu64 -smp %d -m %d -nodefaults -display none "+
-		"-netdev tap,id=n,ifname=%s,script=no,downscript=no -device virtio-net-pci,netdev=n,romfile= -serial null", cmp.Or(settings.cpuCount, 2), benchmarkMemoryMiB, name)),
-		"-kernel", imageDirectory+"/vmlinuz", "-initrd", imageDirectory+"/initramfs", "-append", "console=ttyS0 quiet guest_disk=none guest_address=10.201.0.2/24",
+	command := append(strings.Fields(fmt.Sprintf("qemu-system-x86_64 -M q35,memory-backend=ram -accel tcg,thread=multi -cpu "+plainCPU+" -smp %d -nodefaults -display none "+
+		"-object memory-backend-ram,id=ram,size=%dM,prealloc=on,prealloc-threads=8 "+
+		"-object tls-creds-psk,id=tls-client,endpoint=client,dir=%[3]s -object tls-creds-psk,id=tls-server,endpoint=server,dir=%[3]s "+
+		"-netdev tap,id=n,ifname=%s,script=no,downscript=no -device virtio-net-pci,netdev=n,romfile= -serial null",
+		g.shape.cpuCount, g.shape.memoryMiB, sandboxtest.GetTestPath("data"), name)),
+		"-kernel", imageDirectory+"/vmlinuz", "-initrd", imageDirectory+"/initramfs",
+		"-append", "console=ttyS0 quiet guest_disk=none guest_address="+plainGuestAddress+"/24 "+g.shape.kernelParameters,
 		"-pidfile", node.DataDirectory+"/pid", "-qmp", "unix:"+node.DataDirectory+"/qmp,server=on,wait=off")
-	requireNoError(b, local.Start(b.Context(), name, append(command, arguments...)))
+	requireNoError(b, g.local.Start(b.Context(), name, append(command, arguments...)))
 	monitor := plainMonitor{b: b}
 	waitUntil(b, "QEMU listens", func() (err error) {
 		monitor.connection, err = net.Dial("unix", node.DataDirectory+"/qmp")
@@ -86,43 +145,36 @@ func startPlainNode(b *testing.B, local *testbed.Local, name string, settings pl
 	})
 	monitor.decoder = json.NewDecoder(monitor.connection)
 	monitor.executeCommand("qmp_capabilities", "{}")
-	if settings.parameters != "" {
-		monitor.executeCommand("migrate-set-parameters", settings.parameters)
-	}
-	if settings.hasPostcopy {
-		monitor.executeCommand("migrate-set-capabilities", `{"capabilities": [{"capability": "postcopy-ram", "state": true}, {"capability": "postcopy-preempt", "state": true}]}`)
-	}
 	pid, err := os.ReadFile(node.DataDirectory + "/pid")
 	requireNoError(b, err)
 	runProgram(b, fmt.Sprintf("nsenter --net --target %s ip link set %s netns %d", pid, name, os.Getpid()))
 	runProgram(b, "ip link set "+name+" master guests up")
-	return node, monitor
+	return plainNode{node, monitor}
 }
 
-func startPlainQEMU(b *testing.B, settings plainSettings) subject {
-	local := startTestbed(b)
-	runProgram(b, "ip link add guests up address 02:00:00:00:00:01 type bridge")
-	runProgram(b, "ip address add 10.201.0.1/24 dev guests")
-	_, source := startPlainNode(b, local, "source", settings)
-	targetNode, target := startPlainNode(b, local, "target", settings, "-incoming", "defer")
-	uri := fmt.Sprintf(`{"uri": "tcp:%s:4444"}`, targetNode.Address)
+// prepareMigration starts the target, which is therefore no part of QEMU's time.
+func (g *plainGuest) prepareMigration(settings plainSettings) subject {
+	source, target := g.current, g.startNode("-incoming", "defer")
+	source.applySettings(settings)
+	settings.parameters = strings.Replace(settings.parameters, "tls-client", "tls-server", 1)
+	target.applySettings(settings)
+	uri := fmt.Sprintf(`{"uri": "tcp:%s:4444"}`, target.Address)
 	target.executeCommand("migrate-incoming", uri)
+	unused := target
 	return subject{
-		address: "10.201.0.2",
-		getSentBytes: func() int64 {
-			counters, err := local.GetLinkCounters("source")
-			requireNoError(b, err)
-			return counters.SentBytes
-		},
+		address:      plainGuestAddress,
+		getSentBytes: func() int64 { return getSentBytes(g.b, g.local, source.Name) },
+		finish:       func() { requireNoError(g.b, g.local.Crash(unused.Name)) },
 		migrate: func() (time.Duration, bool) {
 			source.executeCommand("migrate", uri)
-			for start := time.Now(); time.Since(start) < plainTimeout; time.Sleep(20 * time.Millisecond) {
+			for start := time.Now(); time.Since(start) < plainTimeout; time.Sleep(5 * time.Millisecond) {
 				switch info := source.executeCommand("query-migrate", "{}"); {
 				case info.Status == "completed":
+					g.current, unused = target, source
 					return time.Duration(info.Downtime) * time.Millisecond, true
 				case info.Status == "failed":
-					b.Fatal("QEMU's migration failed")
-				case info.Status == "active" && settings.hasPostcopy && info.RAM.SyncCount >= 2:
+					g.b.Fatal("QEMU's migration failed: ", info.Error)
+				case info.Status == "active" && settings.postcopySyncCount > 0 && info.RAM.SyncCount >= settings.postcopySyncCount:
 					source.executeCommand("migrate-start-postcopy", "{}")
 				}
 			}
@@ -130,4 +182,8 @@ func startPlainQEMU(b *testing.B, settings plainSettings) subject {
 			return 0, false
 		},
 	}
+}
+
+func startPlainQEMU(b *testing.B, cpuCount int, settings plainSettings) subject {
+	return startPlainGuest(b, startTestbed(b), guestShape{memoryMiB: benchmarkMemoryMiB, cpuCount: cpuCount, linkBytesPerSecond: gigabit}).prepareMigration(settings)
 }
