@@ -121,3 +121,59 @@ per byte of memory, and 5% of its uplink goes to guests, control traffic and dis
 3 Mbit/s followed whether an interval held one quantum or two.
 
 The named constants of `linksched` were not reduced, and [yielding CPU time](cpu-shortage.md) added two. Merging those that happen to be equal would only have hidden them.
+
+## Loads that share a link
+
+Standby loads onto a host that is not their holder share its downlink evenly. They therefore end together, and if their sum is too long for the notice,
+[all VMs are lost](refresh-cost.md#loads-that-share-a-link).
+
+| Option | Verdict |
+|---|---|
+| Rank the fetch streams | The later loads starve, and their stall timeout cancels them |
+| Count the reserved targets' links in the plan | Sees no other source, and a reservation does not bind the transfer |
+| One load per target | Leaves the link half idle whenever two loads share a holder |
+| The target's lease table admits a load if all of its loads meet the goal, up to four | Chosen. Where they fit, only the count can delay one |
+
+A refused VM keeps its reservation and waits. In the simulation, six VMs of 1 s each with 4.5 s onto one host had 0 survivors before and 4 now.
+The first version counted a migration only until its load ended. The next load then starved the stale pages that followed, so it now counts to its end.
+With VMs of 2 MB only 3 of 10 survive where five would fit, apparently because the source reclaims blocks that are already being fetched.
+Priorities order the loads of one source, but not those of different sources. A load that its holder's link slows can leave the target's link
+partly idle while others wait.
+
+## Healthy targets that looked slow
+
+| Case | Change |
+|---|---|
+| A transfer was aborted 0.9 s after its own load, at 71 kB/s. Its logs were lost; the suspected cause is other VMs' loads, which have several streams each | A starvation must outlast the backlog that the target's leases showed |
+| A source without idle CPU time left two targets, and had the same rate with the third | Such a source, or one that had a similar rate before, keeps a target that meets the goal |
+| An urgent copy of 2 s was a reason to give up a holder | The cost of a change includes the standby pages |
+
+Resetting the count while the target has any load was the first version. Two VMs on a collapsed link would have excused each other for ever.
+All three are tested on the decision function only.
+
+## The last 7% of random deadlines
+
+The guess was that most misses at 2 to 5 MB/s are a large VM on a slow target. Of seven logs, three had one source whose link was the limit, and a fourth
+two such sources. These notices last 3 to 6 s. Packets that floods had queued cost up to 0.2 s, and a hot guest of 1 to 4 MB resends 8 to 20% of its pages before the scan that ends
+its pre-copy. A post-copy of such a guest also takes the link through its faults, whatever its rank.
+
+Seeds 2001 to 2100, one run each. The change in time is the mean over the same seeds, as a fraction of the bound, with a standard error of 0.003 to 0.005.
+
+| Variant | Misses | Time | Kept |
+|---|---|---|---|
+| Before | 7 of 94 | | |
+| Another source's transfer costs its remaining bytes, instead of halving the rate | 4 of 61 | +0.003 | Yes |
+| Also, a late transfer leads post-copies while all VMs fit | 7 of 100 | -0.006 | Yes |
+| Also, no tolerance for an idle link behind the goal, and post-copy at 1% of waste if the plan is tight | 5 of 60 | -0.003 | No |
+| No tolerance, and the last VM asks for a target as fast as the link | 7 of 100 | -0.007 | No |
+
+No variant saved more fleets. The two that were kept correct the cost model and add no condition. Displacing reservations by slack was not
+built, because no host in these fleets lacks memory.
+
+## Forecast and constants
+
+In two runs of `busy-guests`, `host plan` was 7% and 5% too low for the host without a fault. The other host loses 70% of its link 4 s after
+the notice, and took 2.2 and 2.8 times its forecast.
+
+Counted by declaration, derived ones included, `evacuation` has 22 numeric constants against 31 in version 1, and `linksched` 61 against 49.
+Five of the 22 belong to rebalancing and zone repair, which version 1 lacked.

@@ -85,11 +85,13 @@ The longest spent 70 of its 76 ms after the target had the handoff. The machines
   host's disk, and those refused all copies. Between 80 and 90%, copies may now take half of the gap. At scale 1/64 the ratio fell from 1.05 to 0.21, and to 0.10 on
   disks that have room for all of the scenario's VMs.
 
-## Open: loads that share a link
+## Loads that share a link
 
 In `notice-curve`, the third host to leave had 20 s, and its holders had room for three VMs. Eleven loads went to two empty hosts, shared their links
-evenly, and all missed the deadline. One after another, about four would have ended. The plan counts only the source's link.
+evenly, and all missed the deadline. One after another, about four would have ended. The plan counted only the source's link.
 
 - Ranking the streams would starve the later loads, which their stall timeout of 3 s then cancels.
 - I made a load wait while its target's running loads needed the link until the deadline. On five hosts with four such loads, that kept 8 of 10 VMs against
   9 of 10 without, one run each. The holders' links were shared too, which the rule ignored. It was dropped; the plan needs both kinds of links.
+
+Targets now [admit loads](deadline-scheduler.md#loads-that-share-a-link) through their leases. The holders' links are still not counted.
