@@ -54,3 +54,39 @@ The mapping costs the owner 2 MiB of page tables per GiB, as it does the holder,
 - **Fewer threads.** With 8 bulk and 3 verifying flows a move took 2.6 s, and with 6 and 2 it took 1.6 s, although those moves also sent more.
   Their longest pauses, 28 and 18 ms against 23, showed no trend.
 - **Scans as the cause of the gaps in pre-copy.** They interrupt the guest once per page table, but the gaps did not coincide with them.
+
+## The unchanged scenarios
+
+be23b95 against a4cf1d5 on a large machine that ran nothing else, seed 1, in this order. The wait is the time for which all vCPUs waited for the
+hypervisor; at be23b95 it covers both scenarios. The last round had no time for `real-size-heap`.
+
+| Commit | Wait, s | Scenario | Ratio | Pause, request p99, ms | Cutovers as the source logged them, ms |
+|---|---|---|---|---|---|
+| a4cf1d5 | 676 | `real-size` | 1.162 | 74, 56 | 61, 8 |
+| be23b95 | 342 | `real-size` | 0.230 | 41, 39 | 19, 11, and 57 for a VM of 4 GiB |
+| | | `real-size-heap` | 0.352 | 32, 29 | 8 |
+| a4cf1d5 | 863 | `real-size` | 1.178 | 218, 65 | 17, 26, and 214 for a VM of 4 GiB |
+| be23b95 | 808 | `real-size` | 0.257 | 51, 139 | 16, 17 |
+| | | `real-size-heap` | 0.580 | 37, 43 | 22 |
+| a4cf1d5 | 654 | `real-size` | 1.426 | 65, 214 | 13, 17 |
+| be23b95 | 26 | `real-size` | 0.238 | 82, 101 | 16, 12, and 18 for a VM of 4 GiB |
+
+On the shared machine, in a control group with a high CPU weight, fd192cf had 0.223, 32 ms and 29 ms, and an earlier state had 0.69, 25 ms and 24 ms in
+`real-size-heap`. `demo` paused for 23 ms there, against 20 with a4cf1d5.
+
+## What remains
+
+The ratio of `real-size` holds in every run. The pause does not, and I was wrong to blame only the machine: the quietest run had the longest gaps,
+68 and 82 ms, far above its cutovers. No trace of that run exists. Two differences from the traced runs are candidates, and neither is tested:
+
+- Outside a control group, the kernel weighs each host's session as a whole. A guest then shares one weight with 24 busy threads of its agent,
+  on a machine where gateways and clients have nine times that weight.
+- Disk repair ran beside the move, and the shortened scenario had little of it.
+
+In the traced runs, the gaps of 10 to 30 ms lasted as long as the bulk transfer did. The next step is `perf record -e sched:sched_switch -e sched:sched_waking`
+in the unchanged scenario. Flows that patch a copy still do not [yield](precopy-stalls.md#alternatives), and the receiver's never do.
+
+`real-size-heap` is bound by CPU time, about 3 µs per patched page, because the target reads each page twice: for its signature, and to check the patch.
+
+`real-size-fleet` on six machines of four cores had a ratio of **0.95** against 0.25: [one host held all copies](refresh-cost.md) of the revoked host. Its disks
+were 2 TiB then, and four creates were refused. It has not run at scale 1 since holders' admission was corrected and the disks became 8 TiB.

@@ -19,7 +19,7 @@ A large machine, seed 1, in this order. The wait is the time for which all vCPUs
 | | | `real-size-heap` | 0.391 | 28, 24 | 3.3, 31 | 1.0 |
 
 Only the last run passed. A fifth of the bytes cross the link, so it is no longer the limit. The [profiles](resident-standby.md) point to CPU time:
-both ends still hash every page after the notice. That this burst also causes the longer pauses is a guess.
+both ends still hash every page after the notice. [Later traces](verification-speed.md) followed that up.
 
 ## Fault scenarios
 

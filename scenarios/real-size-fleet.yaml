@@ -4,9 +4,9 @@ name: real-size-fleet
 scale: 1
 gateways: 1
 hosts:
-  - {zone: a, count: 2, memory: 12GiB, disk: 2TiB, link: 3Gbit}
-  - {zone: b, count: 2, memory: 12GiB, disk: 2TiB, link: 3Gbit}
-  - {zone: c, count: 1, memory: 12GiB, disk: 2TiB, link: 3Gbit}
+  - {zone: a, count: 2, memory: 12GiB, disk: 8TiB, link: 3Gbit}
+  - {zone: b, count: 2, memory: 12GiB, disk: 8TiB, link: 3Gbit}
+  - {zone: c, count: 1, memory: 12GiB, disk: 8TiB, link: 3Gbit}
 vms:
   - {name: lobby, count: 30, memory: 1536MiB, dirty_rate: 2MiB/s..10MiB/s, connections: 200, request_rate: 100, disk_used: 16MiB, disk_write_rate: 5, content: {zero: 0, compressible: 0, random: 1}}
 warmup: 120s
