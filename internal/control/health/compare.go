@@ -23,6 +23,8 @@ const (
 	reachTimeout = 500 * time.Millisecond
 	// comparisonTimeout is also the period of the comparisons for one symptom.
 	comparisonTimeout = 3 * reachTimeout
+	// Of this many hosts, one at a time evacuates because it has lost some of the gateways.
+	hostsPerPartialCut = 100
 )
 
 type compareRequest struct {
@@ -96,16 +98,20 @@ func (m *Monitor) fetchVote(ctx context.Context, host ids.HostID, request compar
 	return -1
 }
 
-// isFleetDegraded reports whether most agents are degraded, counting the local one as such.
-func (m *Monitor) isFleetDegraded() bool {
-	agentCount, degradedCount := 0, 0
+// isWidespread reports whether so many agents are degraded, counting the local one, that the cause of kind is
+// not in them. Overloaded gateways lose other hosts at each moment, so a sample of hosts does not show that.
+func (m *Monitor) isWidespread(kind Kind) bool {
+	agentCount, degradedCount, sameKindCount := 0, 1, 1
 	for _, member := range m.Members.ListMembers() {
 		if member.Role != membership.RoleAgent {
 			continue
 		}
-		if agentCount++; member.IsDegraded() || member.ID == m.Transport.GetHost() {
+		if agentCount++; member.IsDegraded() && member.ID != m.Transport.GetHost() {
 			degradedCount++
+			if member.Conditions&(1<<kind) != 0 {
+				sameKindCount++
+			}
 		}
 	}
-	return 2*degradedCount > agentCount
+	return 2*degradedCount > agentCount || kind == KindGatewayUnreachable && sameKindCount > max(2, agentCount/hostsPerPartialCut)
 }

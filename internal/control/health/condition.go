@@ -132,6 +132,8 @@ type symptom struct {
 	detail string
 	// targets are the gateways or agents that the host cannot reach.
 	targets []ids.HostID
+	// extraTickCount lengthens confirmationTickCount for a symptom that affects only a part of the traffic.
+	extraTickCount int
 }
 
 // tracker turns the symptoms of one kind into a Condition.
@@ -145,8 +147,8 @@ type tracker struct {
 	confirmedTickCount int
 }
 
-// advanceTick takes the symptom of one tick, or nil. isFleetDegraded is called only before guests would move.
-func (t *tracker) advanceTick(current *symptom, now time.Time, isFleetDegraded func() bool) {
+// advanceTick takes the symptom of one tick, or nil. isWidespread is called only before guests would move.
+func (t *tracker) advanceTick(current *symptom, now time.Time, isWidespread func(Kind) bool) {
 	wasAvoided := t.Severity >= SeverityAvoided
 	if current == nil {
 		t.isConfirmed, t.confirmedTickCount = false, 0
@@ -160,7 +162,7 @@ func (t *tracker) advanceTick(current *symptom, now time.Time, isFleetDegraded f
 	if t.isConfirmed {
 		t.confirmedTickCount++
 	}
-	if t.confirmedTickCount >= confirmationTickCount && (rule.confirmed < SeverityEvacuated || !isFleetDegraded()) {
+	if t.confirmedTickCount >= confirmationTickCount+current.extraTickCount && (rule.confirmed < SeverityEvacuated || !isWidespread(t.Kind)) {
 		t.Severity = rule.confirmed
 	}
 	if t.Severity < SeverityAvoided {

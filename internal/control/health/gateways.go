@@ -94,8 +94,11 @@ func (m *Monitor) advanceGatewaysLocked() (needsWitnesses bool) {
 	m.symptoms[KindGatewaysUnreachable], m.symptoms[KindGatewayUnreachable] = nil, nil
 	if len(unreachable) == len(gateways) {
 		m.symptoms[KindGatewaysUnreachable] = m.describeUnreachable(unreachable)
-	} else {
-		m.symptoms[KindGatewayUnreachable] = m.describeUnreachable(unreachable)
+	} else if partial := m.describeUnreachable(unreachable); partial != nil {
+		// The path to an overloaded gateway stalls for seconds, and moves add to its load. The smaller the
+		// part of the flows that a host has lost, the longer it can wait for that to pass.
+		partial.extraTickCount = confirmationTickCount * max(len(gateways)/len(unreachable)-2, 0)
+		m.symptoms[KindGatewayUnreachable] = partial
 	}
 	return needsWitnesses
 }

@@ -24,7 +24,7 @@ type testTracker struct {
 func (t *testTracker) runTicks(current *symptom, tickCount int) Severity {
 	for range tickCount {
 		t.now = t.now.Add(workqueue.TickInterval)
-		t.advanceTick(current, t.now, func() bool { return t.isFleetDegraded })
+		t.advanceTick(current, t.now, func(Kind) bool { return t.isFleetDegraded })
 	}
 	return t.Severity
 }

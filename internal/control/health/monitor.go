@@ -141,7 +141,7 @@ func (m *Monitor) advanceTick() {
 	}
 	for kind, current := range m.symptoms {
 		tracked := &m.trackers[kind]
-		tracked.advanceTick(current, now, m.isFleetDegraded)
+		tracked.advanceTick(current, now, m.isWidespread)
 		if current != nil && !tracked.isConfirmed && !m.isComparing[kind] && rules[kind].confirmed > rules[kind].initial {
 			m.isComparing[kind] = true
 			m.group.Go(func() { m.confirmSymptom(Kind(kind), current.targets) })

@@ -343,3 +343,28 @@ func TestOrdinaryFaultsDegradeNoHost(t *testing.T) {
 		}
 	})
 }
+
+// Each gateway loses another fifth of the hosts, so every sample of hosts lacks each host's symptom.
+func TestOverloadedGatewaysDoNotEvacuateManyHostsAtOnce(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 15, GatewayCount: 6}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 15)
+		cutHosts := func(duration time.Duration) (movedCount int) {
+			faultTime := time.Now()
+			for index, host := range c.ListHosts()[:6] {
+				cutFromGateways(c, c.gateways[index:index+1], host)
+				time.Sleep(duration)
+			}
+			time.Sleep(7 * time.Second)
+			c.Heal()
+			waitUntilHealthy(c)
+			c.WaitUntilConverged()
+			return countEventsSince(c, faultTime, "migrated")
+		}
+		if count := cutHosts(0); count > 0 {
+			t.Errorf("%d VMs moved during a stall of 7 s, expected none", count)
+		}
+		if count := cutHosts(5 * time.Second); count == 0 || count > 3 {
+			t.Errorf("%d VMs moved during lasting cuts, expected those of two hosts", count)
+		}
+	})
+}
