@@ -35,7 +35,7 @@ would make each client handle errors. So the router does not acknowledge a reque
 agent is there. Its backoff reaches many seconds, so the source also forwards the waiting requests with the flows. An emulated guest printed `moved` 0.23 and 0.31 s after the migration.
 
 The verdict that a VM is at risk is the scheduler's, once it has lasted 0.5 s. The power button comes late, in the last 10 s, because it ends the chance of a live move: a
-replacement host often arrives late. A guest that is shutting down must not move, since its next host would take the power-off as the owner's wish and leave it stopped.
+replacement host often arrives late. At first a guest that was shutting down could not move, since its next host would have left it stopped; [the review](memory-review.md) changed that.
 
 `move_coming` is not part of the VM's record. The commit that begins a migration comes only seconds before the pause, and another would burden the VM groups at the notice. It costs one catalog
 proposal per VM instead. Its effect on a wave of thousands of VMs was not measured.

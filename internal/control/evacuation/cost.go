@@ -76,6 +76,10 @@ func (s *Snapshot) buildPlan() Plan {
 		transfer := Transfer{
 			VM: vm.Key.VM, Priority: vm.Record.Spec.Priority, Bytes: vm.estimateWireBytes(s.LinkRate), Started: vm.isTransferring() && !vm.IsEarly, state: vm,
 		}
+		if vm.IsShuttingDown {
+			// Its memory is probably lost anyway, so it must not displace another VM.
+			transfer.Priority = math.MinInt32
+		}
 		if vm.Outgoing != nil && vm.Outgoing.Phase >= supervisor.PhaseCutover && !vm.IsEarly {
 			// Past the cutover the VM is lost unless the transfer ends. An early start gives no claim on the link.
 			transfer.Priority = math.MaxInt32

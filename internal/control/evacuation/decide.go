@@ -172,8 +172,8 @@ func (d *decider) startTransfer() (isLinkUnclaimed bool) {
 		}
 		return false
 	}
-	// A VM that is not expected to fit gets only the link time that no other VM can use.
-	index := slices.IndexFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.canStart() })
+	// A VM that is not expected to fit gets only the link time that no other VM can use, and none while it shuts down.
+	index := slices.IndexFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.canStart() && !transfer.state.IsShuttingDown })
 	isLinkUnclaimed = d.hasSpareLink(nil)
 	isAtRiskRunning := slices.ContainsFunc(d.Plan.AtRisk, func(transfer Transfer) bool { return transfer.state.isTransferring() })
 	if index >= 0 && isLinkUnclaimed && !isAtRiskRunning && !d.isSavedVMWaiting() {

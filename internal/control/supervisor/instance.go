@@ -220,5 +220,5 @@ func (i *instance) getState() lifecycle.State {
 
 // isMovableLocked excludes a streamed guest that is arriving, because its monitor runs one migration at a time.
 func (i *instance) isMovableLocked() bool {
-	return i.state.IsMovable() && (i.state.Incoming.Step == "" || !i.isStreamed()) && i.ctx.Err() == nil && !i.isShuttingDownForRestartLocked()
+	return i.state.IsMovable() && (i.state.Incoming.Step == "" || !i.isStreamed()) && i.ctx.Err() == nil
 }

@@ -73,6 +73,8 @@ type InstanceStatus struct {
 	Running bool
 	// Movable is true if the guest runs and is not leaving. Incoming may still be in post-copy.
 	Movable bool
+	// IsShuttingDown is set for restartShutdownTime after ShutDownForRestart.
+	IsShuttingDown bool
 	// Interference says how a migration is slowing or stopping the guest, and is empty if none is.
 	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
 	Interference         lifecycle.Interference
@@ -95,6 +97,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
 	}
+	status.IsShuttingDown = i.isShuttingDownForRestartLocked()
 	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

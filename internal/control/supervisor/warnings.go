@@ -11,8 +11,7 @@ import (
 	"evac/internal/vm/guestcheck"
 )
 
-// restartShutdownTime is how long after ShutDownForRestart a power-off counts as its result. The guest does
-// not move meanwhile, because its next host would leave it stopped.
+// restartShutdownTime is how long after ShutDownForRestart, or after Warning.RestartTime, a power-off counts as its result.
 const restartShutdownTime = time.Minute
 
 // ErrShuttingDown is the cause of a migration that ShutDownForRestart has aborted.
@@ -72,7 +71,7 @@ func (i *instance) serveWarnings() {
 }
 
 // ShutDownForRestart presses the power button of a running guest and aborts its pre-copy. It reports whether it
-// has done so. When the guest has powered off, its VM restarts on another host.
+// has done so. When the guest has powered off, its VM restarts on another host. It stays movable until then.
 func (s *Supervisor) ShutDownForRestart(key migration.Key) bool {
 	i, err := s.getInstance(key)
 	if err != nil {

@@ -46,3 +46,18 @@ func TestWarnedGuestRestartsAfterItsPowerOff(t *testing.T) {
 		})
 	}
 }
+
+func TestGuestMovesAfterItsPowerButtonWasPressed(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.syncOwner()
+		f.source.WarnGuest(sourceKey, Warning{IsMoveComing: true, RestartTime: time.Now().Add(10 * time.Second)})
+		if !f.source.ShutDownForRestart(sourceKey) {
+			t.Fatal("the power button was not pressed")
+		}
+		f.setHook("Resume", powerOffAfter(5*time.Second))
+		f.requireNoError(f.migrateVM())
+		f.requireSoleOwner(f.target, f.source)
+		time.Sleep(5 * time.Second)
+		f.requireStopped(vmrecord.IntentRunning, 0)
+	})
+}

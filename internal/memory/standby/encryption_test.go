@@ -50,6 +50,58 @@ func TestFilesHoldNoPlaintextAndRepeatNoKeystream(t *testing.T) {
 	}
 }
 
+// The buffers of an upload come from a pool, so they start with the plaintext of other guests.
+func TestWritesThroughImagesLeakNoBufferAndKeepOtherPages(t *testing.T) {
+	const pageCount = blockPages + 9
+	foreign := bytes.Repeat([]byte("foreign VM bytes"), blockBytes/aes.BlockSize)
+	for seed := range uint64(8) {
+		file, err := createPageFile(vfs.NewMem(), testFileName, pageCount)
+		requireSuccess(t, err)
+		random, expected, stored := rand.New(rand.NewPCG(seed, 1)), make([]byte, pageCount*memory.PageSize), make([]byte, pageCount*memory.PageSize)
+		newPooledBuffer := func() []byte { return append(newBlockBuffer()[:0], foreign...) }
+		selectPages := func(block uint32) selection {
+			mask := random.Uint64() >> (block * (blockPages - 9))
+			for range random.IntN(4) {
+				mask &= random.Uint64()
+			}
+			return selection{block: block, mask: mask | 1<<4}
+		}
+		getExpected := func(pages selection) (contents []byte) {
+			for _, page := range pages.appendPages(nil) {
+				contents = append(contents, expected[page*memory.PageSize:][:memory.PageSize]...)
+			}
+			return contents
+		}
+		writePages := func(pages selection, image blockImage) {
+			for _, page := range pages.appendPages(nil) {
+				copy(expected[page*memory.PageSize:], bytes.Repeat(append([]byte("this VM's bytes"), byte(random.Uint32())), memory.PageSize/aes.BlockSize))
+			}
+			requireSuccess(t, file.writePages(pages, getExpected(pages), image))
+		}
+		for step := range 3 * maxPageVersion {
+			queried, contents := selectPages(random.Uint32N(2)), newPooledBuffer()
+			image, err := file.readImage(queried, contents, newPooledBuffer())
+			if err != nil || !bytes.HasPrefix(contents, getExpected(queried)) {
+				t.Fatalf("seed %d, step %d: the patch bases of %+v are wrong: %v", seed, step, queried, err)
+			}
+			if random.IntN(3) == 0 { // This write outdates the image.
+				writePages(selectPages(queried.block), blockImage{buffer: newPooledBuffer()})
+			}
+			patched := selection{block: queried.block, mask: queried.mask & selectPages(queried.block).mask}
+			writePages(patched, image)
+			_, _ = file.file.ReadAt(stored, 0) // The file may be shorter.
+			if bytes.Contains(stored, []byte("foreign VM")) || bytes.Contains(stored, []byte("this VM's")) {
+				t.Fatalf("seed %d, step %d: the file has plaintext after a write of %+v", seed, step, patched)
+			}
+			all := selection{block: queried.block, mask: ^uint64(0) >> (queried.block * (blockPages - 9))}
+			if actual, err := file.readPages(all, newPooledBuffer()); err != nil || !bytes.Equal(actual, getExpected(all)) {
+				t.Fatalf("seed %d, step %d: block %d is wrong after a write of %+v: %v", seed, step, all.block, patched, err)
+			}
+		}
+		requireSuccess(t, file.removeFile(t.Context()))
+	}
+}
+
 func BenchmarkBlockEncryption(b *testing.B) {
 	key, err := newFileCipher()
 	requireSuccess(b, err)
