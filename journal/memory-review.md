@@ -23,7 +23,7 @@ it take the link from a healthy VM, hence the lowest priority. It gets no specul
 - **Verification.** Both ends hash the live page during the move, under the sender's random seed; no hash is cached. A mapping is read only for populated pages that are not missing.
   Acknowledgements are checked against the span's length. The tests of untracked writes, damaged copies, aborted moves and evictions pass; the last three use simulated regions in package standby.
 - **Pooled buffers.** An upload's buffers hold other guests' plaintext, and a whole-block write stores the entire buffer. No test covered the new reuse of a block's image.
-  `TestWritesThroughImagesLeakNoBufferAndKeepOtherPages` does, with outdated images and exhausted versions, and found nothing. `VisitPages` gives zeros for holes, so no signature describes a stale buffer.
+  `TestWritesThroughImagesLeakNoBufferAndKeepOtherPages` does, with outdated images and exhausted versions, and found nothing. It fails if either the clearing or the version check is removed. `VisitPages` gives zeros for holes, so no signature describes a stale buffer.
 - **Packs.** Each has its own random key, so the zero counter repeats no keystream. The key travels only on the encrypted stream, and the store authenticates the object. Unconfirmed pages return to their sets.
 - **Many sealers.** Each session has a random 64-bit number in its key's derivation and its own atomic counter. A socket has one opener for all queues, so the channel byte, which is not
   authenticated, cannot bypass the replay window. Package record changed only in tests.

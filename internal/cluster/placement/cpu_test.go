@@ -53,3 +53,12 @@ func TestOnlyNewVMsAreRefusedForLackOfCPUs(t *testing.T) {
 		t.Fatalf("load is %+v after error %v, expected 5 CPUs", ledger.GetMemoryLoad(), err)
 	}
 }
+
+func TestHostThatStillProbesQEMUAcceptsAnEvacuatedGuest(t *testing.T) {
+	ledger := NewLedger(100, 0)
+	ledger.SetCPUs(4, func() *vmrecord.HostPlatform { return nil })
+	cpu := CPUDemand{Count: 1, Model: vmrecord.DefaultCPUModel, Platform: vmrecord.Platform{Accelerator: "tcg", FirmwareBytes: 1 << 18}}
+	if err := ledger.Reserve(Demand{VM: 1, MemoryBytes: 1, Displaced: true, CPU: cpu}); err != nil {
+		t.Fatal(err)
+	}
+}
