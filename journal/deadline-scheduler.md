@@ -140,6 +140,9 @@ With VMs of 2 MB only 3 of 10 survive where five would fit, apparently because t
 Priorities order the loads of one source, but not those of different sources. A load that its holder's link slows can leave the target's link
 partly idle while others wait.
 
+One run of `notice-curve` at scale 512 on a saturated machine, with two rules that were later dropped, saved 5 of 14 VMs at 20 s and 1 of 12 at 10 s. All six
+needed a remote load. It has no counterpart without admission. Loads that began too late to end still ran, because the plan does not count their duration.
+
 ## Healthy targets that looked slow
 
 | Case | Change |
