@@ -21,6 +21,7 @@ import (
 	"evac/internal/agent/datadir"
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
+	"evac/internal/base/units"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/network/pki"
@@ -155,7 +156,7 @@ func addRegistryCommands(parent *cobra.Command, noun string, isJoin bool) {
 
 func newTokenCommand() *cobra.Command {
 	var isSpotOnly bool
-	create := newIssuingCommand("Issue a join token, which admits any number of nodes", dayDuration,
+	create := newIssuingCommand("Issue a join token, which admits any number of nodes", units.Day,
 		func() pki.Role {
 			if isSpotOnly {
 				return pki.RoleJoinSpot
@@ -176,7 +177,7 @@ func newTokenCommand() *cobra.Command {
 
 func newCredentialsCommand() *cobra.Command {
 	var roleName string
-	create := newIssuingCommand("Issue a credentials file for the API", 30*dayDuration,
+	create := newIssuingCommand("Issue a credentials file for the API", 30*units.Day,
 		func() pki.Role {
 			role, _ := pki.ParseRole(roleName) // The flag has only valid choices.
 			return role

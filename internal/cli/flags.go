@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -72,8 +71,6 @@ func (f choiceFlag) Set(text string) error {
 // durationFlag is a non-negative duration that may also be a whole number of days, such as 30d.
 type durationFlag struct{ value *time.Duration }
 
-const dayDuration = 24 * time.Hour
-
 func addDurationFlag(command *cobra.Command, value *time.Duration, name string, defaultValue time.Duration, usage string) {
 	*value = defaultValue
 	command.Flags().Var(durationFlag{value}, name, usage)
@@ -85,21 +82,15 @@ func (f durationFlag) String() string {
 	switch duration := *f.value; {
 	case duration == 0:
 		return "0"
-	case duration%dayDuration == 0:
-		return fmt.Sprintf("%dd", duration/dayDuration)
+	case duration%units.Day == 0:
+		return fmt.Sprintf("%dd", duration/units.Day)
 	default:
 		return duration.String()
 	}
 }
 
 func (f durationFlag) Set(text string) error {
-	compact := strings.ToLower(strings.Join(strings.Fields(text), ""))
-	duration, err := time.ParseDuration(compact)
-	if days, hasDays := strings.CutSuffix(compact, "d"); hasDays {
-		var dayCount uint64
-		dayCount, err = strconv.ParseUint(days, 10, 16)
-		duration = time.Duration(dayCount) * dayDuration
-	}
+	duration, err := units.ParseDuration(text)
 	if err != nil || duration < 0 {
 		return fmt.Errorf("%q is not a duration such as 30s, 10m, 12h or 7d", text)
 	}

@@ -1,4 +1,4 @@
-// Package units parses and formats byte counts and data rates.
+// Package units parses and formats byte counts and data rates, and parses durations.
 //
 // Decimal prefixes (kB, MB, Gbit) are powers of 1000 and binary prefixes (KiB, MiB) are powers of
 // 1024. Case is ignored, except that spellings which could mean two things are errors: a bare

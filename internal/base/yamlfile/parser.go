@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"evac/internal/base/units"
 )
 
 // Error is a problem at one line of a file.
@@ -175,16 +177,12 @@ func (p *Parser) ParseBoolean(v Value) bool {
 	return false
 }
 
-func convertDuration(text string) (time.Duration, error) {
-	return time.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
-}
-
 // ParseDuration ignores case and spaces.
 func (p *Parser) ParseDuration(v Value) time.Duration {
 	text := p.ParseText(v)
-	duration, err := convertDuration(text)
+	duration, err := units.ParseDuration(text)
 	if err != nil {
-		p.RecordError(v.Node.Line, "%s %q is not a duration; write a number with the unit ms, s, m or h, such as 30s", v.Key, text)
+		p.RecordError(v.Node.Line, "%s %q is not a duration; write a number with the unit ms, s, m, h or d, such as 30s", v.Key, text)
 	}
 	return duration
 }

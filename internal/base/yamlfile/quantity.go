@@ -72,7 +72,7 @@ func NewRateQuantity(minimum float64) Quantity {
 // NewDurationQuantity describes a duration with a unit, in nanoseconds.
 func NewDurationQuantity(minimum, maximum time.Duration) Quantity {
 	parse := func(text string) (int64, error) {
-		duration, err := convertDuration(text)
+		duration, err := units.ParseDuration(text)
 		return int64(duration), err
 	}
 	return newUnitQuantity(parse, func(count int64) string { return time.Duration(count).String() }, float64(minimum), float64(maximum))

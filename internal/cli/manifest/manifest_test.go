@@ -121,3 +121,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestSnapshotIntervalAcceptsDays(t *testing.T) {
+	for _, text := range []string{"2d", "2 D", "48h"} {
+		schedule := parseSample(t, "1GB", "1GB\n    snapshot_schedule: {interval: "+text+"}")[0].Spec.SnapshotSchedule
+		if interval := schedule.Interval.AsDuration(); interval.Hours() != 48 {
+			t.Errorf("interval %q is %v, expected 48h", text, interval)
+		}
+	}
+}
