@@ -62,6 +62,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"dirty_rate", "rate", ":6: options:"},
 		{"vms:\n", "vms:\n  - {name: lobby, memory: 1GiB, disk: 1GiB}\n", `:3: VM "lobby" is repeated; it first appears on line 2`},
 		{sample, sample + "---\n" + sample, ":7: a second YAML document"},
+		{"vms:\n", "vms:\n  - {name: db, memory: 1GiB, disk: 1GiB, ingress: }\n", ":2: ingress has no value"},
 		{sample, "vms:\n", ":1: vms has no value"},
 		{sample, "", `:1: the manifest needs the key "vms"`},
 	} {
