@@ -108,8 +108,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			return s.printVMs(response, response.Vm)
 		}
 		current, readErr := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name})
-		if state := current.GetVm().GetState(); connect.CodeOf(err) != connect.CodeFailedPrecondition || readErr != nil ||
-			state == evacv1.VMState_VM_STATE_STOPPED || state == evacv1.VMState_VM_STATE_STOPPING {
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition || readErr != nil || isStopped(current.Vm) {
 			return err
 		}
 		stopped, err := s.StopVM(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})

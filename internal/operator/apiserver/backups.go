@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
@@ -57,9 +56,5 @@ func (s *Server) RestoreBackup(ctx context.Context, request *evacv1.RestoreBacku
 	if err != nil {
 		return nil, err
 	}
-	response := &evacv1.RestoreBackupResponse{Vm: s.convertAndPublish(ctx, result.Entry), Restored: result.IsRestored}
-	if !result.CheckpointTime.IsZero() {
-		response.CheckpointTime = timestamppb.New(result.CheckpointTime)
-	}
-	return response, nil
+	return &evacv1.RestoreBackupResponse{Vm: s.convertAndPublish(ctx, result.Entry), Restored: result.IsRestored, CheckpointTime: convertOptionalTime(result.CheckpointTime)}, nil
 }

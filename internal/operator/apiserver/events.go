@@ -55,13 +55,10 @@ func convertShardErrors(errs catalog.ShardErrors, allowsPartial bool) (shards []
 }
 
 func convertEvent(event catalog.Event) *evacv1.Event {
-	converted := &evacv1.Event{
+	return &evacv1.Event{
 		Id: string(event.ID), Time: timestamppb.New(event.Time), Type: string(event.Type), Vm: event.VM, VmId: ids.FormatOptional(event.VMID),
 		Host: event.Host, PreviousHost: event.PreviousHost, Cause: string(event.Cause), Message: event.Message,
 		Epoch: uint64(event.Epoch), BootId: ids.FormatOptional(event.BootID), Address: event.FormatAddress(), Labels: event.Labels,
+		RestartTime: convertOptionalTime(event.RestartTime),
 	}
-	if !event.RestartTime.IsZero() {
-		converted.RestartTime = timestamppb.New(event.RestartTime)
-	}
-	return converted
 }
