@@ -35,7 +35,7 @@ after it was announced, and the surviving chain can have lower stamps.
 extended. Any committed record therefore proves which objects are garbage for good, however old that record is.
 
 **Compaction is an upload that begins earlier.** Merging objects would read the store; the uploader already has the blocks with their stamps.
-It decides for each of 256 zones, within a budget of four tail shares, so a checkpoint never waits for the rewrite of a whole disk, and the
+It decides for each of 256 sections, within a budget of four tail shares, so a checkpoint never waits for the rewrite of a whole disk, and the
 bucket never holds two copies of it. A rolling rewrite alone would leave some 900 layers on a 100 GB disk (arithmetic), hence the merges by size.
 
 **A pin that overflows continues.** Copy-on-write for a whole upload cannot work: 100 GB at 200 MB/s, beside 5,000 writes per second, saves gigabytes.

@@ -36,8 +36,8 @@ type Manifest struct {
 	Stamp     diskrecord.Stamp `cbor:"2,keyasint,omitzero"`
 	// Objects is in the order of writing.
 	Objects []Object `cbor:"3,keyasint,omitempty"`
-	// NextZone is where the next compaction begins.
-	NextZone int64 `cbor:"4,keyasint,omitempty"`
+	// NextSection is where the next compaction begins.
+	NextSection int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Object describes an object with blocks.
@@ -145,7 +145,7 @@ func (m Manifest) Inherit(sizeBytes int64) Manifest {
 
 // Extend returns the manifest at stamp, after the blocks that plan selects have been written to objects.
 func (m Manifest) Extend(plan Plan, objects []Object, stamp diskrecord.Stamp) Manifest {
-	extended := Manifest{SizeBytes: m.SizeBytes, Stamp: stamp, NextZone: plan.nextZone}
+	extended := Manifest{SizeBytes: m.SizeBytes, Stamp: stamp, NextSection: plan.nextSection}
 	for _, object := range m.Objects {
 		var kept []Span
 		for _, span := range object.Spans {

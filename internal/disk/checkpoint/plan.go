@@ -8,21 +8,21 @@ import (
 )
 
 const (
-	// maxZoneCount bounds the ranges of a disk for which a compaction decides separately.
-	maxZoneCount = 256
+	// maxSectionCount bounds the ranges of a disk for which a compaction decides separately.
+	maxSectionCount = 256
 	// A layer is merged with those above it once they have mergeRatio times its size.
 	mergeRatio = 7
-	// Beyond maxLayerCount, the upper half of a zone's layers is merged whatever their sizes.
+	// Beyond maxLayerCount, the upper half of a section's layers is merged whatever their sizes.
 	maxLayerCount = 24
-	// Zones are rewritten in turn while the objects hold more than maxSpaceRatio times the live data.
+	// Sections are rewritten in turn while the objects hold more than maxSpaceRatio times the live data.
 	maxSpaceRatio = 1.4
 )
 
 // Plan selects the blocks of one upload.
 type Plan struct {
 	// Spans cover the disk in ascending order.
-	Spans    []Span
-	nextZone int64
+	Spans       []Span
+	nextSection int64
 }
 
 // GetAfter returns the stamp after which the blocks of extent are uploaded.
@@ -35,14 +35,14 @@ func (p Plan) findSpan(extent int64) int {
 
 // Compaction describes what an upload may add to the changed blocks. Without a budget, it adds only the corrupt extents.
 type Compaction struct {
-	// BudgetBytes is exceeded by at most one zone. It applies to merges and to rewrites separately.
+	// BudgetBytes is exceeded by at most one section. It applies to merges and to rewrites separately.
 	BudgetBytes int64
 	// Backing is that of a backed uploader, which has only the later blocks. LiveBytes is the data of a full one.
 	Backing   diskrecord.Stamp
 	LiveBytes int64
 }
 
-// HasExcessGarbage reports whether PlanUpload would rewrite zones to free space.
+// HasExcessGarbage reports whether PlanUpload would rewrite sections to free space.
 func (m Manifest) HasExcessGarbage(liveBytes int64) bool {
 	dataBytes := int64(0)
 	for _, object := range m.Objects {
@@ -54,38 +54,38 @@ func (m Manifest) HasExcessGarbage(liveBytes int64) bool {
 // PlanUpload selects the blocks that changed since m, and older ones where that bounds the layers or the garbage.
 func (m Manifest) PlanUpload(compaction Compaction) Plan {
 	extentCount := m.getExtentCount()
-	zoneExtentCount := (extentCount + maxZoneCount - 1) / maxZoneCount
-	zones := make([]zoneLayers, (extentCount+zoneExtentCount-1)/zoneExtentCount)
+	sectionExtentCount := (extentCount + maxSectionCount - 1) / maxSectionCount
+	sections := make([]sectionLayers, (extentCount+sectionExtentCount-1)/sectionExtentCount)
 	for _, object := range m.Objects {
 		for _, span := range object.Spans {
-			for zone := span.First / zoneExtentCount; zone*zoneExtentCount < span.End; zone++ {
-				if zones[zone] == nil {
-					zones[zone] = zoneLayers{}
+			for section := span.First / sectionExtentCount; section*sectionExtentCount < span.End; section++ {
+				if sections[section] == nil {
+					sections[section] = sectionLayers{}
 				}
-				zones[zone][span.After] += 1 + span.clipSpan(zone*zoneExtentCount, (zone+1)*zoneExtentCount).DataBytes
+				sections[section][span.After] += 1 + span.clipSpan(section*sectionExtentCount, (section+1)*sectionExtentCount).DataBytes
 			}
 		}
 	}
-	plan, afters := Plan{nextZone: m.NextZone}, make([]diskrecord.Stamp, len(zones))
+	plan, afters := Plan{nextSection: m.NextSection}, make([]diskrecord.Stamp, len(sections))
 	mergeBudget, rewriteBudget := compaction.BudgetBytes, int64(0)
 	if compaction.Backing.IsZero() && m.HasExcessGarbage(compaction.LiveBytes) {
 		rewriteBudget = compaction.BudgetBytes
 	}
-	for offset := range int64(len(zones)) {
-		zone := (max(m.NextZone, 0) + offset) % int64(len(zones))
+	for offset := range int64(len(sections)) {
+		section := (max(m.NextSection, 0) + offset) % int64(len(sections))
 		if rewriteBudget > 0 {
-			rewriteBudget, plan.nextZone = rewriteBudget-zones[zone].sumBytesFrom(diskrecord.Stamp{}), zone+1
-		} else if after, ok := zones[zone].selectMerge(compaction.Backing); ok && mergeBudget > 0 {
-			afters[zone], mergeBudget = after, mergeBudget-zones[zone].sumBytesFrom(after)
+			rewriteBudget, plan.nextSection = rewriteBudget-sections[section].sumBytesFrom(diskrecord.Stamp{}), section+1
+		} else if after, ok := sections[section].selectMerge(compaction.Backing); ok && mergeBudget > 0 {
+			afters[section], mergeBudget = after, mergeBudget-sections[section].sumBytesFrom(after)
 		} else {
-			afters[zone] = m.Stamp
+			afters[section] = m.Stamp
 		}
 	}
-	for zone, after := range afters {
-		if zone == 0 || after != afters[zone-1] {
-			plan.Spans = append(plan.Spans, Span{First: int64(zone) * zoneExtentCount, After: after})
+	for section, after := range afters {
+		if section == 0 || after != afters[section-1] {
+			plan.Spans = append(plan.Spans, Span{First: int64(section) * sectionExtentCount, After: after})
 		}
-		plan.Spans[len(plan.Spans)-1].End = min(int64(zone+1)*zoneExtentCount, extentCount)
+		plan.Spans[len(plan.Spans)-1].End = min(int64(section+1)*sectionExtentCount, extentCount)
 	}
 	if compaction.Backing.IsZero() {
 		for _, extent := range m.listCorruptExtents() {
@@ -102,10 +102,10 @@ func (p *Plan) rewriteExtent(extent int64) {
 	p.Spans = slices.Replace(p.Spans, index, index+1, slices.DeleteFunc(parts, func(part Span) bool { return part.First == part.End })...)
 }
 
-// zoneLayers has the bytes of a zone's spans by their After.
-type zoneLayers map[diskrecord.Stamp]int64
+// sectionLayers has the bytes of a section's spans by their After.
+type sectionLayers map[diskrecord.Stamp]int64
 
-func (z zoneLayers) sumBytesFrom(first diskrecord.Stamp) (byteCount int64) {
+func (z sectionLayers) sumBytesFrom(first diskrecord.Stamp) (byteCount int64) {
 	for after, layerBytes := range z {
 		if !after.IsBefore(first) {
 			byteCount += layerBytes
@@ -115,7 +115,7 @@ func (z zoneLayers) sumBytesFrom(first diskrecord.Stamp) (byteCount int64) {
 }
 
 // selectMerge returns the lowest layer, not below floor, that should be merged with those above it.
-func (z zoneLayers) selectMerge(floor diskrecord.Stamp) (diskrecord.Stamp, bool) {
+func (z sectionLayers) selectMerge(floor diskrecord.Stamp) (diskrecord.Stamp, bool) {
 	afters := slices.DeleteFunc(slices.SortedFunc(maps.Keys(z), diskrecord.Stamp.Compare), func(after diskrecord.Stamp) bool { return after.IsBefore(floor) })
 	upperBytes := z.sumBytesFrom(floor)
 	for index, after := range afters {
