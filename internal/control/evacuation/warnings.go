@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// verdictDelay is how long a changed verdict about a VM must last before its guest is told.
-	verdictDelay = 500 * time.Millisecond
+	// warningDebounceTime is how long a changed forecast for a VM must last before its guest is warned.
+	warningDebounceTime = 500 * time.Millisecond
 	// A guest that cannot be saved is shut down in the last maxShutdownTime before its stop, but in no more than
 	// the time from the notice to the stop divided by shutdownDivisor. Until then it can still be saved.
 	maxShutdownTime = 10 * time.Second
@@ -56,7 +56,7 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, plan Plan, deadline, noticeTi
 		}
 		if expected == told.Warning {
 			told.agreementTime = now
-		} else if now.Sub(told.agreementTime) >= verdictDelay {
+		} else if now.Sub(told.agreementTime) >= warningDebounceTime {
 			told.Warning, told.agreementTime = expected, now
 			e.warnGuest(vm.InstanceStatus, expected)
 		}

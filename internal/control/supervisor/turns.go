@@ -78,16 +78,16 @@ func (o *outgoingMigration) precopyUntilTurn(precopy func() error) error {
 	}
 }
 
-// claimTurn returns zero if the keeper of the turns does not answer.
+// claimTurn returns zero if the coordinator of the turns does not answer.
 func (o *outgoingMigration) claimTurn(group string) time.Duration {
-	keeper, bestScore := o.Transport.GetHost(), uint64(0)
+	coordinator, bestScore := o.Transport.GetHost(), uint64(0)
 	for _, member := range o.Members.ListMembers() {
 		if score := xxh3.HashStringSeed(group, uint64(member.ID)); placement.IsUsable(member) && score > bestScore {
-			keeper, bestScore = member.ID, score
+			coordinator, bestScore = member.ID, score
 		}
 	}
 	ctx, cancel := context.WithTimeout(o.handoffCtx, turnDuration/3)
 	defer cancel()
-	delay, _ := turnMethod.Call(ctx, o.Transport, keeper, turnRequest{group, o.key.VM})
+	delay, _ := turnMethod.Call(ctx, o.Transport, coordinator, turnRequest{group, o.key.VM})
 	return delay
 }
