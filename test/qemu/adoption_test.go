@@ -72,15 +72,15 @@ func (f *fixture) startHeldMigration(vm, source, failpoint string) string {
 // The guest writes faster than the link carries, so each migration that commits is a post-copy.
 func TestGuestOutlivesItsAgentsInEachPhase(t *testing.T) {
 	t.Parallel()
-	for _, victims := range []string{"source", "target", "all"} {
-		t.Run(victims, func(t *testing.T) {
+	for _, killedAgents := range []string{"source", "target", "all"} {
+		t.Run(killedAgents, func(t *testing.T) {
 			sandboxtest.RunTest(t, func() {
 				f := startFixture(t, gigabit/2, false)
 				g := f.startRedisGuests(1, workload{filled: 64, workingSet: 64, perSecond: 200})[0]
 				source := sourceHost
 				for _, phase := range []string{"precopy", "cutover", "postcopy"} {
 					target := f.startHeldMigration(g.vm.Spec.Name, source, phase)
-					f.restartAgents(map[string][]string{"source": {source}, "target": {target}, "all": allHosts}[victims]...)
+					f.restartAgents(map[string][]string{"source": {source}, "target": {target}, "all": allHosts}[killedAgents]...)
 					if source = f.requireSameBoot(g).Host; phase == "postcopy" && source != target {
 						t.Fatalf("the VM is on %s after a committed post-copy to %s", source, target)
 					}
