@@ -1,13 +1,13 @@
 # Review of the memory paths, restarts and the power button
 
-The reviewer wrote none of this code. The question was whether the changes since 9dafc5a can corrupt or leak guest memory, weaken encryption, or leave a VM down.
+The question was whether the changes since 9dafc5a can corrupt or leak guest memory, weaken encryption, or leave a VM down.
 
 ## Faults, each shown by a failing test first
 
 | Fault | Test | Fix |
 |---|---|---|
 | `GetVM` and `ListVMs` gave user data to read-only credentials. | `TestOnlyAdminReadsUserData`, which finds every read-only call with a spec from the descriptors | The interceptor clears it. |
-| A warned guest that powered off stayed stopped after a move, and also after a mere withdrawal of the warning. The authors knew only the races with a commit and an agent's restart; the real window was the guest's whole shutdown. | `TestWarnedGuestRestartsAfterItsPowerOff` | `ExpectShutdown` puts the warning into the VM's record, which interprets the release. |
+| A warned guest that powered off stayed stopped after a move, and also after a mere withdrawal of the warning. The design had considered only the races with a commit and an agent's restart; the real window was the guest's whole shutdown. | `TestWarnedGuestRestartsAfterItsPowerOff` | `ExpectShutdown` puts the warning into the VM's record, which interprets the release. |
 | A guest could not move after its power button was pressed. | `TestGuestMovesAfterItsPowerButtonWasPressed` | It moves, after all other VMs. |
 | A label change or one failed start applied pending resources in a failover, although they may fit nowhere. | `TestFailoverKeepsResourcesThroughALabelChangeAndAFailedStart` | Only a change of resources, or three failed starts, applies them. |
 

@@ -13,7 +13,7 @@ A second reader looked for data loss, wrong memory, two acting instances, lost q
 | An unreleased host that outlived its deadline, or whose deadline was postponed, stayed without a stored identity beside its guests. | It gets one again, at the latest a minute after the deadline. | `TestUnreleasedHostRegainsIdentityWhenItOutlivesDeadline` |
 | A failover timeout longer than the life of the VM's voters never expired: 3 minutes had not after 10. | The start of the silence is committed. | `TestFailoverTimeoutExpiresWhileVotersAreReplaced` |
 | A host was `released` with replica files that its manifest had lost, before three other copies were verified. | They delay the release. | `TestHostIsNotReleasedWithQuarantinedReplica` |
-| A QEMU with `migration=qemu` could trace the agent, as its author had documented. | Only a target keeps the capability, and a seccomp filter denies the calls. | `TestStreamTargetCreatesUserfaultfdButCannotTrace`, written with the fix |
+| A QEMU with `migration=qemu` could trace the agent, which was a documented limit. | Only a target keeps the capability, and a seccomp filter denies the calls. | `TestStreamTargetCreatesUserfaultfdButCannotTrace`, written with the fix |
 
 Expiry exists for discarded volumes. A running identity lies in memory beside secrets that never expire, so its expiry protected nothing.
 Issuing by the later of the wall clock and the signing clock would have fixed only the first row. Advancing the clock only during contact with a spot
