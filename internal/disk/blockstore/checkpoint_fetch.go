@@ -216,8 +216,8 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 	}
 	extents, err := replica.ListAbsentExtents()
 	if err == nil && len(extents) > 0 {
-		err = w.fillFromStore(ctx, replica, extents)
-		failure, record := w.backing.fill.failure.Load(), w.getRecord()
+		err = w.fillFromStore(objectstore.WithoutStallRetries(ctx), replica, extents)
+		failure, record := s.getTaskFailure(&w.backing.fill), w.getRecord()
 		if err != nil && record.Checkpoints.IsSuspended() {
 			w.backing.opened.Store(nil) // A failed read may have made OpenLatestStored go back to a pin.
 		}

@@ -153,6 +153,17 @@ type taskFailure struct {
 	since time.Time
 }
 
+// getTaskFailure also counts the failed requests of a run that has not ended, which takes long if the store is silent.
+func (s *Store) getTaskFailure(task *objectTask) *taskFailure {
+	failure := task.failure.Load()
+	if store := s.getObjectStore(); store != nil && (failure != nil || task.isRunning.Load()) {
+		if statistics := store.GetStatistics(); statistics.LastError != nil && (failure == nil || statistics.FailingSince.Before(failure.since)) {
+			return &taskFailure{statistics.LastError, statistics.FailingSince}
+		}
+	}
+	return failure
+}
+
 // isReady is called only by the scheduler.
 func (t *objectTask) isReady() bool { return !t.isRunning.Load() && !t.backoff.isActive() }
 
@@ -206,7 +217,7 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 		if !local.member.Complete {
 			continue
 		}
-		failure, latest := local.worker.uploader.task.failure.Load(), local.record.Checkpoints.Latest
+		failure, latest := s.getTaskFailure(&local.worker.uploader.task), local.record.Checkpoints.Latest
 		if s.HasObjectStore() {
 			tailBytes := local.replica.EstimateTailBytes(getTailStart(local.record))
 			if _, isAtRisk := placement.AssessDiskRisk(s.config.Members, local.record.ListCompleteHosts(), tailBytes); isAtRisk {
@@ -218,7 +229,7 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 		}
 		if local.member.IsBacked() {
 			usage.BackedReplicaCount, usage.AbsentBytes = usage.BackedReplicaCount+1, usage.AbsentBytes+local.status.AbsentExtentCount*extentBytes
-			failure = cmp.Or(failure, local.worker.backing.fill.failure.Load())
+			failure = cmp.Or(failure, s.getTaskFailure(&local.worker.backing.fill))
 		}
 		if failure != nil {
 			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); time.Since(failure.since) >= usage.FailureDuration {

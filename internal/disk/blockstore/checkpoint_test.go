@@ -145,6 +145,27 @@ func TestBackedReplicasSurviveAnOutageOfTheStoreAndSupplyEachOther(t *testing.T)
 	})
 }
 
+func TestSilentStoreIsReportedAndReplacedByPeersAfterOneStall(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
+		pinCtx := c.newContext(12 * time.Second)
+		_, _ = c.getObserver().PinCheckpoint(pinCtx, testDisk, "unanswered")
+		<-pinCtx.Done()
+		var failureDuration time.Duration
+		for _, host := range c.hosts {
+			failureDuration = max(failureDuration, host.store.GetCheckpointUsage().FailureDuration)
+		}
+		if failureDuration < 10*time.Second {
+			t.Errorf("FailureDuration is %v after an upload of 12 s, expected at least 10 s", failureDuration)
+		}
+		c.revokeFirstHolders()
+		if time.Sleep(20 * time.Second); c.countReplicaFiles(1, 2, 3) > 0 {
+			t.Fatalf("record is %+v after 20 s, expected full replicas on the staying hosts", c.readRecord())
+		}
+		c.requireFilledDisk(device)
+	})
+}
+
 func TestBrokenStoreCostsOnlyTimeWhileAFullReplicaLives(t *testing.T) {
 	editObjects := func(edit func([]byte) []byte) func(*objectstoretest.Bucket) {
 		return func(bucket *objectstoretest.Bucket) {

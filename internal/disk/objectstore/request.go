@@ -29,6 +29,13 @@ var (
 	errStalled      = fmt.Errorf("%w: no progress for %v", ErrUnavailable, stallTimeout)
 )
 
+type stallRetryKey struct{}
+
+// WithoutStallRetries returns a context whose requests fail at their first stall. It is for callers that have another source.
+func WithoutStallRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, stallRetryKey{}, true)
+}
+
 // request is one attempt.
 type request struct {
 	Connection
@@ -60,7 +67,7 @@ func (s *Store) runRequest(ctx context.Context, operation Operation, name string
 		}
 		if err = s.runAttempt(ctx, operation, name, priority, send); err == nil {
 			return nil
-		} else if errors.Is(err, ErrNotFound) {
+		} else if errors.Is(err, ErrNotFound) || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
 			break
 		}
 	}

@@ -88,6 +88,9 @@ func (t *requestTracker) recordResult(err error) {
 	}
 	if t.statistics.LastError = err; t.statistics.FailingSince.IsZero() {
 		t.statistics.FailingSince = now
+		if errors.Is(err, errStalled) {
+			t.statistics.FailingSince = now.Add(-stallTimeout)
+		}
 	}
 }
 
