@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -200,20 +201,24 @@ func TestBrokenStoreCostsOnlyTimeWhileAFullReplicaLives(t *testing.T) {
 	}
 }
 
-// requireSnapshotAtOneWrite pins a checkpoint while device, whose content is initial, writes the values from 3 up to endValue.
-func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, endValue uint64, pin func() (diskrecord.Checkpoint, error)) {
+// requireSnapshotAtOneWrite pins a checkpoint while device, whose content is initial, writes increasing values from 3 on.
+// The writer stops only after pin has returned, so the whole upload is concurrent with writes.
+func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, pin func(context.Context) (diskrecord.Checkpoint, error)) {
 	getIndex := func(value uint64) int64 { return rand.New(rand.NewPCG(value, 0)).Int64N(device.sizeBytes / blockSize) }
 	var acknowledged atomic.Uint64
+	var hasPinReturned atomic.Bool
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		for value := uint64(3); value < endValue; value++ {
+		for value := uint64(3); !hasPinReturned.Load(); value++ {
 			c.writeBlock(device, getIndex(value), value)
 			acknowledged.Store(value)
 		}
 	})
 	time.Sleep(2 * time.Second)
 	minValue := acknowledged.Load()
-	pinned, err := pin()
+	pinned, err := pin(c.newContext(15 * time.Minute))
+	maxValue := acknowledged.Load()
+	hasPinReturned.Store(true)
 	writer.Wait()
 	requireNoError(c.t, err)
 	actual, lastValue := c.readCheckpoint(pinned), uint64(0)
@@ -223,8 +228,11 @@ func (c *testCluster) requireSnapshotAtOneWrite(device *Device, initial []byte, 
 	for value := uint64(3); value <= lastValue; value++ {
 		copy(initial[getIndex(value)*blockSize:], makeBlock(value))
 	}
-	if lastValue < minValue || lastValue == endValue-1 || !bytes.Equal(actual, initial) {
-		c.t.Fatalf("the checkpoint is not the disk after write %d, or that is not from %d up to the last write", lastValue, minValue)
+	if lastValue < minValue || lastValue >= maxValue {
+		c.t.Fatalf("the last write in the checkpoint is %d, expected at least %d and less than %d", lastValue, minValue, maxValue)
+	}
+	if !bytes.Equal(actual, initial) {
+		c.t.Fatalf("the checkpoint differs from the disk after write %d", lastValue)
 	}
 }
 
@@ -257,9 +265,9 @@ func TestUploadWhosePinEndsIsStillTheDiskAtOneWrite(t *testing.T) {
 			}
 		})
 		c.network.SetLatency(20*time.Millisecond, 60*time.Millisecond)
-		c.requireSnapshotAtOneWrite(device, initial, 3000, func() (pinned diskrecord.Checkpoint, err error) {
+		c.requireSnapshotAtOneWrite(device, initial, func(ctx context.Context) (pinned diskrecord.Checkpoint, err error) {
 			for err = diskrecord.ErrNoCheckpoint; errors.Is(err, diskrecord.ErrNoCheckpoint); time.Sleep(100 * time.Millisecond) {
-				pinned, err = c.hosts[1].store.PinLatestCheckpoint(t.Context(), disk, "first")
+				pinned, err = c.hosts[1].store.PinLatestCheckpoint(ctx, disk, "first")
 			}
 			return pinned, err
 		})
@@ -313,8 +321,8 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: 30 * time.Millisecond})
 		initial := bytes.Repeat(makeBlock(1), testBlockCount)
 		copy(initial[5*blockSize:], makeBlock(2))
-		c.requireSnapshotAtOneWrite(device, initial, 2000, func() (diskrecord.Checkpoint, error) {
-			return c.getObserver().PinCheckpoint(t.Context(), testDisk, "snapshot")
+		c.requireSnapshotAtOneWrite(device, initial, func(ctx context.Context) (diskrecord.Checkpoint, error) {
+			return c.getObserver().PinCheckpoint(ctx, testDisk, "snapshot")
 		})
 
 		requireNoError(t, c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "snapshot"))
