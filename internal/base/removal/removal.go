@@ -67,7 +67,7 @@ func (s Subject) String() string {
 type Gate struct {
 	Logger *slog.Logger
 	// Observer is called for each authorized removal, while the data still exists. The caller of
-	// Authorize may hold locks or be an event loop, so Observer must not wait for the local host.
+	// Authorize may hold locks or be an event loop, so Observer must not sleep or wait for the local host.
 	Observer func(Subject, Evidence)
 }
 

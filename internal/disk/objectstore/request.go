@@ -29,11 +29,19 @@ var (
 	errStalled      = fmt.Errorf("%w: no progress for %v", ErrUnavailable, stallTimeout)
 )
 
-type stallRetryKey struct{}
+type (
+	stallRetryKey struct{}
+	retryKey      struct{}
+)
 
 // WithoutStallRetries returns a context whose requests fail at their first stall. It is for callers that have another source.
 func WithoutStallRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, stallRetryKey{}, true)
+}
+
+// WithoutRetries returns a context whose requests fail at their first error, without a backoff.
+func WithoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, retryKey{}, true)
 }
 
 // request is one attempt.
@@ -67,7 +75,7 @@ func (s *Store) runRequest(ctx context.Context, operation Operation, name string
 		}
 		if err = s.runAttempt(ctx, operation, name, priority, send); err == nil {
 			return nil
-		} else if errors.Is(err, ErrNotFound) || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
+		} else if errors.Is(err, ErrNotFound) || ctx.Value(retryKey{}) != nil || errors.Is(err, errStalled) && ctx.Value(stallRetryKey{}) != nil {
 			break
 		}
 	}

@@ -38,17 +38,20 @@ type storedCheckpoint struct {
 }
 
 // readStoredCheckpoint returns the latest one in the bucket, whatever the record says and whatever faults are set.
+// It must not sleep: checkRemoval calls it under a mutex of the replica, and a goroutine that waits for a mutex
+// stops simulated time.
 func (c *Cluster) readStoredCheckpoint(disk ids.VMID) storedCheckpoint {
-	reader, err := checkpoint.OpenLatestStored(context.Background(), c.bucket.CloneObjects().OpenStore(nil), disk, oraclePriority)
+	ctx := objectstore.WithoutRetries(context.Background())
+	reader, err := checkpoint.OpenLatestStored(ctx, c.bucket.CloneObjects().OpenStore(nil), disk, oraclePriority)
 	if err != nil {
 		return storedCheckpoint{}
 	}
-	blocks, _ := readAllBlocks(reader) // A failed read returns no blocks.
+	blocks, _ := readAllBlocks(ctx, reader) // A failed read returns no blocks.
 	return storedCheckpoint{reader.Manifest.Stamp, blocks}
 }
 
-func readAllBlocks(reader *checkpoint.Reader) ([]replicastore.Block, error) {
-	return reader.ReadExtents(context.Background(), 0, (reader.Manifest.SizeBytes-1)/replicastore.ExtentBytes+1)
+func readAllBlocks(ctx context.Context, reader *checkpoint.Reader) ([]replicastore.Block, error) {
+	return reader.ReadExtents(ctx, 0, (reader.Manifest.SizeBytes-1)/replicastore.ExtentBytes+1)
 }
 
 // resolveBlock returns what a fetch would make of an absent block, or a value that has replaced it.
@@ -76,7 +79,7 @@ func (c *Cluster) WaitUntilCheckpointsIntact() {
 			}
 			reader, err := checkpoint.Open(c.t.Context(), c.bucket.OpenStore(nil), pinned.Manifest, oraclePriority)
 			if err == nil {
-				blocks, err = readAllBlocks(reader)
+				blocks, err = readAllBlocks(c.t.Context(), reader)
 			}
 			if err != nil {
 				c.reportViolation("the pinned checkpoint of disk %s is unreadable: %v", id, err)
