@@ -65,6 +65,14 @@ A throttled QEMU is stopped by SIGSTOP, and the kernel sends SIGHUP to a stopped
   nothing (1.8 and 1.5 s), because `datadir.Open` removes them earlier. The second took 0.8 s in its one run. Larger copies were not measured; their discards
   compete with the syncs of the start.
 - A seed that is down costs the start another second, the timeout of the identity claim. That leaves about 2 s for the exit and the restart.
+- Two of 6,647 random seeds (7007529, 7007597) restarted a VM after a short kill of all agents. The adopted instance ended with "the instance never
+  became the owner", which suggested a race with a cutover. That was wrong: the VMs' migrations had ended 17 and 33 s earlier. Both records had an eviction
+  with the cause `guest_exit` at the time of the kill, and the simulation had caused it. It ended the killed agent's guest objects first and copied the
+  host's files afterwards. In between, the agent's goroutines saw the guest end and proposed `Release`. The owner led the VM's group, so the entry
+  reached its log without the network, and committed after the restart. The adoption then rightly refused the ended epoch. A process runs nothing after
+  SIGKILL, so the agent is unchanged. The simulation now copies the files before the process can observe its end, after a power loss too, and under the
+  oracle's mutex, so that no write is acknowledged after the copy. `TestKilledAgentCannotReleaseEpochOfItsOrphan` failed in 9 of 20 runs before
+  (the proposal races with the shutdown of the node), and in none of 40 after.
 
 ## Results
 

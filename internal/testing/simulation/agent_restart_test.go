@@ -100,3 +100,24 @@ func TestAgentThatKeepsCrashingLosesItsGuests(t *testing.T) {
 		requireBootCount(c, subjectVM, 2)
 	})
 }
+
+// The goroutines of a killed agent still run in the simulation, and see their guests end. The owner leads the VM's
+// group here, so it appends a release of the epoch to its own log without the network. Its successor must not find that.
+func TestKilledAgentCannotReleaseEpochOfItsOrphan(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		owner := getVMHosts(c, subjectVM).leader
+		moveVM(c, subjectVM, owner)
+		if hosts := getVMHosts(c, subjectVM); hosts.owner != owner || hosts.leader != owner {
+			t.Fatalf("the owner is %s and the leader %s, expected %s for both", hosts.owner.Name, hosts.leader.Name, owner.Name)
+		}
+		owner.stopProcessLocked(owner.process.Swap(nil), 100, func(p *process, captureFiles func()) {
+			c.oracle.recordAgentKill(p, captureFiles)
+			time.Sleep(time.Millisecond) // The killed agent runs until it blocks.
+		})
+		// Without another leader in the meantime, the owner's log is the longest.
+		restartAgents(agentRestartDelay/2, c.ListHosts()...)
+		restoreCluster(c)
+		requireBootCount(c, subjectVM, 1)
+	})
+}

@@ -182,12 +182,14 @@ func (h *Host) crashLocked() {
 	}
 }
 
-// stopProcessLocked keeps keptPercent of the unsynced data.
-func (h *Host) stopProcessLocked(p *process, keptPercent int, recordEnd func(*process)) {
+// stopProcessLocked keeps keptPercent of the unsynced data. recordEnd calls captureFiles with the oracle's mutex held,
+// before it ends p: the files then have every write that a guest saw acknowledged, and no reaction of p to its own end.
+func (h *Host) stopProcessLocked(p *process, keptPercent int, recordEnd func(p *process, captureFiles func())) {
 	c := h.cluster
 	c.network.Crash(p.id)
-	recordEnd(p)
-	h.files.Store(h.files.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: c.NewRandom(uint64(time.Now().UnixNano()))}))
+	recordEnd(p, func() {
+		h.files.Store(h.files.Load().CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: c.NewRandom(uint64(time.Now().UnixNano()))}))
+	})
 	startCount := c.oracle.getStartCount(p.id)
 	c.tasks.Go(func() {
 		if c.sleepUnlessClosed(gossipTimeout) && c.oracle.getStartCount(p.id) == startCount {
@@ -260,7 +262,7 @@ func (h *Host) startProcessLocked() error {
 	}
 	if p.node, err = agent.StartNode(config); err != nil {
 		c.network.Crash(id)
-		c.oracle.recordCrash(p)
+		c.oracle.recordCrash(p, func() {})
 		c.members.SetAlive(id, false)
 		peers.Close()
 		link.Close()

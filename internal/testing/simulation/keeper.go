@@ -34,9 +34,10 @@ type keptGuest struct {
 }
 
 // recordAgentKill ends p, and passes its kept guests to its host in one step.
-func (o *oracle) recordAgentKill(p *process) {
+func (o *oracle) recordAgentKill(p *process, captureFiles func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	captureFiles()
 	p.crash()
 	for _, kept := range p.keptGuests {
 		g := kept.guest

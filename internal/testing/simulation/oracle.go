@@ -141,9 +141,10 @@ func (o *oracle) recordErasure(host *Host) {
 }
 
 // recordCrash ends p and its guests in one step.
-func (o *oracle) recordCrash(p *process) {
+func (o *oracle) recordCrash(p *process, captureFiles func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	captureFiles()
 	p.crash()
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
 		g.vm.mayRestart = true
