@@ -3,7 +3,7 @@
 ## Problem
 
 QEMU has a mature migration of its own, and the agent has one that knows about standby pages, stable
-pages and the link. Both were built behind the same planner and handoff. docs/qemu.md has the table;
+pages and the link. Both were built behind the same planner and handoff. The last section has the table;
 all runs are under TCG on a machine with load averages of 40 to 400.
 
 ## Options
@@ -59,3 +59,40 @@ An earlier sweep on a quieter machine found that multifd and auto-converge do no
 (230 ms). The benchmark uses `downtime-limit=10` and faster announcements on top. Three later runs of
 the earlier settings gave 187 ms (calm) and 456 ms (hot), against 297 and 649 ms, but at a lower load,
 so they do not show which is better. The targets are judged against both.
+
+## The runs at 1 Gbit/s
+
+`sudo scripts/benchmark-qemu` moves the same guest (1 GiB, 800 MiB of it incompressible, 2 vCPUs,
+QEMU 10.0.2, TCG) over a 1 Gbit/s link with each system in turn. *Calm* rewrites 154 MiB at 10 MiB/s,
+and *hot* 512 MiB at 240 MiB/s. The *gap* is the longest time between two replies on a TCP connection
+that asks every 5 ms. Memory verified after every run. Plain QEMU's client does not share the capped
+link; evac's does. The measured build had neither patches nor resident copies.
+
+**The machine was very noisy:** a shared 32-core AMD EPYC VM at load averages of 40 to 400. Gaps
+without any migration were 11 to 97 ms. Times and bytes are stable; gaps are rough. Medians, with ranges:
+
+| Load | System | Runs | Total, s | Wire, MiB | Gap, ms | Guest writes, MiB/s |
+|---|---|---|---|---|---|---|
+| calm | QEMU, default | 3 | 9.2 (9.0-9.2) | 1,029 | 559 (477-569) | 10 |
+| calm | QEMU, tuned: `downtime-limit=10` | 6 | 9.2 (9.1-9.3) | 1,034 | 297 (165-642) | 10 |
+| calm | QEMU, `downtime-limit=30` ¹ | 3 | 9.1 (9.0-9.1) | 1,031 | 187 (129-254) | 10 |
+| calm | evac, `migration=qemu` | 3 | 10.5 (10.3-11.1) | 1,051 | 186 (182-298) | 10 |
+| calm | **evac** | 6 | 8.7 (8.2-9.4) | 905 | 133 (100-280) | 10 |
+| calm | **evac with standby pages** | 6 | 2.0 (1.8-2.7) | 192 | 151 (72-320) | 9 |
+| hot | QEMU, default | 3 | unfinished at 30 | 3,389 | - | 227 |
+| hot | QEMU, tuned: post-copy with preemption | 6 | 13.1 (12.9-13.3) | 1,458 | 649 (502-1,471) | 156 |
+| hot | QEMU, the same with default limits ¹ | 3 | 12.9 (12.9-12.9) | 1,454 | 456 (433-606) | 156 |
+| hot | evac, `migration=qemu` | 3 | 14.5 (14.3-16.2) | 1,461 | 758 (643-1,208) | 152 |
+| hot | **evac** | 6 | 8.4 (8.1-9.1) | 890 | 143 (94-451) | 125 |
+| hot | **evac with standby pages** | 6 | 5.9 (5.7-6.9) | 596 | 213 (115-1,145) | 68 |
+
+¹ Run afterwards with changed settings, not alternately, at load averages of 40 to 66.
+
+| Target | Result |
+|---|---|
+| Hot: at most half of tuned QEMU's gap | Met: 0.22 of it, and 0.31 of the best row; in five of six pairs. Not met with standby pages in two of six. |
+| Calm: at most half of tuned QEMU's gap | **Missed:** 0.45 of it, but only in three of six pairs, and 0.71 of the best row. |
+| Calm, with standby pages: four times sooner | Met: 4.6 times; in five of six pairs, and 3.4 times in the worst. |
+
+The calm gap is mostly emulation. evac's pause is 13 to 46 ms, but a new QEMU process has no translated
+code and needs 85 ms or more to answer its first packet. Plain QEMU pays that too.

@@ -80,7 +80,7 @@ func BenchmarkStore(b *testing.B) {
 }
 
 func compareSystems(b *testing.B, store string, liveFraction float64) {
-	systems := strings.Fields(cmp.Or(os.Getenv("EVAC_STORE_SYSTEMS"), "multifd=8+zerocopy multifd=16+tls evac"))
+	systems := strings.Fields(cmp.Or(os.Getenv("EVAC_STORE_SYSTEMS"), "multifd=8+zerocopy multifd=32+zstd evac"))
 	copyAge := time.Duration(getNumberVariable(b, "EVAC_STORE_AGE_SECONDS", 60)) * time.Second
 	shape := guestShape{
 		memoryMiB: getNumberVariable(b, "EVAC_STORE_MEMORY_MIB", 4096), cpuCount: keyvalue.ShardCount,
