@@ -1,0 +1,48 @@
+# 400 hosts with version 2
+
+## Runs
+
+Scale 1/256, seed 1, five voters, machines of 8 shared vCPUs whose traffic passes one single-threaded tunnel each. Clients ran beside the 12 gateways.
+
+| Run | Commit | Machines | Result |
+|---|---|---|---|
+| A sixth of `ferrowood`: 66 hosts, 990 VMs, 2 gateways | ea82a46 | 18 | **Passed.** 150 migrations, worst host 9.3 s, pause p50 37 ms and p99 63 ms, restart 4.8 s. |
+| `ferrowood` | 23dd82c | 104 | **Stopped** after two minutes. All 48 hosts were empty within 18.6 s, and no VM restarted. From 21 s on, up to 195 other hosts counted as degraded, and the fleet made 1,972 live moves instead of about 710. |
+| `ferrowood-crash` | 23dd82c | 104 | **Stopped** after 150 s of seeding, which had taken 13 s before. One gateway's machine was slow, and its agents' probes were lost. |
+| `ferrowood`, with other machines for five gateways | 29fb87e with the fix below | 104 | **Failed**, see below. |
+| `ferrowood-crash` | The same | 104 | **Stopped** after 110 s without converging, with two or three hosts degraded at any time. By their events, all 606 VMs had restarted within 5.7 s. No client history was checked. |
+
+`ferrowood-three-zones` did not run.
+
+## Overloaded gateways evacuated the fleet
+
+Under the steady load each gateway's tunnel used about 60% of a core, and with the drill's probes of 710 VMs it reached 80 to 99%. Its paths to single machines then
+stalled for up to 45 s. A host that had lost one gateway asked seven others, most of which reached it, so it concluded that the fault was its own and moved its VMs. Each move
+started another probe. The rule that nothing moves while most hosts are degraded held, at half of the fleet.
+
+Now a host that has lost a small part of the gateways waits longer, and at most 1% of the hosts evacuate for that cause at once. In the second run at most 22 were
+degraded, and 946 moves had ended at 75 s. The limit is loose, because it reads gossip.
+
+## The failed run
+
+| Measure | Result | Limit |
+|---|---|---|
+| Worst host; median | 15.8 s; 6.3 s | 30 s |
+| Commit p99 | 55 ms | |
+| Pause p50, p99 | 121 ms, **9,008 ms** | 100 ms |
+| Disk write p50 at the clients | **20 s** | |
+| Live fraction | **703 of 709** | All |
+| Restart | **32.7 s** | 10 s |
+
+Nine of the twelve gateway machines dropped packets at their interfaces from the first seconds of the wave, two of them for three minutes, and never recovered while the
+open-loop load ran. Seven of the nine checks failed. Of 164 violations I saw the first 25; the machines were gone before I had saved the rest:
+
+- Eight VMs had no successful final read, so their disks are unchecked.
+- Packets of an old epoch passed a gateway up to 1 s after a reply of the new one. That fits the [limit on delayed packets](../docs/guarantees.md#migrations), but
+  I did not verify that each was sent before its pause.
+- The violations of Memory, Restart, No bystanders and Evidence were not read. Requests that timed out would explain them. That is a guess.
+
+The rehearsal had the same load per gateway and passed, so passing at a sixth says little. A wrong assumption was that it would: one slow machine of twelve is likely where
+one of two is not, and each gateway has six times as many peers. Version 1 passed with 24 gateways and failed with 12 on the same kind of network, so the new packet path did
+not remove this limit. It lies in the packets per second of a gateway's machine. Not tried: 24 gateways with this version, fewer packets per
+request between agent and gateway, and a network without a user-space tunnel.
