@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -22,6 +23,14 @@ import (
 // minStallTimeout is how long a load may go without a result, beyond the link time of the blocks that it fetches
 // at once, before the source sends its pages.
 const minStallTimeout = 3 * time.Second
+
+const (
+	maxLoadAttempts = 3
+	loadRetryDelay  = 100 * time.Millisecond
+	// maxFailedLoadDuration is the duration above which an attempt that installed no page is not repeated, because
+	// the source sends delegated pages only behind all other migrations.
+	maxFailedLoadDuration = 500 * time.Millisecond
+)
 
 // Delegation is the source's side of a load. It suspends the uploads of its Copy until Close.
 type Delegation struct {
@@ -91,7 +100,7 @@ func (d *Delegation) StartLoad(key migration.Key, sender *migration.Sender) {
 		var installedCount int
 		var err error
 		if !d.isAdopted {
-			installedCount, err = d.runLoad(key, sender)
+			installedCount, err = d.runLoadWithRetries(key, sender)
 		}
 		sender.RevokeDelegation()
 		d.copy.manager.config.Logger.Info("standby load ended", "vm", d.copy.guest.Name, "target_is_holder", d.target == d.replica.location.Holder, "adopted", d.isAdopted,
@@ -108,9 +117,26 @@ func (d *Delegation) Close() {
 	d.copy.delegationCount--
 }
 
-// runLoad returns when sender has no delegated page left, or the load has failed.
-func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender) (installedCount int, err error) {
-	m := d.copy.manager
+// runLoadWithRetries repeats a failed load for the blocks without a result. The target refuses those of them that
+// it has already installed, and the source sends them.
+func (d *Delegation) runLoadWithRetries(key migration.Key, sender *migration.Sender) (installedCount int, err error) {
+	unreported := d.pages.Clone()
+	for attempt := 1; ; attempt++ {
+		start := time.Now()
+		pageCount, err := d.runLoad(key, sender, unreported)
+		installedCount += pageCount
+		isUnresponsive := pageCount == 0 && time.Since(start) > maxFailedLoadDuration
+		if err == nil || attempt == maxLoadAttempts || isUnresponsive || workqueue.Sleep(d.ctx, loadRetryDelay) != nil || !sender.HasDelegatedPages() {
+			return installedCount, err
+		}
+	}
+}
+
+// runLoad requests the pages of unreported, and removes each block that has a result. It returns when sender has
+// no delegated page left, or the load has failed.
+func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender, unreported *memory.Bitmap) (installedCount int, err error) {
+	m, requested := d.copy.manager, unreported.Clone()
+	d.nextBlock.Store(0)
 	group, ctx := errgroup.WithContext(d.ctx)
 	header := streamHeader{Location: d.replica.location, OtherSources: d.otherSources, Key: key, Seed: ids.New[uint64]()}
 	stream, err := m.openStream(ctx, d.target, verifyStream, linksched.ClassMigration, header, d.copy.guest.Region.GetPageCount())
@@ -120,11 +146,11 @@ func (d *Delegation) runLoad(key migration.Key, sender *migration.Sender) (insta
 	defer stream.close()
 	requests := make(chan verification, maxWorkerCount)
 	for range min(m.getWorkerCount()/minWorkerCount, cap(m.cpuSlots)) {
-		group.Go(func() error { return d.hashBlocks(ctx, header.Seed, requests) })
+		group.Go(func() error { return d.hashBlocks(ctx, requested, header.Seed, requests) })
 	}
 	group.Go(func() error { return writeVerifications(ctx, stream, requests) })
 	group.Go(func() (err error) {
-		installedCount, err = d.readResults(stream, sender)
+		installedCount, err = d.readResults(stream, sender, unreported)
 		return err
 	})
 	if err = group.Wait(); errors.Is(err, errLoaded) {
@@ -157,15 +183,15 @@ func writeVerifications(ctx context.Context, stream *blockStream, messages <-cha
 	return err
 }
 
-// hashBlocks shares the blocks, in ascending order, with concurrent calls.
-func (d *Delegation) hashBlocks(ctx context.Context, seed uint64, requests chan<- verification) error {
+// hashBlocks shares the blocks of requested, in ascending order, with concurrent calls.
+func (d *Delegation) hashBlocks(ctx context.Context, requested *memory.Bitmap, seed uint64, requests chan<- verification) error {
 	contents, pages := make([]byte, blockBytes), make([]uint32, 0, blockPages)
 	for {
 		block := d.nextBlock.Add(1) - 1
-		if block >= d.pages.GetWordCount() {
+		if block >= requested.GetWordCount() {
 			return nil
 		}
-		request := verification{selection: selection{block: block, mask: d.pages.GetWord(block)}}
+		request := verification{selection: selection{block: block, mask: requested.GetWord(block)}}
 		if request.mask == 0 {
 			continue
 		}
@@ -192,7 +218,7 @@ func (d *Delegation) hashBlocks(ctx context.Context, seed uint64, requests chan<
 var errLoaded = errors.New("no delegated page is left")
 
 // readResults resolves the pages of each block that the target reports.
-func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) (installedCount int, err error) {
+func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender, unreported *memory.Bitmap) (installedCount int, err error) {
 	m, stallTimeout := d.copy.manager, minStallTimeout
 	if linkRate := m.getLinkRate(); linkRate > 0 {
 		stallTimeout += time.Duration(m.countLoadWorkers(1+len(d.otherSources))*blockBytes) * time.Second / time.Duration(linkRate)
@@ -209,6 +235,7 @@ func (d *Delegation) readResults(stream *blockStream, sender *migration.Sender) 
 			return installedCount, fmt.Errorf("result names block %d of %d", installed.block, d.pages.GetWordCount())
 		}
 		stall.Reset(stallTimeout)
+		removeSelection(unreported, selection{block: installed.block, mask: d.pages.GetWord(installed.block)})
 		installedCount += installed.countPages()
 		sender.ResolveDelegated(installed.appendPages(pages), true)
 		if rejected := (selection{block: installed.block, mask: d.pages.GetWord(installed.block) &^ installed.mask}); rejected.mask != 0 {

@@ -23,6 +23,8 @@ const (
 	// to admissionDiskFraction, or take half of what the replicas leave below evictionDiskFraction.
 	admissionDiskFraction = 0.8
 	evictionDiskFraction  = 0.9
+	// neededEvictionDiskFraction replaces evictionDiskFraction for a copy that an evacuation or a load needs.
+	neededEvictionDiskFraction = 0.98
 )
 
 var errUnknownCopy = wire.NewError("standby.unknown_copy", "the host does not hold the standby copy")
@@ -225,7 +227,7 @@ func (m *Manager) dropCopy(id copyID, reason string) {
 }
 
 // expireCopies drops the copies whose lease has ended, and others while the disk is too full, lowest share first.
-// The repairs after a notice fill disks just when the copies of leaving owners are needed, so those go last.
+// The repairs after a notice fill disks just when the copies of leaving owners are needed, so those have a higher limit.
 func (m *Manager) expireCopies() {
 	usage, byShare := m.config.Disks.GetUsage(), m.listByShare()
 	m.mu.Lock()
@@ -235,14 +237,28 @@ func (m *Manager) expireCopies() {
 			m.dropCopyLocked(held, "its lease has ended")
 		}
 	}
-	for _, isOwnerLeaving := range [...]bool{false, true} {
+	dropAbove := func(diskFraction float64, isNeeded bool) {
 		for _, held := range slices.Backward(byShare) {
-			isFull := float64(usage.UsedBytes-m.removingBytes) > evictionDiskFraction*float64(usage.CapacityBytes)
-			if owner, _ := m.config.Members.GetMember(held.owner); isFull && m.held[held.ID] == held && owner.Leaving == isOwnerLeaving {
+			isFull := float64(usage.UsedBytes-m.removingBytes) > diskFraction*float64(usage.CapacityBytes)
+			if isFull && m.held[held.ID] == held && m.isCopyNeededLocked(held) == isNeeded {
+				m.config.Logger.Info("dropping a standby copy from a nearly full disk", "vm", held.Name, "used_bytes", usage.UsedBytes, "capacity_bytes", usage.CapacityBytes)
 				m.dropCopyLocked(held, "the disk is nearly full")
 			}
 		}
 	}
+	dropAbove(evictionDiskFraction, false)
+	dropAbove(neededEvictionDiskFraction, true)
+}
+
+// isCopyNeededLocked reports whether the VM of held is migrating to this host or its owner is leaving.
+func (m *Manager) isCopyNeededLocked(held *heldCopy) bool {
+	for key := range m.loads {
+		if key.VM == held.VM {
+			return true
+		}
+	}
+	owner, _ := m.config.Members.GetMember(held.owner)
+	return owner.Leaving
 }
 
 func (m *Manager) serveFetch(stream *blockStream, header streamHeader) error {

@@ -51,7 +51,7 @@ func (l *Load) Close() {
 	}
 }
 
-// serveVerification runs a load. The failure of all sources closes the stream, and the source sends the rest.
+// serveVerification runs a load. The failure of all sources closes the stream, and the source retries or sends the rest.
 func (m *Manager) serveVerification(stream *blockStream, header streamHeader) error {
 	l, err := m.updateLoad(header.Key, func(l *Load) {
 		if len(header.OtherSources) == 0 {
