@@ -39,6 +39,9 @@ and clocks are not changed. No run found a lost write, a second instance, a corr
 | 18 | ba2d18a | 11 machines | A harsher schedule (K); 50 restarts | **Failed.** One VM waited 44 s for a withheld host (L). Pause p99 153 ms of 60. All else held. |
 | 19 | 06b6761 and the change of 0fd4218 | 11 machines | The fault of L five times; 44 restarts | **Failed.** Two VMs waited for the withheld host (L). The recorders were killed while they waited for the second, so the history lacks the events and 11 final reads. None of 242,420 reads was wrong. |
 | 20 | b9b51c9 and the change of 7cc9813 | 11 machines | As run 17, with canceled migrations and the fault of L; 180 migrations, 39 restarts | Passed. Pause p99 128 ms of 150. Two disks were in the state of L. One pass does not show that run 19 cannot recur. |
+| 21 | 1856e21 | 12 machines, with an object store | The schedule of the page, but without growth, one snapshot and the cut from the gateways, whose commands failed; 41 restarts | **Failed** on the object store's outage (M). The checker found no violation. Pause p99 199 ms of 122, at most 257 ms (N). |
+| 22 | c48d16f and the change of c62baa5 | 12 machines | 4 minutes: the fault of M, 20 SIGKILLs of agents, two of them at a held cutover, a cut from the gateways, and a power loss of all hosts during rebuilds and snapshots; 9 restarts | Passed. Pause at most 196 ms of 8. |
+| 23 | de422fa | 12 machines | The schedule of the page; 168 migrations, 39 restarts | **Failed.** Pause p99 244 ms of 129 (N). All else held. One machine was lost (O). The run was not repeated. |
 
 Runs 11 to 13 used the same clients and checker. Another model, which wrote a few small fixes of the product before
 them ([review.md](review.md)), rebuilt the schedule from the page and added the gateway freezes and the power loss
@@ -139,6 +142,43 @@ could, but only memory recorded that it was new. `disks.md` stated that limit, a
 One test expected no attachment after a rollback of exactly the last batch. The new replica now supplies that batch, so the test requires
 the new value, and keeps its assertion for two lost writes. The model has no takeover from a rebuilding replica. A VM still waits if the
 rebuild is a resync, or has stored no batch.
+
+Runs 21 to 23 were operated by a model that had written none of the product. It read the checkpoint code after run 21, and wrote the fix of M, which
+no other model has reviewed. The checker got the snapshot rule and four fault kinds, of which none permits a restart; its limits are unchanged. A snapshot
+is judged like one read of all blocks: no acknowledged write that it lacks may have ended before a write that it holds, or its own request, began.
+
+**M. A silent object store.** `disks.md` promised `checkpoints_failing` after 10 s, and copies between replicas after 5 s. With the store's process
+stopped, `evac status` had no problem after 13 s. Three holders then got a notice of 40 s, and none was released; 13 new replicas were still backed
+2 s before the deadline. Nothing was lost, but some disks then depended on the store's return. The checker judges neither status nor
+releases, so the states that the schedule logged showed it. A request made three attempts of 10 s each, and only an ended task counted as a failure: 30 s, or 60 s while a
+staying host had a full replica. The tests had a store that refuses, which fails at once, and waited without a limit for one that hangs.
+
+| Change in c62baa5 | Why not more |
+|---|---|
+| A fill ends at its first stall. | An upload or a restore has no other source, and loses minutes of work with one request, so it keeps its attempts. |
+| A stall dates the outage back to its beginning, and a running task reports the store's failures. | A shorter `stallTimeout` would end requests on a slow but working path. |
+
+In run 22 the problem appeared within 14 s, and the holders of three disks were released within a notice of 45 s; in run 23 the fault of run 21 left
+no backed replica. A notice under about 10 s plus the time of a copy still ends with a disk that needs the store.
+
+**N. Pauses beside rebuilds, not fixed.** Run 20 had a p99 of 128 ms on machines of this size, without an object store and with a different commit and schedule.
+
+| Run | Gap | At the source | Circumstances |
+|---|---|---|---|
+| 21 | 257 ms | 236 ms | Backed replicas fetched at full rate. |
+| 23 | 218 ms | 183 ms | 2 s after a notice, just after three rebuilds |
+| 23 | 244 ms | 228 ms | 4 s after a SIGTERM; the source had just rebuilt four replicas. |
+| 23 | 260 ms | 178 ms | 2 s later, to the same target |
+
+Most of each gap is inside the source's pause, and run 23 had no post-copy. Gaps of 160 to 370 ms also occurred without a migration or a fault of the VM's host. Processor time is the suspect,
+because a fetch decrypts, decompresses and writes at the link's rate: after the second revocation of run 23, the five busiest agents used 83 to 97% of their two vCPUs.
+Raft syncs behind those writes are the other. Neither was measured at a cutover.
+
+**O. A lost machine.** The provider reported one agent's machine as lost, within 11 s after that host's release, and its logs went with it. That can mean a reclaim or a
+shortage of memory. The other running agents had peaks under 0.9 GiB of 8, but the two that had the same notice were not measured before their power loss.
+
+**Snapshots can be slow.** In run 23 they took 0.7 to 13 s, but one took 53 s and another had not ended after 22 s. Both began under the fetch limit of 40 Mbit/s, the second on
+revoked holders. That the limit holds up an upload's reads is a guess.
 
 ## Deployment page
 
