@@ -40,6 +40,12 @@ A host with cores of its own may differ; that was not measured.
 
 **Fewer transfers at once.** Without the extra transfers for an underused link, pauses stayed within the variation, and so did the ratio, from 1.3 to 3.1.
 
+## The drain of an exiting agent
+
+Other hosts took the drain timeout of 10 minutes for a notice. With less than a quarter of the CPU time idle, replacements then waited 150 to 240 s, and
+the rolling restart tests failed beside other tests. A heartbeat flag now marks such a deadline, and its replacements yield only to migrations.
+A fixed limit on the delay would still have added that limit to the restart of every host.
+
 ## What remains
 
 `postcopy-busy-cpus` asks for more than four of these cores have: gateways and clients take 1.2, guests 1.4 and agents 1.3. The agents' profile is flat,

@@ -21,6 +21,7 @@ const (
 	flagLeaving
 	flagHasDeadline
 	flagMigrating
+	flagDrainTimeout
 )
 
 // heartbeat is the only message. It is encoded as formatVersion followed by the fields in order,

@@ -50,6 +50,8 @@ type Status struct {
 	Deadline time.Time
 	// noticeTime is when Deadline became known, or zero.
 	noticeTime time.Time
+	// hasDrainTimeout is true if Deadline is the drain timeout of an exiting agent, and the host has no notice.
+	hasDrainTimeout bool
 }
 
 // peer is a host that is watched locally, watches the local host, or both. Durations are readings
@@ -361,6 +363,7 @@ func (m *Monitor) applyHeartbeatLocked(pending *effects, from ids.HostID, receiv
 	}
 	p.status.Incarnation = received.incarnation
 	p.status.Leaving = received.flags&flagLeaving != 0
+	p.status.hasDrainTimeout = received.flags&flagDrainTimeout != 0
 	p.latest = received
 	if isWatching {
 		p.remoteWatchExpiry = now + remoteWatchTimeout
@@ -407,6 +410,9 @@ func (m *Monitor) queueHeartbeatLocked(pending *effects, to ids.HostID, p *peer,
 	}
 	if m.local.Leaving {
 		h.flags |= flagLeaving
+	}
+	if m.local.hasDrainTimeout {
+		h.flags |= flagDrainTimeout
 	}
 	if m.isMigrating {
 		h.flags |= flagMigrating

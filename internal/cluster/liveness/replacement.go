@@ -20,6 +20,14 @@ func (m *Monitor) SetMigrating(isMigrating bool) {
 	m.isMigrating = isMigrating
 }
 
+// SetDrainTimeout tells the watchers, with the next heartbeat, whether the local Deadline is only the drain timeout of
+// an exiting agent. Replacements then do not yield to a CPU shortage, which would delay the exit by minutes.
+func (m *Monitor) SetDrainTimeout(hasDrainTimeout bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.local.hasDrainTimeout = hasDrainTimeout
+}
+
 // IsAnyHostMigrating reports whether the local host, or a watched one that is not suspect, is evacuating VMs.
 func (m *Monitor) IsAnyHostMigrating() bool {
 	m.mu.Lock()
@@ -37,7 +45,7 @@ func (m *Monitor) IsAnyHostMigrating() bool {
 // positive if the replacement is due.
 func (m *Monitor) GetReplacementDelay(host ids.HostID, key uint64) time.Duration {
 	s := m.GetStatus(host)
-	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && !m.isShortOfCPU() {
+	if !s.Leaving || s.Deadline.IsZero() || s.Suspect || !m.IsAnyHostMigrating() && (s.hasDrainTimeout || !m.isShortOfCPU()) {
 		return 0
 	}
 	const stepCount = 1000

@@ -42,3 +42,25 @@ func TestReplacementYieldsToMigrationsButLeavesMostOfNotice(t *testing.T) {
 		expectYield(999, false)
 	})
 }
+
+func TestReplacementUnderDrainTimeoutIgnoresCPUShortage(t *testing.T) {
+	const leavingHost, watcherHost = 1, 2
+	for _, hasDrainTimeout := range []bool{false, true} {
+		sender := &Monitor{host: leavingHost, local: Status{Incarnation: 1}, peers: map[ids.HostID]*peer{}}
+		sender.SetDrainTimeout(hasDrainTimeout)
+		sender.SetLeaving(true, time.Now().Add(10*time.Minute))
+		var sent effects
+		sender.queueHeartbeatLocked(&sent, watcherHost, &peer{}, 0)
+
+		watcher := &Monitor{host: watcherHost, isShortOfCPU: func() bool { return true }, peers: map[ids.HostID]*peer{leavingHost: {watchCount: 1}}}
+		watcher.timer = time.NewTimer(time.Hour) // Keeps ensurePeerLocked from starting the heartbeats.
+		watcher.applyHeartbeatLocked(&effects{}, leavingHost, sent.heartbeats[0].heartbeat)
+		if delay := watcher.GetReplacementDelay(leavingHost, 0); (delay <= 0) != hasDrainTimeout {
+			t.Errorf("hasDrainTimeout=%t: the delay is %v, expected a positive one only under a notice", hasDrainTimeout, delay)
+		}
+		watcher.SetMigrating(true)
+		if delay := watcher.GetReplacementDelay(leavingHost, 0); delay <= 0 {
+			t.Errorf("hasDrainTimeout=%t: the delay during migrations is %v, expected a positive one", hasDrainTimeout, delay)
+		}
+	}
+}

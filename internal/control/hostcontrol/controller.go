@@ -213,6 +213,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	})
 	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
 	c.Standby.SetLeaving(isLeaving)
+	c.Liveness.SetDrainTimeout(state.Deadline.IsZero() && !deadline.IsZero())
 	c.Liveness.SetLeaving(isLeaving, deadline)
 	if !state.IsLeaving() {
 		c.isReleaseReported.Store(false)
