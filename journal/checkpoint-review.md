@@ -59,3 +59,9 @@ the marker. A restore cannot write such a block, so the record pins the last int
 - A disk whose replicas are all gone can return to its checkpoint only through another cluster.
 - A cluster that is lost in the seconds between the start of an import and the update of its VM's document restores a partial disk.
 - A backed replica that a recovery adopts is recorded as full while it fetches, so the status overstates it.
+
+## Found later by the simulation
+
+Seed 8012287 lost acknowledged blocks. The store had lost two objects, one of the two full replicas under notice had lost its table, and the other had been
+removed from the set after a full file system. The backed replicas asked former hosts only if no recorded replica was full, so for 57 s they asked the damaged one
+alone, until the deadline took both. They now also ask the former hosts whenever no full replica is undamaged.

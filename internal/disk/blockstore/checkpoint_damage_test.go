@@ -182,3 +182,31 @@ func TestBackedReplicasGrowWithinAnAbsentExtent(t *testing.T) {
 		}
 	})
 }
+
+// The store has lost the blocks, host 1 is the only recorded full replica and has lost them too, and host 2 was removed.
+func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		c.backNewReplicas()
+		c.crashHosts(2, 3)
+		c.loseTable(1)
+		for _, object := range c.options.bucket.ListObjects() {
+			if strings.HasSuffix(object.Name, ".blocks") {
+				c.options.bucket.EditObject(object.Name, func([]byte) []byte { return nil })
+			}
+		}
+		record, err := c.getObserver().readRecord(t.Context(), testDisk)
+		requireNoError(t, err)
+		_, err = c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.RemoveReplicas(record.GetVersion(), diskrecord.Stamp{}, c.getIDs(2, 3)...))
+		requireNoError(t, err)
+		c.startHost(2)
+		c.setBlocked(1, 2, true) // Host 2 cannot repair host 1.
+		c.setBlocked(2, 1, true)
+		c.setLeaving(1, true)
+		c.setLeaving(2, true)
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.waitUntil("a new replica has no absent block", func() bool {
+			return slices.ContainsFunc(c.readRecord().ListFullHosts(), func(host hostNumber) bool { return host > 3 })
+		})
+		c.requireFilledDisk(device)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -251,19 +252,21 @@ func (w *replicaWorker) fillFromStore(ctx context.Context, replica *replicastore
 
 func (s *Store) isAlive(host ids.HostID) bool { return !s.isSuspect(host) }
 
-// fillFromPeers copies absent blocks from the full replicas, or else from any other that may have some.
+// fillFromPeers copies absent blocks from the full replicas. If none is undamaged, it also asks any other that may have some.
 func (w *replicaWorker) fillFromPeers(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) error {
 	s := w.store
 	ctx, cancel := context.WithTimeout(ctx, fillStepTime)
 	defer cancel()
 	result, statuses := s.surveyReplicas(ctx, w.disk, record, diskrecord.Version{}), map[ids.HostID]replicastore.Status{}
+	hasIntactSource := false
 	for _, host := range subtractHosts(result.current, s.host) {
 		if status := result.statuses[host]; status.AbsentExtentCount == 0 {
-			statuses[host] = status
+			statuses[host], hasIntactSource = status, hasIntactSource || status.DamagedExtentCount == 0
 		}
 	}
-	if len(statuses) == 0 {
-		statuses, _ = s.surveyFormerHosts(ctx, w.disk, record)
+	if !hasIntactSource {
+		formerStatuses, _ := s.surveyFormerHosts(ctx, w.disk, record)
+		maps.Copy(statuses, formerStatuses)
 		for _, host := range subtractHosts(result.current, s.host) {
 			if record.Checkpoints.NeedsRewrite {
 				statuses[host] = result.statuses[host]
