@@ -194,7 +194,9 @@ func (l *LocalLauncher) LaunchNode(ctx context.Context, name string, seeds []str
 		seedAddresses = append(seedAddresses, formatAddress(seed.Address, nodePort))
 	}
 	if len(seedAddresses) > 0 {
-		command = append(command, "--join", strings.Join(seedAddresses, ","), "--token-file", filepath.Join(l.config.SecretDirectory, TokenFileName))
+		command = append(command, "--join", strings.Join(seedAddresses, ","))
 	}
+	// The first node needs the token too, to restart after its release.
+	command = append(command, "--token-file", filepath.Join(l.config.SecretDirectory, TokenFileName))
 	return l.testbed.Start(ctx, name, command)
 }
