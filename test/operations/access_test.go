@@ -389,6 +389,11 @@ func TestEvacuationsAndFailoversContinueWithoutSigningNodes(t *testing.T) {
 		c.requireNoError(c.StartNode(t.Context(), gateway, nil))
 	}
 	c.waitUntilHealthy()
+	releasedID := c.findPeer(initial.Host).id
+	c.waitUntil("the released host has stored a new identity", func() bool {
+		_, err := c.loadAuthority(initial.Host).GetDialerTLSConfig(releasedID, 0).GetClientCertificate(nil)
+		return err == nil
+	})
 	c.requireNoError(c.local.Crash(c.listNodes()...))
 	for _, node := range c.listNodes() {
 		c.startWithoutWaiting(node, nil)
