@@ -65,3 +65,14 @@ the marker. A restore cannot write such a block, so the record pins the last int
 Seed 8012287 lost acknowledged blocks. The store had lost two objects, one of the two full replicas under notice had lost its table, and the other had been
 removed from the set after a full file system. The backed replicas asked former hosts only if no recorded replica was full, so for 57 s they asked the damaged one
 alone, until the deadline took both. They now also ask the former hosts whenever no full replica is undamaged.
+
+Seed 8000502 left a read waiting forever, with two lost objects and two former full replicas on live hosts. The seed does not replay on every machine, so this sequence is
+inferred from its log. A takeover reached only the backed replica, because the file systems of both full ones had no space. It chose that replica's head, 3.100000000002d,
+and so discarded the unacknowledged batch 3.100000000002e that the full ones had applied. They were removed as diverged. The previous values of that batch's blocks were then only
+in the lost objects: the former hosts were asked, and their values were rightly rejected as beyond the bound. Progress limits, the first guess, played no part.
+`TestTakeoverKeepsBatchOfSilentFullReplicasIfCheckpointHasLostObjects` reproduces the symptom: the overwritten block is unreadable and its neighbor is readable.
+If the record has `NeedsRewrite` and no full replica is current, an attachment now waits for the silent full replicas, for at most `lossTimeout`.
+
+Two cases remain: the loss is recorded only after the attachment has read the record, or the full replicas are silent for longer. Waiting whenever the backing is unconfirmed would cover
+most of the first, but would make attachments depend on the store. Both could be closed by writing the discarded value again, which is valid only while the guest has not read the block.
+Also open, by reading only: a resync with a gap from a backed source makes the target's intact blocks absent, and `mayOverwriteCopy` permits it if any trusted replica is full or confirmed.

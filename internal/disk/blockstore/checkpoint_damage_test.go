@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -27,6 +28,14 @@ func (c *testCluster) loseFullReplicas(whileBacked func()) {
 	c.crashHosts(1, 2, 3)
 	whileBacked()
 	c.options.bucket.SetFaults(objectstoretest.Faults{})
+}
+
+func (c *testCluster) deleteBlockObjects() {
+	for _, object := range c.options.bucket.ListObjects() {
+		if strings.HasSuffix(object.Name, ".blocks") {
+			c.options.bucket.EditObject(object.Name, func([]byte) []byte { return nil })
+		}
+	}
 }
 
 func (c *testCluster) waitForCheckpointAfter(earlier diskrecord.Checkpoint) {
@@ -189,11 +198,7 @@ func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) 
 		c.backNewReplicas()
 		c.crashHosts(2, 3)
 		c.loseTable(1)
-		for _, object := range c.options.bucket.ListObjects() {
-			if strings.HasSuffix(object.Name, ".blocks") {
-				c.options.bucket.EditObject(object.Name, func([]byte) []byte { return nil })
-			}
-		}
+		c.deleteBlockObjects()
 		record, err := c.getObserver().readRecord(t.Context(), testDisk)
 		requireNoError(t, err)
 		_, err = c.getObserver().proposeCommand(t.Context(), testDisk, diskrecord.RemoveReplicas(record.GetVersion(), diskrecord.Stamp{}, c.getIDs(2, 3)...))
@@ -208,5 +213,33 @@ func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) 
 			return slices.ContainsFunc(c.readRecord().ListFullHosts(), func(host hostNumber) bool { return host > 3 })
 		})
 		c.requireFilledDisk(device)
+	})
+}
+
+// An unacknowledged batch has overwritten block 7 on every full replica, and the store has lost its previous value.
+func TestTakeoverKeepsBatchOfSilentFullReplicasIfCheckpointHasLostObjects(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		device := c.attachDisk(1, 2)
+		c.backNewReplicas()
+		backedHosts := subtractHosts(c.readRecord().ListHosts(), 1, 2, 3)
+		for _, host := range backedHosts {
+			c.setBlocked(1, host, true)
+		}
+		requireError(t, device.WriteAt(c.newContext(20*time.Millisecond), makeBlock(3), 7*blockSize), context.DeadlineExceeded)
+		c.crashHosts(1, 2, 3)
+		c.deleteBlockObjects()
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.waitUntil("the record reports the lost objects", func() bool { return c.readRecord().Checkpoints.NeedsRewrite })
+		device = c.hosts[backedHosts[0]].store.Attach(testDisk, testSizeBytes, 3)
+		time.Sleep(3 * time.Second)
+		for _, host := range backedHosts {
+			c.setBlocked(1, host, false)
+		}
+		for host := range hostNumber(3) {
+			c.startHost(host + 1)
+		}
+		requireNoError(t, device.WaitUntilReady(c.newContext(time.Minute)))
+		c.requireBlock(device, 8, 1)
+		c.requireBlock(device, 7, 3)
 	})
 }

@@ -107,6 +107,9 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 // selectHead returns the merged batches that were in flight, up to the head that the attachment keeps.
 // It passes over a replica that cannot supply them intact, if the others have every acknowledged write.
 func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected replicastore.Batch, ok bool) {
+	if d.mustAwaitFullReplica(record, surveyed) {
+		return selected, false
+	}
 	for result := surveyed; ; {
 		source, hasSource := result.findHeadSource()
 		if !hasSource {
@@ -129,6 +132,17 @@ func (d *Device) selectHead(record diskrecord.Record, surveyed survey) (selected
 		}
 		result = result.excludeDamagedHosts(record, source)
 	}
+}
+
+// mustAwaitFullReplica reports whether the checkpoint has lost an object and no full replica is current, while one may
+// still answer. A head that discards its unacknowledged batches needs the previous values of their blocks, which no host may have.
+func (d *Device) mustAwaitFullReplica(record diskrecord.Record, surveyed survey) bool {
+	return record.Checkpoints.NeedsRewrite && time.Since(d.attachTime) < lossTimeout &&
+		!slices.ContainsFunc(surveyed.current, func(host ids.HostID) bool { return surveyed.statuses[host].AbsentExtentCount == 0 }) &&
+		slices.ContainsFunc(record.ListFullHosts(), func(host ids.HostID) bool {
+			_, hasAnswered := surveyed.statuses[host]
+			return !hasAnswered && !slices.Contains(surveyed.missing, host) && !d.store.isGone(host)
+		})
 }
 
 // expectsIntactHead reports whether the corrupt blocks of batch would replace values that may soon be trusted:
