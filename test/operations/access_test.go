@@ -190,6 +190,7 @@ func TestCopyOfReleasedHostGrantsNothing(t *testing.T) {
 		t.Errorf("%s answers a datagram under a key from the released directory", c.hosts[1])
 	}
 	c.expectOutput(2, "no current signing key", "credentials", "create", "--role", "admin", "--data-dir", directory)
+	c.requireNoError(os.Remove(c.getTokenPath())) // The token file is outside the data directory, so a copy lacks it.
 	c.startWithoutWaiting(host, nil)
 	c.waitForExit(host, 1)
 }
