@@ -71,10 +71,34 @@ episodes with more network faults and requests, or with more damage and storage 
 | 1b551b4 | 2 of 10,008 | | |
 | dcaab77, stopped for the next fix | 1 of 4,742 | | |
 | 31b3d19 | 2 of 13,550 | | |
+| 889ff59 | 2 of 8,208 | | |
+| 3db5d8c, stopped for the next fix | 1 of 1,547 | | |
+| 9d3742a | 4 of 6,647 | | |
+| 78bda14 | 2 of 7,807 | | |
+| 49a5d51, stopped for the next fix | 3 of 6,141 | | |
+| 24fe2f2 | 0 of 10,232 | | |
 
 | Seeds | Failure | State |
 |---|---|---|
 | 806592 | A takeover copied a corrupt batch over the last intact blocks. | Fixed by 1b551b4, which keeps that replica |
 | 2006835 | In a fleet of three, the metadata of quarantined files took the room for the third copy, which their removal awaits. | Fixed by 31b3d19: 17 of 24 repeats failed before, and none after |
-| 2006443, 4043341, 4044223 | After damage and crashes, a disk with two recorded complete replicas stays reported lost. That looks like the wait for an operator that 1b551b4 introduced, but the replicas were not inspected. | **Open** |
-| 3046133 | After a wave with storage faults, a disk group names a voter that has no replica of it. | **Open**, not traced |
+| 2006443, 4043341, 4044223 | After damage and crashes, a disk with two recorded complete replicas stays reported lost. | [Intended](former-copies.md#a-single-lagging-replica): the files cannot tell. The simulation now plays the operator |
+| 3046133 | After a wave with storage faults, a disk group names a voter that has no replica of it. | **Not traced.** It predates exact replay, and never recurred |
+| 5007978 | A group shrank to a voter that had just crashed. | [Fixed](vote-handover.md) |
+| 6000705 | A snapshot pinned a truncated object. | [Fixed](checkpoint-review.md) |
+| 7006308 | After a recovery, a returning host kept the replicas of a deleted VM. | **Not fixed.** No data is lost; [a stated limit](../docs/guarantees.md) |
+| 8012287 | With objects lost from the store, acknowledged blocks were lost. | [Fixed](checkpoint-review.md) |
+| 8000502 | With objects lost from the store and full volumes, every replica became backed and a guest's read stalled. | [The inferred sequence is fixed](checkpoint-review.md#found-later-by-the-simulation), and two variants of it are **open** |
+| 5006839, 7007529, 7007597, 7012420 | Faults of the simulation itself, among them a race and a deadlock. | Fixed |
+| 9010047, 9012976, 9014391 | A writer's removal left one complete replica, which then failed or was not trusted. The disk stayed reported lost, although former holders were alive. | **Open**, see below |
+
+The clean batch at 24fe2f2 does not clear the last three seeds: they had no object store, and that commit fixes only a disk with one.
+No check of a removal failed in them. Their logs were read, but their replicas were not inspected, and `vm recover` was not tried.
+
+- **9014391:** two of three hosts had full file systems, and the third a notice of 7 s. One was rebuilt and left the set again 1 s later. That left one
+  complete replica without a tail holder, which the record permits only if a replica reports that it is missing or has diverged. So the first suspect
+  is such a report after `ENOSPC`. The host under notice ended 0.3 s later.
+- **9012976:** the writer removed an isolated host 1.4 s after the other complete holder had crashed for good. The record has a tail holder, and the
+  isolated host returned, but the two were never merged.
+- **9010047:** during a forced recovery, the old writer removed a replica 1 ms after the new leader had removed two others. The remaining one had
+  been rebuilt 2 ms before, and was never trusted.

@@ -39,6 +39,8 @@ both ends still hash every page after the notice. [Later traces](verification-sp
 | `half-failures` | 5211ff4 | 2030, 2130 | 87, 39 | Passed |
 | `lost-voters` | 5211ff4 | 2030 | | Passed, restart in 6.8 s |
 | `missed-deadline` | 525c678; 5211ff4 | 101; 2030 | **211**; 138 | **Failed** the pause limit; passed |
+| `filled-disks`, `last-copy`, `repeated-waves`, `faults`, `capacity` | 78bda14 | 9001 | 135, 53, 73, 74, 59 | Passed. `filled-disks` evacuated in 98 s |
+| `half-failures`, `partition-timeout`, `agent-restarts` | 78bda14 | 9001 | 39, not noted, 2,655 | Passed. The last kills agents during migrations |
 
 ## Waves
 
