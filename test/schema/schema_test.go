@@ -16,7 +16,7 @@ import (
 )
 
 // releasedVersion is the latest version that a release has shipped. Additions need a later one.
-const releasedVersion = version.V1
+const releasedVersion = version.V2
 
 const (
 	schemaPath = "schema.txt"

@@ -278,21 +278,21 @@ func (c *cluster) checkKeyMigration() {
 
 func TestStoppedClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		c := extractCluster(t, "stopped.tar.zst")
+		c := extractCluster(t, "version1/stopped.tar.zst")
 		c.checkUpgrade(c.readContents())
 	})
 }
 
 func TestRecoveredClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		c := extractCluster(t, "recovered.tar.zst")
+		c := extractCluster(t, "version1/recovered.tar.zst")
 		c.checkUpgrade(c.readContents())
 	})
 }
 
 func TestKilledClusterOfVersion1OpensWithAllContents(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		c := extractCluster(t, "killed.tar.zst")
+		c := extractCluster(t, "version1/killed.tar.zst")
 		expected := c.readContents()
 		counts := c.countUnappliedUpdates(expected.vms.Vms)
 		if t.Logf("hosts with each unapplied update: %v; acknowledged: %v", counts, expected.lastUpdates); len(counts) == 0 {
@@ -307,4 +307,15 @@ func TestKilledClusterOfVersion1OpensWithAllContents(t *testing.T) {
 		}
 		c.checkUpgrade(expected)
 	})
+}
+
+func TestClustersOfVersion2OpenWithAllContents(t *testing.T) {
+	for _, mode := range []string{"stopped", "recovered", "killed"} {
+		t.Run(mode, func(t *testing.T) {
+			sandboxtest.RunTest(t, func() {
+				c := extractCluster(t, "version2/"+mode+".tar.zst")
+				c.checkUpgrade(c.readContents())
+			})
+		})
+	}
 }

@@ -1,5 +1,5 @@
 // Package upgrade tests that this release reads what earlier releases stored.
 //
-// testdata/version1 was recorded with the last release of format version 1, by testdata/record-version1.
-// Its files never change. The tests that start its clusters have the build tag "cluster".
+// testdata/versionN was recorded with the last release of format version N, by testdata/record-versionN.
+// Its files never change. The tests that start the clusters have the build tag "cluster".
 package upgrade

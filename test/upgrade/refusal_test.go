@@ -17,7 +17,7 @@ import (
 
 func TestNodesRefuseDataDirectoryOfLaterVersion(t *testing.T) {
 	sandboxtest.RunTest(t, func() {
-		c, later := extractCluster(t, "stopped.tar.zst"), version.Supported.Max+1
+		c, later := extractCluster(t, "version1/stopped.tar.zst"), version.Supported.Max+1
 		for directory, arguments := range map[string][]string{
 			"host-1":  {"agent", "--memory", "1GiB", "--disk", "1GiB", "--link", "1Gbit", "--allow-overcommit"},
 			"gateway": {"gateway"},

@@ -51,7 +51,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func openFixture(t *testing.T, name string) io.Reader {
-	compressed, err := os.ReadFile("testdata/version1/" + name)
+	compressed, err := os.ReadFile("testdata/" + name)
 	requireNoError(t, err)
 	reader, err := zstd.NewReader(bytes.NewReader(compressed))
 	requireNoError(t, err)
@@ -102,7 +102,16 @@ func compareState(kind ids.GroupKind, actual *multiraft.State, expected map[stri
 // After an upgrade, one replica may have applied an entry with the old release while another applies it
 // with the new one. Any difference in the effect makes them diverge.
 func TestCommandsOfVersion1KeepTheirEffects(t *testing.T) {
-	data, err := io.ReadAll(openFixture(t, "traces.cbor.zst"))
+	replayTraces(t, "version1/traces.cbor.zst", 2) // Version 1 ignored the generation.
+}
+
+func TestCommandsOfVersion2KeepTheirEffects(t *testing.T) {
+	replayTraces(t, "version2/traces.cbor.zst", 1)
+}
+
+// replayTraces applies each trace in one of the first generationCount generations.
+func replayTraces(t *testing.T, fixtureName string, generationCount int) {
+	data, err := io.ReadAll(openFixture(t, fixtureName))
 	requireNoError(t, err)
 	traces, err := wire.Decode[[]trace](data)
 	requireNoError(t, err)
@@ -117,7 +126,7 @@ func TestCommandsOfVersion1KeepTheirEffects(t *testing.T) {
 				// upgraded before the first.
 				expected, upgraded := maps.Clone(recorded.Initial), recorded.Initial
 				for stepIndex, step := range recorded.Steps {
-					generation := multiraft.Generation(traceIndex / len(machines) % 2) // Version 1 ignored it.
+					generation := multiraft.Generation(traceIndex / len(machines) % generationCount)
 					states := []*multiraft.State{multiraft.NewState(expected), multiraft.NewState(upgraded).Fork(generation)}
 					maps.Copy(expected, step.Changes)
 					maps.DeleteFunc(expected, func(_ string, value []byte) bool { return value == nil })

@@ -14,10 +14,12 @@ const (
 	V1 Number = iota + 1
 	// V2 keys fields by number, and introduces the cluster version.
 	V2
+	// V3 adds the fields and operations that have it in their since tags and version tables.
+	V3
 )
 
 // Supported holds the cluster versions at which this release can be a member.
-var Supported = Range{Min: V2, Max: V2}
+var Supported = Range{Min: V2, Max: V3}
 
 // Range holds the versions from Min to Max, both included.
 type Range struct {

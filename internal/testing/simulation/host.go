@@ -231,7 +231,7 @@ func (h *Host) startProcessLocked() error {
 	}
 	h.id = id
 	member := membership.Member{
-		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported,
+		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported, ClusterVersion: version.Supported.Max,
 		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
 	}
 	if c.options.ConfigureMember != nil {
