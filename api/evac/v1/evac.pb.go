@@ -555,12 +555,14 @@ type VM struct {
 	// The VM, disk and address groups. ListVMs reports the VM group only.
 	Groups     []*Group               `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty"`
 	CreateTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	// Starts at 1, and increases with each update, start, stop, import and RestartVM. Migrations and
-	// other restarts leave it alone.
+	// Starts at 1, and increases with each update, start, stop, import, forced recovery and RestartVM, and when
+	// the guest powers off. Migrations and other restarts leave it alone.
 	Revision    uint64      `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	ImportState ImportState `protobuf:"varint,21,opt,name=import_state,json=importState,proto3,enum=evac.v1.ImportState" json:"import_state,omitempty"`
 	// Set while the guest runs with other resources than those of spec, until its next restart.
-	ActiveSpec    *VMSpec `protobuf:"bytes,200,opt,name=active_spec,json=activeSpec,proto3" json:"active_spec,omitempty"`
+	ActiveSpec *VMSpec `protobuf:"bytes,200,opt,name=active_spec,json=activeSpec,proto3" json:"active_spec,omitempty"`
+	// The guest shuts down for a RestartVM: the state is STOPPING, and the VM will run again.
+	Restarting    bool `protobuf:"varint,201,opt,name=restarting,proto3" json:"restarting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *VM) GetActiveSpec() *VMSpec {
 		return x.ActiveSpec
 	}
 	return nil
+}
+
+func (x *VM) GetRestarting() bool {
+	if x != nil {
+		return x.Restarting
+	}
+	return false
 }
 
 type DiskReplica struct {
@@ -3293,6 +3302,95 @@ func (x *ReplaceVMResponse) GetVm() *VM {
 	return nil
 }
 
+type ValidateVMSpecRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *VMSpec                `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The spec is for an UpdateVM of the VM of its name, not for a new VM.
+	Update        bool `protobuf:"varint,2,opt,name=update,proto3" json:"update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidateVMSpecRequest) Reset() {
+	*x = ValidateVMSpecRequest{}
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidateVMSpecRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidateVMSpecRequest) ProtoMessage() {}
+
+func (x *ValidateVMSpecRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidateVMSpecRequest.ProtoReflect.Descriptor instead.
+func (*ValidateVMSpecRequest) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ValidateVMSpecRequest) GetSpec() *VMSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *ValidateVMSpecRequest) GetUpdate() bool {
+	if x != nil {
+		return x.Update
+	}
+	return false
+}
+
+type ValidateVMSpecResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidateVMSpecResponse) Reset() {
+	*x = ValidateVMSpecResponse{}
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidateVMSpecResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidateVMSpecResponse) ProtoMessage() {}
+
+func (x *ValidateVMSpecResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidateVMSpecResponse.ProtoReflect.Descriptor instead.
+func (*ValidateVMSpecResponse) Descriptor() ([]byte, []int) {
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+}
+
 type DeleteVMRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3304,7 +3402,7 @@ type DeleteVMRequest struct {
 
 func (x *DeleteVMRequest) Reset() {
 	*x = DeleteVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3414,7 @@ func (x *DeleteVMRequest) String() string {
 func (*DeleteVMRequest) ProtoMessage() {}
 
 func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[38]
+	mi := &file_evac_v1_evac_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3427,7 @@ func (x *DeleteVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{38}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteVMRequest) GetName() string {
@@ -3361,7 +3459,7 @@ type DeleteVMResponse struct {
 
 func (x *DeleteVMResponse) Reset() {
 	*x = DeleteVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3471,7 @@ func (x *DeleteVMResponse) String() string {
 func (*DeleteVMResponse) ProtoMessage() {}
 
 func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[39]
+	mi := &file_evac_v1_evac_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3484,7 @@ func (x *DeleteVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{39}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
 }
 
 type StartVMRequest struct {
@@ -3400,7 +3498,7 @@ type StartVMRequest struct {
 
 func (x *StartVMRequest) Reset() {
 	*x = StartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3510,7 @@ func (x *StartVMRequest) String() string {
 func (*StartVMRequest) ProtoMessage() {}
 
 func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[40]
+	mi := &file_evac_v1_evac_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3523,7 @@ func (x *StartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMRequest.ProtoReflect.Descriptor instead.
 func (*StartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{40}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StartVMRequest) GetName() string {
@@ -3458,7 +3556,7 @@ type StartVMResponse struct {
 
 func (x *StartVMResponse) Reset() {
 	*x = StartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3568,7 @@ func (x *StartVMResponse) String() string {
 func (*StartVMResponse) ProtoMessage() {}
 
 func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[41]
+	mi := &file_evac_v1_evac_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3581,7 @@ func (x *StartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMResponse.ProtoReflect.Descriptor instead.
 func (*StartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{41}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StartVMResponse) GetVm() *VM {
@@ -3508,7 +3606,7 @@ type StopVMRequest struct {
 
 func (x *StopVMRequest) Reset() {
 	*x = StopVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3618,7 @@ func (x *StopVMRequest) String() string {
 func (*StopVMRequest) ProtoMessage() {}
 
 func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[42]
+	mi := &file_evac_v1_evac_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3631,7 @@ func (x *StopVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMRequest.ProtoReflect.Descriptor instead.
 func (*StopVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{42}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StopVMRequest) GetName() string {
@@ -3582,7 +3680,7 @@ type StopVMResponse struct {
 
 func (x *StopVMResponse) Reset() {
 	*x = StopVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3692,7 @@ func (x *StopVMResponse) String() string {
 func (*StopVMResponse) ProtoMessage() {}
 
 func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[43]
+	mi := &file_evac_v1_evac_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3705,7 @@ func (x *StopVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMResponse.ProtoReflect.Descriptor instead.
 func (*StopVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{43}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StopVMResponse) GetVm() *VM {
@@ -3638,7 +3736,7 @@ type RestartVMRequest struct {
 
 func (x *RestartVMRequest) Reset() {
 	*x = RestartVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3748,7 @@ func (x *RestartVMRequest) String() string {
 func (*RestartVMRequest) ProtoMessage() {}
 
 func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[44]
+	mi := &file_evac_v1_evac_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3761,7 @@ func (x *RestartVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMRequest.ProtoReflect.Descriptor instead.
 func (*RestartVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{44}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RestartVMRequest) GetName() string {
@@ -3711,7 +3809,7 @@ type RestartVMResponse struct {
 
 func (x *RestartVMResponse) Reset() {
 	*x = RestartVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3821,7 @@ func (x *RestartVMResponse) String() string {
 func (*RestartVMResponse) ProtoMessage() {}
 
 func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[45]
+	mi := &file_evac_v1_evac_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3834,7 @@ func (x *RestartVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartVMResponse.ProtoReflect.Descriptor instead.
 func (*RestartVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{45}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RestartVMResponse) GetVm() *VM {
@@ -3766,7 +3864,7 @@ type MigrateVMRequest struct {
 
 func (x *MigrateVMRequest) Reset() {
 	*x = MigrateVMRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3876,7 @@ func (x *MigrateVMRequest) String() string {
 func (*MigrateVMRequest) ProtoMessage() {}
 
 func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[46]
+	mi := &file_evac_v1_evac_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3889,7 @@ func (x *MigrateVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMRequest.ProtoReflect.Descriptor instead.
 func (*MigrateVMRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{46}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MigrateVMRequest) GetName() string {
@@ -3835,7 +3933,7 @@ type MigrateVMResponse struct {
 
 func (x *MigrateVMResponse) Reset() {
 	*x = MigrateVMResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3945,7 @@ func (x *MigrateVMResponse) String() string {
 func (*MigrateVMResponse) ProtoMessage() {}
 
 func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[47]
+	mi := &file_evac_v1_evac_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3958,7 @@ func (x *MigrateVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateVMResponse.ProtoReflect.Descriptor instead.
 func (*MigrateVMResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{47}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MigrateVMResponse) GetVm() *VM {
@@ -3902,7 +4000,7 @@ type CancelMigrationRequest struct {
 
 func (x *CancelMigrationRequest) Reset() {
 	*x = CancelMigrationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4012,7 @@ func (x *CancelMigrationRequest) String() string {
 func (*CancelMigrationRequest) ProtoMessage() {}
 
 func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[48]
+	mi := &file_evac_v1_evac_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4025,7 @@ func (x *CancelMigrationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationRequest.ProtoReflect.Descriptor instead.
 func (*CancelMigrationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{48}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CancelMigrationRequest) GetName() string {
@@ -3959,7 +4057,7 @@ type CancelMigrationResponse struct {
 
 func (x *CancelMigrationResponse) Reset() {
 	*x = CancelMigrationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4069,7 @@ func (x *CancelMigrationResponse) String() string {
 func (*CancelMigrationResponse) ProtoMessage() {}
 
 func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[49]
+	mi := &file_evac_v1_evac_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4082,7 @@ func (x *CancelMigrationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMigrationResponse.ProtoReflect.Descriptor instead.
 func (*CancelMigrationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{49}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
 }
 
 type RecoverGroupsRequest struct {
@@ -4000,7 +4098,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4110,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[50]
+	mi := &file_evac_v1_evac_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4123,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{50}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RecoverGroupsRequest) GetVm() string {
@@ -4061,7 +4159,7 @@ type RecoverGroupsResponse struct {
 
 func (x *RecoverGroupsResponse) Reset() {
 	*x = RecoverGroupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4171,7 @@ func (x *RecoverGroupsResponse) String() string {
 func (*RecoverGroupsResponse) ProtoMessage() {}
 
 func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[51]
+	mi := &file_evac_v1_evac_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4184,7 @@ func (x *RecoverGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{51}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RecoverGroupsResponse) GetRecoveredGroups() []string {
@@ -4127,7 +4225,7 @@ type ImportDiskRequest struct {
 
 func (x *ImportDiskRequest) Reset() {
 	*x = ImportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4237,7 @@ func (x *ImportDiskRequest) String() string {
 func (*ImportDiskRequest) ProtoMessage() {}
 
 func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[52]
+	mi := &file_evac_v1_evac_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4250,7 @@ func (x *ImportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ImportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{52}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ImportDiskRequest) GetName() string {
@@ -4205,7 +4303,7 @@ type ImportDiskResponse struct {
 
 func (x *ImportDiskResponse) Reset() {
 	*x = ImportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4315,7 @@ func (x *ImportDiskResponse) String() string {
 func (*ImportDiskResponse) ProtoMessage() {}
 
 func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[53]
+	mi := &file_evac_v1_evac_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4328,7 @@ func (x *ImportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ImportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{53}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
 }
 
 type ExportDiskRequest struct {
@@ -4245,7 +4343,7 @@ type ExportDiskRequest struct {
 
 func (x *ExportDiskRequest) Reset() {
 	*x = ExportDiskRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4355,7 @@ func (x *ExportDiskRequest) String() string {
 func (*ExportDiskRequest) ProtoMessage() {}
 
 func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[54]
+	mi := &file_evac_v1_evac_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4368,7 @@ func (x *ExportDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskRequest.ProtoReflect.Descriptor instead.
 func (*ExportDiskRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{54}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportDiskRequest) GetSnapshot() string {
@@ -4305,7 +4403,7 @@ type ExportDiskResponse struct {
 
 func (x *ExportDiskResponse) Reset() {
 	*x = ExportDiskResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4415,7 @@ func (x *ExportDiskResponse) String() string {
 func (*ExportDiskResponse) ProtoMessage() {}
 
 func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[55]
+	mi := &file_evac_v1_evac_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4428,7 @@ func (x *ExportDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportDiskResponse.ProtoReflect.Descriptor instead.
 func (*ExportDiskResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{55}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportDiskResponse) GetData() []byte {
@@ -4359,7 +4457,7 @@ type ReadConsoleRequest struct {
 
 func (x *ReadConsoleRequest) Reset() {
 	*x = ReadConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4469,7 @@ func (x *ReadConsoleRequest) String() string {
 func (*ReadConsoleRequest) ProtoMessage() {}
 
 func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[56]
+	mi := &file_evac_v1_evac_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4482,7 @@ func (x *ReadConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ReadConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{56}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadConsoleRequest) GetName() string {
@@ -4420,7 +4518,7 @@ type ReadConsoleResponse struct {
 
 func (x *ReadConsoleResponse) Reset() {
 	*x = ReadConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4530,7 @@ func (x *ReadConsoleResponse) String() string {
 func (*ReadConsoleResponse) ProtoMessage() {}
 
 func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[57]
+	mi := &file_evac_v1_evac_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4543,7 @@ func (x *ReadConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ReadConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{57}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadConsoleResponse) GetOutput() []byte {
@@ -4481,7 +4579,7 @@ type WriteConsoleRequest struct {
 
 func (x *WriteConsoleRequest) Reset() {
 	*x = WriteConsoleRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4591,7 @@ func (x *WriteConsoleRequest) String() string {
 func (*WriteConsoleRequest) ProtoMessage() {}
 
 func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[58]
+	mi := &file_evac_v1_evac_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4604,7 @@ func (x *WriteConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleRequest.ProtoReflect.Descriptor instead.
 func (*WriteConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{58}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WriteConsoleRequest) GetName() string {
@@ -4538,7 +4636,7 @@ type WriteConsoleResponse struct {
 
 func (x *WriteConsoleResponse) Reset() {
 	*x = WriteConsoleResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4550,7 +4648,7 @@ func (x *WriteConsoleResponse) String() string {
 func (*WriteConsoleResponse) ProtoMessage() {}
 
 func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[59]
+	mi := &file_evac_v1_evac_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4563,7 +4661,7 @@ func (x *WriteConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteConsoleResponse.ProtoReflect.Descriptor instead.
 func (*WriteConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{59}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
 }
 
 type ListHostsRequest struct {
@@ -4574,7 +4672,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4684,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[60]
+	mi := &file_evac_v1_evac_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4697,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{60}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
 }
 
 type ListHostsResponse struct {
@@ -4611,7 +4709,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4721,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[61]
+	mi := &file_evac_v1_evac_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4734,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{61}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -4656,7 +4754,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4766,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[62]
+	mi := &file_evac_v1_evac_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4779,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{62}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetHostRequest) GetName() string {
@@ -4701,7 +4799,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4811,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[63]
+	mi := &file_evac_v1_evac_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +4824,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{63}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetHostResponse) GetHost() *Host {
@@ -4756,7 +4854,7 @@ type RevokeHostRequest struct {
 
 func (x *RevokeHostRequest) Reset() {
 	*x = RevokeHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4866,7 @@ func (x *RevokeHostRequest) String() string {
 func (*RevokeHostRequest) ProtoMessage() {}
 
 func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[64]
+	mi := &file_evac_v1_evac_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4879,7 @@ func (x *RevokeHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostRequest.ProtoReflect.Descriptor instead.
 func (*RevokeHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{64}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeHostRequest) GetName() string {
@@ -4821,7 +4919,7 @@ type RevokeHostResponse struct {
 
 func (x *RevokeHostResponse) Reset() {
 	*x = RevokeHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +4931,7 @@ func (x *RevokeHostResponse) String() string {
 func (*RevokeHostResponse) ProtoMessage() {}
 
 func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[65]
+	mi := &file_evac_v1_evac_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +4944,7 @@ func (x *RevokeHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeHostResponse.ProtoReflect.Descriptor instead.
 func (*RevokeHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{65}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeHostResponse) GetHost() *Host {
@@ -4866,7 +4964,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +4976,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[66]
+	mi := &file_evac_v1_evac_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4891,7 +4989,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{66}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DrainHostRequest) GetName() string {
@@ -4917,7 +5015,7 @@ type DrainHostResponse struct {
 
 func (x *DrainHostResponse) Reset() {
 	*x = DrainHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5027,7 @@ func (x *DrainHostResponse) String() string {
 func (*DrainHostResponse) ProtoMessage() {}
 
 func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[67]
+	mi := &file_evac_v1_evac_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5040,7 @@ func (x *DrainHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostResponse.ProtoReflect.Descriptor instead.
 func (*DrainHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{67}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DrainHostResponse) GetHost() *Host {
@@ -4963,7 +5061,7 @@ type CordonHostRequest struct {
 
 func (x *CordonHostRequest) Reset() {
 	*x = CordonHostRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5073,7 @@ func (x *CordonHostRequest) String() string {
 func (*CordonHostRequest) ProtoMessage() {}
 
 func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[68]
+	mi := &file_evac_v1_evac_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5086,7 @@ func (x *CordonHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostRequest.ProtoReflect.Descriptor instead.
 func (*CordonHostRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{68}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CordonHostRequest) GetName() string {
@@ -5021,7 +5119,7 @@ type CordonHostResponse struct {
 
 func (x *CordonHostResponse) Reset() {
 	*x = CordonHostResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5131,7 @@ func (x *CordonHostResponse) String() string {
 func (*CordonHostResponse) ProtoMessage() {}
 
 func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[69]
+	mi := &file_evac_v1_evac_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5144,7 @@ func (x *CordonHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonHostResponse.ProtoReflect.Descriptor instead.
 func (*CordonHostResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{69}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CordonHostResponse) GetHost() *Host {
@@ -5068,7 +5166,7 @@ type PlanEvacuationRequest struct {
 
 func (x *PlanEvacuationRequest) Reset() {
 	*x = PlanEvacuationRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5178,7 @@ func (x *PlanEvacuationRequest) String() string {
 func (*PlanEvacuationRequest) ProtoMessage() {}
 
 func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[70]
+	mi := &file_evac_v1_evac_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5191,7 @@ func (x *PlanEvacuationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationRequest.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{70}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PlanEvacuationRequest) GetHosts() []string {
@@ -5133,7 +5231,7 @@ type PlanEvacuationResponse struct {
 
 func (x *PlanEvacuationResponse) Reset() {
 	*x = PlanEvacuationResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5243,7 @@ func (x *PlanEvacuationResponse) String() string {
 func (*PlanEvacuationResponse) ProtoMessage() {}
 
 func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[71]
+	mi := &file_evac_v1_evac_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5256,7 @@ func (x *PlanEvacuationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEvacuationResponse.ProtoReflect.Descriptor instead.
 func (*PlanEvacuationResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{71}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PlanEvacuationResponse) GetHosts() []*HostPlan {
@@ -5211,7 +5309,7 @@ type HostPlan struct {
 
 func (x *HostPlan) Reset() {
 	*x = HostPlan{}
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5321,7 @@ func (x *HostPlan) String() string {
 func (*HostPlan) ProtoMessage() {}
 
 func (x *HostPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[72]
+	mi := &file_evac_v1_evac_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5334,7 @@ func (x *HostPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlan.ProtoReflect.Descriptor instead.
 func (*HostPlan) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{72}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *HostPlan) GetHost() string {
@@ -5300,7 +5398,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5312,7 +5410,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[73]
+	mi := &file_evac_v1_evac_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5325,7 +5423,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{73}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Settings) GetGroupSize() int32 {
@@ -5380,7 +5478,7 @@ type ObjectStoreAccess struct {
 
 func (x *ObjectStoreAccess) Reset() {
 	*x = ObjectStoreAccess{}
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5392,7 +5490,7 @@ func (x *ObjectStoreAccess) String() string {
 func (*ObjectStoreAccess) ProtoMessage() {}
 
 func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[74]
+	mi := &file_evac_v1_evac_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5405,7 +5503,7 @@ func (x *ObjectStoreAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectStoreAccess.ProtoReflect.Descriptor instead.
 func (*ObjectStoreAccess) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{74}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ObjectStoreAccess) GetUrl() string {
@@ -5451,7 +5549,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5463,7 +5561,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[75]
+	mi := &file_evac_v1_evac_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5476,7 +5574,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{75}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
 }
 
 type GetSettingsResponse struct {
@@ -5488,7 +5586,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5598,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[76]
+	mi := &file_evac_v1_evac_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5611,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{76}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -5540,7 +5638,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5650,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[77]
+	mi := &file_evac_v1_evac_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5663,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{77}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *UpdateSettingsRequest) GetGroupSize() int32 {
@@ -5612,7 +5710,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +5722,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[78]
+	mi := &file_evac_v1_evac_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +5735,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{78}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -5655,7 +5753,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +5765,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[79]
+	mi := &file_evac_v1_evac_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +5778,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{79}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
 }
 
 type GetStatusResponse struct {
@@ -5726,7 +5824,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5738,7 +5836,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[80]
+	mi := &file_evac_v1_evac_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +5849,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{80}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5927,7 +6025,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6037,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[81]
+	mi := &file_evac_v1_evac_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6050,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{81}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Problem) GetKind() string {
@@ -6016,7 +6114,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6028,7 +6126,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[82]
+	mi := &file_evac_v1_evac_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6041,7 +6139,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{82}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *VersionStatus) GetClusterVersion() uint32 {
@@ -6099,7 +6197,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6111,7 +6209,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[83]
+	mi := &file_evac_v1_evac_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6124,7 +6222,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{83}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListEventsRequest) GetVm() string {
@@ -6163,7 +6261,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6175,7 +6273,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[84]
+	mi := &file_evac_v1_evac_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6286,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{84}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -6237,7 +6335,7 @@ type SetFailpointRequest struct {
 
 func (x *SetFailpointRequest) Reset() {
 	*x = SetFailpointRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6249,7 +6347,7 @@ func (x *SetFailpointRequest) String() string {
 func (*SetFailpointRequest) ProtoMessage() {}
 
 func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[85]
+	mi := &file_evac_v1_evac_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6262,7 +6360,7 @@ func (x *SetFailpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointRequest.ProtoReflect.Descriptor instead.
 func (*SetFailpointRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{85}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SetFailpointRequest) GetName() string {
@@ -6308,7 +6406,7 @@ type SetFailpointResponse struct {
 
 func (x *SetFailpointResponse) Reset() {
 	*x = SetFailpointResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6320,7 +6418,7 @@ func (x *SetFailpointResponse) String() string {
 func (*SetFailpointResponse) ProtoMessage() {}
 
 func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[86]
+	mi := &file_evac_v1_evac_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6333,7 +6431,7 @@ func (x *SetFailpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailpointResponse.ProtoReflect.Descriptor instead.
 func (*SetFailpointResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{86}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
 }
 
 // A running VM gets a snapshot named auto-TIME at each multiple of interval.
@@ -6349,7 +6447,7 @@ type SnapshotSchedule struct {
 
 func (x *SnapshotSchedule) Reset() {
 	*x = SnapshotSchedule{}
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6459,7 @@ func (x *SnapshotSchedule) String() string {
 func (*SnapshotSchedule) ProtoMessage() {}
 
 func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[87]
+	mi := &file_evac_v1_evac_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6472,7 @@ func (x *SnapshotSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSchedule.ProtoReflect.Descriptor instead.
 func (*SnapshotSchedule) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{87}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *SnapshotSchedule) GetInterval() *durationpb.Duration {
@@ -6406,7 +6504,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6418,7 +6516,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[88]
+	mi := &file_evac_v1_evac_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6431,7 +6529,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{88}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6474,7 +6572,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6486,7 +6584,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[89]
+	mi := &file_evac_v1_evac_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6499,7 +6597,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{89}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CreateSnapshotRequest) GetName() string {
@@ -6532,7 +6630,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6544,7 +6642,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[90]
+	mi := &file_evac_v1_evac_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6557,7 +6655,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{90}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
@@ -6576,7 +6674,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6686,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[91]
+	mi := &file_evac_v1_evac_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6699,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{91}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListSnapshotsRequest) GetName() string {
@@ -6622,7 +6720,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6634,7 +6732,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[92]
+	mi := &file_evac_v1_evac_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6647,7 +6745,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{92}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6678,7 +6776,7 @@ type RestoreSnapshotRequest struct {
 
 func (x *RestoreSnapshotRequest) Reset() {
 	*x = RestoreSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6690,7 +6788,7 @@ func (x *RestoreSnapshotRequest) String() string {
 func (*RestoreSnapshotRequest) ProtoMessage() {}
 
 func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[93]
+	mi := &file_evac_v1_evac_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6703,7 +6801,7 @@ func (x *RestoreSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{93}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *RestoreSnapshotRequest) GetName() string {
@@ -6750,7 +6848,7 @@ type RestoreSnapshotResponse struct {
 
 func (x *RestoreSnapshotResponse) Reset() {
 	*x = RestoreSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6762,7 +6860,7 @@ func (x *RestoreSnapshotResponse) String() string {
 func (*RestoreSnapshotResponse) ProtoMessage() {}
 
 func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[94]
+	mi := &file_evac_v1_evac_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6775,7 +6873,7 @@ func (x *RestoreSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RestoreSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{94}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RestoreSnapshotResponse) GetVm() *VM {
@@ -6798,7 +6896,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6810,7 +6908,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[95]
+	mi := &file_evac_v1_evac_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6823,7 +6921,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{95}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DeleteSnapshotRequest) GetName() string {
@@ -6862,7 +6960,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6874,7 +6972,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[96]
+	mi := &file_evac_v1_evac_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6887,7 +6985,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{96}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
 }
 
 type Image struct {
@@ -6904,7 +7002,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7014,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[97]
+	mi := &file_evac_v1_evac_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7027,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{97}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Image) GetId() string {
@@ -6983,7 +7081,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6995,7 +7093,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[98]
+	mi := &file_evac_v1_evac_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7008,7 +7106,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{98}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -7062,7 +7160,7 @@ type ImportImageResponse struct {
 
 func (x *ImportImageResponse) Reset() {
 	*x = ImportImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7074,7 +7172,7 @@ func (x *ImportImageResponse) String() string {
 func (*ImportImageResponse) ProtoMessage() {}
 
 func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[99]
+	mi := &file_evac_v1_evac_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7087,7 +7185,7 @@ func (x *ImportImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageResponse.ProtoReflect.Descriptor instead.
 func (*ImportImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{99}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ImportImageResponse) GetImage() *Image {
@@ -7105,7 +7203,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7117,7 +7215,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[100]
+	mi := &file_evac_v1_evac_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7130,7 +7228,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{100}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
 }
 
 type ListImagesResponse struct {
@@ -7142,7 +7240,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7154,7 +7252,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[101]
+	mi := &file_evac_v1_evac_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7167,7 +7265,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{101}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -7188,7 +7286,7 @@ type DeleteImageRequest struct {
 
 func (x *DeleteImageRequest) Reset() {
 	*x = DeleteImageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7200,7 +7298,7 @@ func (x *DeleteImageRequest) String() string {
 func (*DeleteImageRequest) ProtoMessage() {}
 
 func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[102]
+	mi := &file_evac_v1_evac_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7213,7 +7311,7 @@ func (x *DeleteImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageRequest.ProtoReflect.Descriptor instead.
 func (*DeleteImageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{102}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *DeleteImageRequest) GetName() string {
@@ -7238,7 +7336,7 @@ type DeleteImageResponse struct {
 
 func (x *DeleteImageResponse) Reset() {
 	*x = DeleteImageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7250,7 +7348,7 @@ func (x *DeleteImageResponse) String() string {
 func (*DeleteImageResponse) ProtoMessage() {}
 
 func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[103]
+	mi := &file_evac_v1_evac_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7263,7 +7361,7 @@ func (x *DeleteImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteImageResponse.ProtoReflect.Descriptor instead.
 func (*DeleteImageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{103}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
 }
 
 type ListBackupsRequest struct {
@@ -7275,7 +7373,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7287,7 +7385,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[104]
+	mi := &file_evac_v1_evac_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7300,7 +7398,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{104}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
@@ -7321,7 +7419,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7333,7 +7431,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[105]
+	mi := &file_evac_v1_evac_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7346,7 +7444,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{105}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListBackupsResponse) GetVms() []*VM {
@@ -7377,7 +7475,7 @@ type RestoreBackupRequest struct {
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7487,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[106]
+	mi := &file_evac_v1_evac_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7500,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{106}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *RestoreBackupRequest) GetSource() *ObjectStoreAccess {
@@ -7447,7 +7545,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7459,7 +7557,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[107]
+	mi := &file_evac_v1_evac_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7472,7 +7570,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{107}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *RestoreBackupResponse) GetVm() *VM {
@@ -7504,7 +7602,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7516,7 +7614,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[108]
+	mi := &file_evac_v1_evac_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7529,7 +7627,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{108}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
 }
 
 type GetUsageResponse struct {
@@ -7550,7 +7648,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7562,7 +7660,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[109]
+	mi := &file_evac_v1_evac_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7575,7 +7673,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{109}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *GetUsageResponse) GetHostCount() int32 {
@@ -7641,7 +7739,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7653,7 +7751,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_evac_v1_evac_proto_msgTypes[110]
+	mi := &file_evac_v1_evac_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7666,7 +7764,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_evac_v1_evac_proto_rawDescGZIP(), []int{110}
+	return file_evac_v1_evac_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Traffic) GetPurpose() string {
@@ -7725,7 +7823,7 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x1b\n" +
 	"\thttp_path\x18\x02 \x01(\tR\bhttpPath\x12B\n" +
 	"\x0ffailure_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0efailureTimeout\x12>\n" +
-	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xdb\x04\n" +
+	"\rstart_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fstartTimeout\"\xfc\x04\n" +
 	"\x02VM\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x18\n" +
@@ -7745,7 +7843,10 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x127\n" +
 	"\fimport_state\x18\x15 \x01(\x0e2\x14.evac.v1.ImportStateR\vimportState\x121\n" +
 	"\vactive_spec\x18\xc8\x01 \x01(\v2\x0f.evac.v1.VMSpecR\n" +
-	"activeSpec\"i\n" +
+	"activeSpec\x12\x1f\n" +
+	"\n" +
+	"restarting\x18\xc9\x01 \x01(\bR\n" +
+	"restarting\"i\n" +
 	"\vDiskReplica\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
@@ -7963,7 +8064,11 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\"0\n" +
 	"\x11ReplaceVMResponse\x12\x1b\n" +
-	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"V\n" +
+	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\"T\n" +
+	"\x15ValidateVMSpecRequest\x12#\n" +
+	"\x04spec\x18\x01 \x01(\v2\x0f.evac.v1.VMSpecR\x04spec\x12\x16\n" +
+	"\x06update\x18\x02 \x01(\bR\x06update\"\x18\n" +
+	"\x16ValidateVMSpecResponse\"V\n" +
 	"\x0fDeleteVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
@@ -8317,13 +8422,14 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x17MIGRATION_PHASE_PRECOPY\x10\x02\x12\x1b\n" +
 	"\x17MIGRATION_PHASE_CUTOVER\x10\x03\x12\x1c\n" +
 	"\x18MIGRATION_PHASE_POSTCOPY\x10\x04\x12\x1e\n" +
-	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\xac\x19\n" +
+	"\x1aMIGRATION_PHASE_FORWARDING\x10\x052\x84\x1a\n" +
 	"\vEvacService\x12?\n" +
 	"\bCreateVM\x12\x18.evac.v1.CreateVMRequest\x1a\x19.evac.v1.CreateVMResponse\x12;\n" +
 	"\x05GetVM\x12\x15.evac.v1.GetVMRequest\x1a\x16.evac.v1.GetVMResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\aListVMs\x12\x17.evac.v1.ListVMsRequest\x1a\x18.evac.v1.ListVMsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\bUpdateVM\x12\x18.evac.v1.UpdateVMRequest\x1a\x19.evac.v1.UpdateVMResponse\x12B\n" +
-	"\tReplaceVM\x12\x19.evac.v1.ReplaceVMRequest\x1a\x1a.evac.v1.ReplaceVMResponse\x12?\n" +
+	"\tReplaceVM\x12\x19.evac.v1.ReplaceVMRequest\x1a\x1a.evac.v1.ReplaceVMResponse\x12V\n" +
+	"\x0eValidateVMSpec\x12\x1e.evac.v1.ValidateVMSpecRequest\x1a\x1f.evac.v1.ValidateVMSpecResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\bDeleteVM\x12\x18.evac.v1.DeleteVMRequest\x1a\x19.evac.v1.DeleteVMResponse\x12<\n" +
 	"\aStartVM\x12\x17.evac.v1.StartVMRequest\x1a\x18.evac.v1.StartVMResponse\x129\n" +
 	"\x06StopVM\x12\x16.evac.v1.StopVMRequest\x1a\x17.evac.v1.StopVMResponse\x12B\n" +
@@ -8387,7 +8493,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -8431,284 +8537,289 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	(*UpdateVMResponse)(nil),        // 39: evac.v1.UpdateVMResponse
 	(*ReplaceVMRequest)(nil),        // 40: evac.v1.ReplaceVMRequest
 	(*ReplaceVMResponse)(nil),       // 41: evac.v1.ReplaceVMResponse
-	(*DeleteVMRequest)(nil),         // 42: evac.v1.DeleteVMRequest
-	(*DeleteVMResponse)(nil),        // 43: evac.v1.DeleteVMResponse
-	(*StartVMRequest)(nil),          // 44: evac.v1.StartVMRequest
-	(*StartVMResponse)(nil),         // 45: evac.v1.StartVMResponse
-	(*StopVMRequest)(nil),           // 46: evac.v1.StopVMRequest
-	(*StopVMResponse)(nil),          // 47: evac.v1.StopVMResponse
-	(*RestartVMRequest)(nil),        // 48: evac.v1.RestartVMRequest
-	(*RestartVMResponse)(nil),       // 49: evac.v1.RestartVMResponse
-	(*MigrateVMRequest)(nil),        // 50: evac.v1.MigrateVMRequest
-	(*MigrateVMResponse)(nil),       // 51: evac.v1.MigrateVMResponse
-	(*CancelMigrationRequest)(nil),  // 52: evac.v1.CancelMigrationRequest
-	(*CancelMigrationResponse)(nil), // 53: evac.v1.CancelMigrationResponse
-	(*RecoverGroupsRequest)(nil),    // 54: evac.v1.RecoverGroupsRequest
-	(*RecoverGroupsResponse)(nil),   // 55: evac.v1.RecoverGroupsResponse
-	(*ImportDiskRequest)(nil),       // 56: evac.v1.ImportDiskRequest
-	(*ImportDiskResponse)(nil),      // 57: evac.v1.ImportDiskResponse
-	(*ExportDiskRequest)(nil),       // 58: evac.v1.ExportDiskRequest
-	(*ExportDiskResponse)(nil),      // 59: evac.v1.ExportDiskResponse
-	(*ReadConsoleRequest)(nil),      // 60: evac.v1.ReadConsoleRequest
-	(*ReadConsoleResponse)(nil),     // 61: evac.v1.ReadConsoleResponse
-	(*WriteConsoleRequest)(nil),     // 62: evac.v1.WriteConsoleRequest
-	(*WriteConsoleResponse)(nil),    // 63: evac.v1.WriteConsoleResponse
-	(*ListHostsRequest)(nil),        // 64: evac.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 65: evac.v1.ListHostsResponse
-	(*GetHostRequest)(nil),          // 66: evac.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 67: evac.v1.GetHostResponse
-	(*RevokeHostRequest)(nil),       // 68: evac.v1.RevokeHostRequest
-	(*RevokeHostResponse)(nil),      // 69: evac.v1.RevokeHostResponse
-	(*DrainHostRequest)(nil),        // 70: evac.v1.DrainHostRequest
-	(*DrainHostResponse)(nil),       // 71: evac.v1.DrainHostResponse
-	(*CordonHostRequest)(nil),       // 72: evac.v1.CordonHostRequest
-	(*CordonHostResponse)(nil),      // 73: evac.v1.CordonHostResponse
-	(*PlanEvacuationRequest)(nil),   // 74: evac.v1.PlanEvacuationRequest
-	(*PlanEvacuationResponse)(nil),  // 75: evac.v1.PlanEvacuationResponse
-	(*HostPlan)(nil),                // 76: evac.v1.HostPlan
-	(*Settings)(nil),                // 77: evac.v1.Settings
-	(*ObjectStoreAccess)(nil),       // 78: evac.v1.ObjectStoreAccess
-	(*GetSettingsRequest)(nil),      // 79: evac.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),     // 80: evac.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),   // 81: evac.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),  // 82: evac.v1.UpdateSettingsResponse
-	(*GetStatusRequest)(nil),        // 83: evac.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 84: evac.v1.GetStatusResponse
-	(*Problem)(nil),                 // 85: evac.v1.Problem
-	(*VersionStatus)(nil),           // 86: evac.v1.VersionStatus
-	(*ListEventsRequest)(nil),       // 87: evac.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),      // 88: evac.v1.ListEventsResponse
-	(*SetFailpointRequest)(nil),     // 89: evac.v1.SetFailpointRequest
-	(*SetFailpointResponse)(nil),    // 90: evac.v1.SetFailpointResponse
-	(*SnapshotSchedule)(nil),        // 91: evac.v1.SnapshotSchedule
-	(*Snapshot)(nil),                // 92: evac.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 93: evac.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),  // 94: evac.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),    // 95: evac.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),   // 96: evac.v1.ListSnapshotsResponse
-	(*RestoreSnapshotRequest)(nil),  // 97: evac.v1.RestoreSnapshotRequest
-	(*RestoreSnapshotResponse)(nil), // 98: evac.v1.RestoreSnapshotResponse
-	(*DeleteSnapshotRequest)(nil),   // 99: evac.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),  // 100: evac.v1.DeleteSnapshotResponse
-	(*Image)(nil),                   // 101: evac.v1.Image
-	(*ImportImageRequest)(nil),      // 102: evac.v1.ImportImageRequest
-	(*ImportImageResponse)(nil),     // 103: evac.v1.ImportImageResponse
-	(*ListImagesRequest)(nil),       // 104: evac.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 105: evac.v1.ListImagesResponse
-	(*DeleteImageRequest)(nil),      // 106: evac.v1.DeleteImageRequest
-	(*DeleteImageResponse)(nil),     // 107: evac.v1.DeleteImageResponse
-	(*ListBackupsRequest)(nil),      // 108: evac.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),     // 109: evac.v1.ListBackupsResponse
-	(*RestoreBackupRequest)(nil),    // 110: evac.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),   // 111: evac.v1.RestoreBackupResponse
-	(*GetUsageRequest)(nil),         // 112: evac.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),        // 113: evac.v1.GetUsageResponse
-	(*Traffic)(nil),                 // 114: evac.v1.Traffic
-	nil,                             // 115: evac.v1.VMSpec.LabelsEntry
-	nil,                             // 116: evac.v1.VMSpec.DriverOptionsEntry
-	nil,                             // 117: evac.v1.HostDetail.BilledTotalsEntry
-	nil,                             // 118: evac.v1.Event.LabelsEntry
-	nil,                             // 119: evac.v1.ListVMsRequest.LabelsEntry
-	nil,                             // 120: evac.v1.GetStatusResponse.HostCountsEntry
-	nil,                             // 121: evac.v1.GetStatusResponse.VmCountsEntry
-	nil,                             // 122: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	nil,                             // 123: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 124: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 125: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 126: google.protobuf.Timestamp
+	(*ValidateVMSpecRequest)(nil),   // 42: evac.v1.ValidateVMSpecRequest
+	(*ValidateVMSpecResponse)(nil),  // 43: evac.v1.ValidateVMSpecResponse
+	(*DeleteVMRequest)(nil),         // 44: evac.v1.DeleteVMRequest
+	(*DeleteVMResponse)(nil),        // 45: evac.v1.DeleteVMResponse
+	(*StartVMRequest)(nil),          // 46: evac.v1.StartVMRequest
+	(*StartVMResponse)(nil),         // 47: evac.v1.StartVMResponse
+	(*StopVMRequest)(nil),           // 48: evac.v1.StopVMRequest
+	(*StopVMResponse)(nil),          // 49: evac.v1.StopVMResponse
+	(*RestartVMRequest)(nil),        // 50: evac.v1.RestartVMRequest
+	(*RestartVMResponse)(nil),       // 51: evac.v1.RestartVMResponse
+	(*MigrateVMRequest)(nil),        // 52: evac.v1.MigrateVMRequest
+	(*MigrateVMResponse)(nil),       // 53: evac.v1.MigrateVMResponse
+	(*CancelMigrationRequest)(nil),  // 54: evac.v1.CancelMigrationRequest
+	(*CancelMigrationResponse)(nil), // 55: evac.v1.CancelMigrationResponse
+	(*RecoverGroupsRequest)(nil),    // 56: evac.v1.RecoverGroupsRequest
+	(*RecoverGroupsResponse)(nil),   // 57: evac.v1.RecoverGroupsResponse
+	(*ImportDiskRequest)(nil),       // 58: evac.v1.ImportDiskRequest
+	(*ImportDiskResponse)(nil),      // 59: evac.v1.ImportDiskResponse
+	(*ExportDiskRequest)(nil),       // 60: evac.v1.ExportDiskRequest
+	(*ExportDiskResponse)(nil),      // 61: evac.v1.ExportDiskResponse
+	(*ReadConsoleRequest)(nil),      // 62: evac.v1.ReadConsoleRequest
+	(*ReadConsoleResponse)(nil),     // 63: evac.v1.ReadConsoleResponse
+	(*WriteConsoleRequest)(nil),     // 64: evac.v1.WriteConsoleRequest
+	(*WriteConsoleResponse)(nil),    // 65: evac.v1.WriteConsoleResponse
+	(*ListHostsRequest)(nil),        // 66: evac.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 67: evac.v1.ListHostsResponse
+	(*GetHostRequest)(nil),          // 68: evac.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 69: evac.v1.GetHostResponse
+	(*RevokeHostRequest)(nil),       // 70: evac.v1.RevokeHostRequest
+	(*RevokeHostResponse)(nil),      // 71: evac.v1.RevokeHostResponse
+	(*DrainHostRequest)(nil),        // 72: evac.v1.DrainHostRequest
+	(*DrainHostResponse)(nil),       // 73: evac.v1.DrainHostResponse
+	(*CordonHostRequest)(nil),       // 74: evac.v1.CordonHostRequest
+	(*CordonHostResponse)(nil),      // 75: evac.v1.CordonHostResponse
+	(*PlanEvacuationRequest)(nil),   // 76: evac.v1.PlanEvacuationRequest
+	(*PlanEvacuationResponse)(nil),  // 77: evac.v1.PlanEvacuationResponse
+	(*HostPlan)(nil),                // 78: evac.v1.HostPlan
+	(*Settings)(nil),                // 79: evac.v1.Settings
+	(*ObjectStoreAccess)(nil),       // 80: evac.v1.ObjectStoreAccess
+	(*GetSettingsRequest)(nil),      // 81: evac.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 82: evac.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),   // 83: evac.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),  // 84: evac.v1.UpdateSettingsResponse
+	(*GetStatusRequest)(nil),        // 85: evac.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 86: evac.v1.GetStatusResponse
+	(*Problem)(nil),                 // 87: evac.v1.Problem
+	(*VersionStatus)(nil),           // 88: evac.v1.VersionStatus
+	(*ListEventsRequest)(nil),       // 89: evac.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 90: evac.v1.ListEventsResponse
+	(*SetFailpointRequest)(nil),     // 91: evac.v1.SetFailpointRequest
+	(*SetFailpointResponse)(nil),    // 92: evac.v1.SetFailpointResponse
+	(*SnapshotSchedule)(nil),        // 93: evac.v1.SnapshotSchedule
+	(*Snapshot)(nil),                // 94: evac.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 95: evac.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),  // 96: evac.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),    // 97: evac.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 98: evac.v1.ListSnapshotsResponse
+	(*RestoreSnapshotRequest)(nil),  // 99: evac.v1.RestoreSnapshotRequest
+	(*RestoreSnapshotResponse)(nil), // 100: evac.v1.RestoreSnapshotResponse
+	(*DeleteSnapshotRequest)(nil),   // 101: evac.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),  // 102: evac.v1.DeleteSnapshotResponse
+	(*Image)(nil),                   // 103: evac.v1.Image
+	(*ImportImageRequest)(nil),      // 104: evac.v1.ImportImageRequest
+	(*ImportImageResponse)(nil),     // 105: evac.v1.ImportImageResponse
+	(*ListImagesRequest)(nil),       // 106: evac.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 107: evac.v1.ListImagesResponse
+	(*DeleteImageRequest)(nil),      // 108: evac.v1.DeleteImageRequest
+	(*DeleteImageResponse)(nil),     // 109: evac.v1.DeleteImageResponse
+	(*ListBackupsRequest)(nil),      // 110: evac.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),     // 111: evac.v1.ListBackupsResponse
+	(*RestoreBackupRequest)(nil),    // 112: evac.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),   // 113: evac.v1.RestoreBackupResponse
+	(*GetUsageRequest)(nil),         // 114: evac.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),        // 115: evac.v1.GetUsageResponse
+	(*Traffic)(nil),                 // 116: evac.v1.Traffic
+	nil,                             // 117: evac.v1.VMSpec.LabelsEntry
+	nil,                             // 118: evac.v1.VMSpec.DriverOptionsEntry
+	nil,                             // 119: evac.v1.HostDetail.BilledTotalsEntry
+	nil,                             // 120: evac.v1.Event.LabelsEntry
+	nil,                             // 121: evac.v1.ListVMsRequest.LabelsEntry
+	nil,                             // 122: evac.v1.GetStatusResponse.HostCountsEntry
+	nil,                             // 123: evac.v1.GetStatusResponse.VmCountsEntry
+	nil,                             // 124: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	nil,                             // 125: evac.v1.GetStatusResponse.ProblemCountsEntry
+	nil,                             // 126: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 127: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 128: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
-	115, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
-	116, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
+	117, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
+	118, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	125, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
-	91,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	125, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	125, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	127, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	93,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
+	127, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	127, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	126, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	128, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	4,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
 	2,   // 14: evac.v1.Host.state:type_name -> evac.v1.HostState
-	125, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	125, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	125, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	127, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	127, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	127, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	12,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	126, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	128, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	9,   // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	11,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
 	3,   // 22: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	14,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	125, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
-	117, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	126, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
-	118, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	126, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	126, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	126, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	126, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	125, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	127, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	119, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
+	128, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	120, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
+	128, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	128, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	128, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	128, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	127, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	16,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
 	16,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	126, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	128, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
 	23,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
 	23,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
 	23,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
 	4,   // 39: evac.v1.CreateVMRequest.spec:type_name -> evac.v1.VMSpec
 	6,   // 40: evac.v1.CreateVMResponse.vm:type_name -> evac.v1.VM
 	6,   // 41: evac.v1.GetVMResponse.vm:type_name -> evac.v1.VM
-	119, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
+	121, // 42: evac.v1.ListVMsRequest.labels:type_name -> evac.v1.ListVMsRequest.LabelsEntry
 	0,   // 43: evac.v1.ListVMsRequest.state:type_name -> evac.v1.VMState
 	6,   // 44: evac.v1.ListVMsResponse.vms:type_name -> evac.v1.VM
 	4,   // 45: evac.v1.UpdateVMRequest.spec:type_name -> evac.v1.VMSpec
 	6,   // 46: evac.v1.UpdateVMResponse.vm:type_name -> evac.v1.VM
 	4,   // 47: evac.v1.ReplaceVMRequest.spec:type_name -> evac.v1.VMSpec
 	6,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 49: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	125, // 50: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 51: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	125, // 52: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	6,   // 53: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
-	6,   // 54: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	125, // 55: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	125, // 56: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
-	10,  // 57: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
-	10,  // 58: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
-	13,  // 59: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	125, // 60: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
-	10,  // 61: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
-	10,  // 62: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
-	10,  // 63: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	125, // 64: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
-	76,  // 65: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	125, // 66: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	125, // 67: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
-	77,  // 68: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
-	78,  // 69: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
-	77,  // 70: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
-	120, // 71: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
-	121, // 72: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
-	122, // 73: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
-	86,  // 74: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
-	85,  // 75: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
-	123, // 76: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
-	9,   // 77: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	126, // 78: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
-	15,  // 79: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	125, // 80: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	125, // 81: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	126, // 82: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	92,  // 83: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
-	92,  // 84: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
-	6,   // 85: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	126, // 86: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
-	101, // 87: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
-	101, // 88: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
-	78,  // 89: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 90: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
-	101, // 91: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	78,  // 92: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 93: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	126, // 94: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	125, // 95: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	114, // 96: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	124, // 97: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 98: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 99: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 100: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 101: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 102: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 103: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	44,  // 104: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	46,  // 105: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	48,  // 106: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	50,  // 107: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	52,  // 108: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	54,  // 109: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	56,  // 110: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	58,  // 111: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	60,  // 112: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	62,  // 113: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	93,  // 114: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	95,  // 115: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	97,  // 116: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	99,  // 117: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	102, // 118: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	104, // 119: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	106, // 120: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	108, // 121: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	110, // 122: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	64,  // 123: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	66,  // 124: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	68,  // 125: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	70,  // 126: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	72,  // 127: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	74,  // 128: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	83,  // 129: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	112, // 130: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	79,  // 131: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	81,  // 132: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	87,  // 133: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 134: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 135: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 136: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 137: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 138: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 139: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 140: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	89,  // 141: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 142: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 143: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 144: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 145: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 146: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 147: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	45,  // 148: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	47,  // 149: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	49,  // 150: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	51,  // 151: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	53,  // 152: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	55,  // 153: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	57,  // 154: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	59,  // 155: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	61,  // 156: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	63,  // 157: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	94,  // 158: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	96,  // 159: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	98,  // 160: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	100, // 161: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	103, // 162: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	105, // 163: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	107, // 164: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	109, // 165: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	111, // 166: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	65,  // 167: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	67,  // 168: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	69,  // 169: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	71,  // 170: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	73,  // 171: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	75,  // 172: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	84,  // 173: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	113, // 174: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	80,  // 175: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	82,  // 176: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	88,  // 177: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 178: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 179: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 180: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 181: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 182: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 183: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 184: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	90,  // 185: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	142, // [142:186] is the sub-list for method output_type
-	98,  // [98:142] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	4,   // 49: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
+	6,   // 50: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
+	127, // 51: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 52: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
+	127, // 53: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	6,   // 54: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
+	6,   // 55: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
+	127, // 56: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	127, // 57: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	10,  // 58: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
+	10,  // 59: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
+	13,  // 60: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
+	127, // 61: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	10,  // 62: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
+	10,  // 63: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
+	10,  // 64: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
+	127, // 65: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	78,  // 66: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
+	127, // 67: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	127, // 68: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	79,  // 69: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
+	80,  // 70: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
+	79,  // 71: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
+	122, // 72: evac.v1.GetStatusResponse.host_counts:type_name -> evac.v1.GetStatusResponse.HostCountsEntry
+	123, // 73: evac.v1.GetStatusResponse.vm_counts:type_name -> evac.v1.GetStatusResponse.VmCountsEntry
+	124, // 74: evac.v1.GetStatusResponse.quarantined_replica_counts:type_name -> evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
+	88,  // 75: evac.v1.GetStatusResponse.versions:type_name -> evac.v1.VersionStatus
+	87,  // 76: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
+	125, // 77: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
+	9,   // 78: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
+	128, // 79: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	15,  // 80: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
+	127, // 81: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	127, // 82: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	128, // 83: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	94,  // 84: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
+	94,  // 85: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
+	6,   // 86: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
+	128, // 87: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	103, // 88: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
+	103, // 89: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
+	80,  // 90: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 91: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
+	103, // 92: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
+	80,  // 93: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 94: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	128, // 95: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	127, // 96: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	116, // 97: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	126, // 98: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 99: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 100: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 101: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 102: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 103: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 104: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	44,  // 105: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	46,  // 106: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	48,  // 107: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	50,  // 108: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	52,  // 109: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	54,  // 110: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	56,  // 111: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	58,  // 112: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	60,  // 113: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	62,  // 114: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	64,  // 115: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	95,  // 116: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	97,  // 117: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	99,  // 118: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	101, // 119: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	104, // 120: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	106, // 121: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	108, // 122: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	110, // 123: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	112, // 124: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	66,  // 125: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	68,  // 126: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	70,  // 127: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	72,  // 128: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	74,  // 129: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	76,  // 130: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	85,  // 131: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	114, // 132: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	81,  // 133: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	83,  // 134: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	89,  // 135: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 136: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 137: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 138: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 139: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 140: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 141: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 142: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	91,  // 143: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 144: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 145: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 146: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 147: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 148: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 149: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	45,  // 150: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	47,  // 151: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	49,  // 152: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	51,  // 153: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	53,  // 154: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	55,  // 155: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	57,  // 156: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	59,  // 157: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	61,  // 158: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	63,  // 159: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	65,  // 160: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	96,  // 161: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	98,  // 162: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	100, // 163: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	102, // 164: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	105, // 165: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	107, // 166: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	109, // 167: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	111, // 168: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	113, // 169: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	67,  // 170: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	69,  // 171: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	71,  // 172: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	73,  // 173: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	75,  // 174: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	77,  // 175: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	86,  // 176: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	115, // 177: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	82,  // 178: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	84,  // 179: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	90,  // 180: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 181: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 182: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 183: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 184: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 185: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 186: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 187: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	92,  // 188: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	144, // [144:189] is the sub-list for method output_type
+	99,  // [99:144] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8716,14 +8827,14 @@ func file_evac_v1_evac_proto_init() {
 	if File_evac_v1_evac_proto != nil {
 		return
 	}
-	file_evac_v1_evac_proto_msgTypes[77].OneofWrappers = []any{}
+	file_evac_v1_evac_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   121,
+			NumMessages:   123,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,25 +8,35 @@ import (
 	"evac/internal/base/units"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/network/linksched"
 )
+
+// FindOrigin returns the image of spec, if a new disk of spec can start from it.
+func (p *Provisioner) FindOrigin(ctx context.Context, spec vmrecord.Spec) (found image.Image, err error) {
+	if _, err = p.Images.Objects.RequireStore(ctx); err != nil {
+		return found, err
+	}
+	if found, err = p.Images.FindImage(ctx, spec.Image); err == nil && found.SizeBytes > spec.DiskBytes {
+		err = fmt.Errorf("%w: a disk of %s cannot hold the %s of image %s",
+			vmrecord.ErrInvalidSpec, units.FormatBytes(spec.DiskBytes), units.FormatBytes(found.SizeBytes), found.Name)
+	}
+	return found, err
+}
 
 // loadOrigin sets imageID and origin, if the disk starts from an image.
 func (p *Provisioner) loadOrigin(ctx context.Context, c *creation) error {
 	if c.Spec.Image == "" || c.AwaitsImport {
 		return nil
 	}
-	store, err := p.Images.Objects.RequireStore(ctx)
+	found, err := p.FindOrigin(ctx, c.Spec)
 	if err != nil {
 		return err
 	}
-	found, err := p.Images.FindImage(ctx, c.Spec.Image)
+	store, err := p.Images.Objects.RequireStore(ctx)
 	if err != nil {
 		return err
-	} else if found.SizeBytes > c.Spec.DiskBytes {
-		return fmt.Errorf("%w: a disk of %s cannot hold the %s of image %s",
-			vmrecord.ErrInvalidSpec, units.FormatBytes(c.Spec.DiskBytes), units.FormatBytes(found.SizeBytes), found.Name)
 	}
 	c.imageID = found.ID
 	c.origin, err = checkpoint.LoadManifest(ctx, store, found.Manifest, objectstore.FixedPriority(linksched.ClassControl))

@@ -198,6 +198,7 @@ func (p *Provisioner) completeCreation(ctx context.Context, c *creation) (catalo
 	if err := p.createAndActivateVM(attemptCtx, c.entry); err != nil && p.cancelCreation(ctx, c, true) {
 		return catalog.Entry{}, fmt.Errorf("%w: %w", errRetry, err)
 	}
+	noteEffect(ctx)
 	return c.entry, nil
 }
 

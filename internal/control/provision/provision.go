@@ -5,6 +5,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
+	"evac/internal/format/version"
 )
 
 const (
@@ -127,22 +129,62 @@ func (p *Provisioner) SetIntent(ctx context.Context, vm ids.VMID, intent vmrecor
 // Precondition returns an error unless a change may be applied to the record.
 type Precondition func(vmrecord.Record) error
 
+// recordVerdict returns p with the side effect that *isAccepted holds the result of its latest call.
+func (p Precondition) recordVerdict(isAccepted *bool) Precondition {
+	return func(record vmrecord.Record) error {
+		err := p(record)
+		*isAccepted = err == nil
+		return err
+	}
+}
+
+// errIntentInEffect ends a ChangeRecord that has nothing to propose.
+var errIntentInEffect = errors.New("the intent is in effect")
+
 // SetIntentIf is SetIntent for a record that precondition accepts or that it would not change. lastKnown
 // identifies the VM, and stands in for its record if every voter is gone.
 func (p *Provisioner) SetIntentIf(ctx context.Context, lastKnown vmrecord.Record, intent vmrecord.Intent, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
-	vm := lastKnown.ID
+	return p.proposeIntent(ctx, lastKnown, intentChange{intent: intent, shutdownTimeout: shutdownTimeout}, precondition)
+}
+
+type intentChange struct {
+	intent          vmrecord.Intent
+	shutdownTimeout time.Duration
+	// successor is set for the deletion of a replacement.
+	successor ids.VMID
+}
+
+func (p *Provisioner) buildIntentCommand(record vmrecord.Record, change intentChange) vmrecord.Command {
+	command := vmrecord.SetIntent(record.Revision, change.intent)
+	command.ShutdownTimeout = change.shutdownTimeout
+	if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+		command.Successor = change.successor
+		if change.intent == vmrecord.IntentRunning && record.IsShuttingDown() {
+			command.CanceledStopEnd = command.Time.Add(vmrecord.MaxShutdownTimeout)
+		}
+	}
+	return command
+}
+
+func (p *Provisioner) proposeIntent(ctx context.Context, lastKnown vmrecord.Record, change intentChange, precondition Precondition) (vmrecord.Record, error) {
+	vm, intent := lastKnown.ID, change.intent
 	buildCommand := func(record vmrecord.Record) (command vmrecord.Command, err error) {
-		if record.Intent != intent || record.IsRestarting || shutdownTimeout < record.ShutdownTimeout {
+		switch {
+		case intent == vmrecord.IntentRunning && record.IsRestarting:
+			// The VM will run, and the power button that the restart has pressed cannot be released.
+			err = errIntentInEffect
+		case record.Intent != intent || record.IsRestarting || change.shutdownTimeout < record.ShutdownTimeout:
 			err = precondition(record)
 		}
-		command = vmrecord.SetIntent(record.Revision, intent)
-		command.ShutdownTimeout = shutdownTimeout
-		return command, err
+		return p.buildIntentCommand(record, change), err
 	}
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 		record, err := p.ChangeRecord(attemptCtx, vm, buildCommand)
 		cancel()
+		if errors.Is(err, errIntentInEffect) {
+			return record, nil
+		}
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return record, err
 		}
@@ -151,8 +193,10 @@ func (p *Provisioner) SetIntentIf(ctx context.Context, lastKnown vmrecord.Record
 		}
 		// The tombstone on the owner ends its guest, which no leader is left to stop.
 		if location := catalog.LocateVM(ctx, p.Placer.Transport, p.Placer.Members, vm); p.areAllGone(location.Voters) {
-			if err := precondition(lastKnown); err != nil && lastKnown.Intent != intent {
-				return record, err
+			if lastKnown.Intent != intent {
+				if err := precondition(lastKnown); err != nil {
+					return record, err
+				}
 			}
 			if err := p.purgeGroups(ctx, listVMGroups(vm), append(p.Groups.GetHints(vm.GetGroup(ids.KindVM)), location.Owner)); err != nil {
 				return record, err
@@ -178,7 +222,9 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 		if command, err = buildCommand(record); err != nil {
 			break
 		}
-		record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command)
+		if record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command); err == nil {
+			noteEffect(ctx)
+		}
 		if !errors.Is(err, vmrecord.ErrConflict) || record.Revision == revision {
 			break
 		}
@@ -197,8 +243,23 @@ func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, precondition
 
 // DeleteVM deletes a VM whose record precondition accepts, and returns when its name is free.
 func (p *Provisioner) DeleteVM(ctx context.Context, lastKnown vmrecord.Record, precondition Precondition) error {
+	name, wasProposed := lastKnown.Spec.Name, false
+	record, err := p.SetIntentIf(ctx, lastKnown, vmrecord.IntentDeleted, 0, precondition.recordVerdict(&wasProposed))
+	if err == nil && record.Successor != 0 {
+		return fmt.Errorf("VM %s is being replaced by the VM with ID %s: %w", name, record.Successor, vmrecord.ErrConflict)
+	}
+	// Another request, which may be a replacement, has completed the deletion since the name was resolved.
+	if errors.Is(err, multiraft.ErrGroupNotFound) && !wasProposed {
+		if entry, err := p.Catalog.GetEntry(ctx, name); err != nil || entry.Record.ID != lastKnown.ID {
+			return cmp.Or(err, fmt.Errorf("another request has replaced VM %s: %w", name, catalog.ErrNotFound))
+		}
+	}
+	return p.completeDeletion(ctx, lastKnown, err)
+}
+
+// completeDeletion follows a proposal of IntentDeleted that has returned err, and waits until the name is free.
+func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.Record, err error) error {
 	name, vm := lastKnown.Spec.Name, lastKnown.ID
-	_, err := p.SetIntentIf(ctx, lastKnown, vmrecord.IntentDeleted, 0, precondition)
 	if errors.Is(err, multiraft.ErrGroupNotFound) {
 		err = p.DestroyVM(ctx, name, vm)
 	}

@@ -2,14 +2,17 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/format/version"
 )
 
 // replacementTimeout bounds the steps of ReplaceVM from the deletion on.
@@ -32,7 +35,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	renewalCtx, cancelRenewals := context.WithCancel(ctx)
 	defer cancel()
 	renewals.Go(func() { p.renewReservation(renewalCtx, c) })
-	err := p.DeleteVM(ctx, replaced, precondition)
+	err := p.deleteReplacedVM(ctx, c, precondition)
 	cancelRenewals()
 	renewals.Wait()
 	if err != nil {
@@ -50,6 +53,19 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		return entry, fmt.Errorf("VM %s was deleted, and must be created again: %w", name, err)
 	}
 	return entry, nil
+}
+
+// deleteReplacedVM fails if another request has deleted the VM. Unlike a deletion, a replacement is not idempotent:
+// it would bring back a VM whose deletion was acknowledged.
+func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
+	// Before version 3 no successor is recorded, so of two valid concurrent requests both can succeed.
+	recordsSuccessor, wasProposed := p.Placer.Transport.GetVersions().IsEnabled(version.V3), false
+	record, err := p.proposeIntent(ctx, c.replaced, intentChange{intent: vmrecord.IntentDeleted, successor: c.vm}, precondition.recordVerdict(&wasProposed))
+	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
+	if isDeleted && !wasProposed || err == nil && recordsSuccessor && record.Successor != c.vm {
+		return fmt.Errorf("another request has deleted or replaced VM %s: %w", c.Spec.Name, catalog.ErrNotFound)
+	}
+	return p.completeDeletion(ctx, c.replaced, err)
 }
 
 func (p *Provisioner) renewReservation(ctx context.Context, c *creation) {

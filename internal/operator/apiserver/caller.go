@@ -111,9 +111,10 @@ func getSubject(request any) string {
 }
 
 // recordChange logs a call that has had an effect or may have had one, and queues its event. It does not block.
-func (s *Server) recordChange(ctx context.Context, spec connect.Spec, request any, callErr error) {
+// hasEffect is true if the call has committed a change, which a later failure does not undo.
+func (s *Server) recordChange(ctx context.Context, spec connect.Spec, request any, callErr error, hasEffect bool) {
 	hasUnknownOutcome := connect.CodeOf(callErr) == connect.CodeUnavailable
-	if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || slices.Contains(unrecordedProcedures, spec.Procedure) || callErr != nil && !hasUnknownOutcome {
+	if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || slices.Contains(unrecordedProcedures, spec.Procedure) || callErr != nil && !hasUnknownOutcome && !hasEffect {
 		return
 	}
 	message := fmt.Sprintf("%s called %s", getCaller(ctx).DescribeCaller(), path.Base(spec.Procedure))
@@ -122,6 +123,8 @@ func (s *Server) recordChange(ctx context.Context, spec connect.Spec, request an
 	}
 	if hasUnknownOutcome {
 		message += "; its outcome is unknown"
+	} else if callErr != nil {
+		message += fmt.Sprintf("; it failed with %s after a change", connect.CodeOf(callErr))
 	}
 	s.Logger.Info("API change", "call", message)
 	s.changeEvents.Add(&catalog.Event{ID: catalog.NewEventID(), Event: vmrecord.Event{Time: getArrival(ctx).time, Type: vmrecord.EventAPIChange, Message: message}})

@@ -51,6 +51,7 @@ func (s *Server) convertVMWithOutage(summary catalog.Summary, outage clusterstat
 		Groups: []*evacv1.Group{s.convertGroup(ids.KindVM, multiraft.GroupInfo{Leader: summary.Leader, Voters: summary.Voters})},
 	}
 	vm.Revision, vm.ImportState = getRevision(record), evacv1.ImportState(record.ImportState)
+	vm.Restarting = record.IsRestarting
 	if record.NextSpec != nil {
 		vm.ActiveSpec = convertSpec(record.Spec)
 	}

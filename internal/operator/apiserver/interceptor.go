@@ -11,13 +11,15 @@ import (
 
 	"evac/api/client"
 	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/control/provision"
 	"evac/internal/disk/blockstore"
 	"evac/internal/network/pki"
 )
 
 // unboundedProcedures are the unary calls to which requestTimeout does not apply.
 var unboundedProcedures = []string{
-	evacv1connect.EvacServiceStopVMProcedure, evacv1connect.EvacServiceRestartVMProcedure, evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
+	evacv1connect.EvacServiceStartVMProcedure, evacv1connect.EvacServiceStopVMProcedure, evacv1connect.EvacServiceRestartVMProcedure,
+	evacv1connect.EvacServiceMigrateVMProcedure, evacv1connect.EvacServiceRecoverGroupsProcedure,
 	evacv1connect.EvacServiceCreateSnapshotProcedure, evacv1connect.EvacServiceRestoreSnapshotProcedure,
 	evacv1connect.EvacServiceListBackupsProcedure, evacv1connect.EvacServiceRestoreBackupProcedure,
 }
@@ -76,8 +78,9 @@ func (s *Server) serveCall(ctx context.Context, header http.Header, spec connect
 			return err
 		}
 	}
+	ctx, hasEffect := provision.TrackEffects(ctx)
 	err = convertError(handle(ctx))
-	s.recordChange(ctx, spec, getRequest(), err)
+	s.recordChange(ctx, spec, getRequest(), err, hasEffect())
 	return err
 }
 

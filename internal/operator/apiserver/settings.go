@@ -40,18 +40,32 @@ func (s *Server) GetSettings(ctx context.Context, _ *evacv1.GetSettingsRequest) 
 	return &evacv1.GetSettingsResponse{Settings: settings}, nil
 }
 
-// UpdateSettings implements the API call of the same name.
-func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSettingsRequest) (*evacv1.UpdateSettingsResponse, error) {
-	if size := int(request.GetGroupSize()); request.GroupSize != nil {
-		if err := placement.ValidateGroupSize(size); err != nil {
-			return nil, connect.NewError(connect.CodeInvalidArgument, err)
-		}
-		if err := s.Provisioner.SetGroupSize(ctx, size); err != nil {
-			return nil, err
+// validateSettings checks what needs no state.
+func validateSettings(request *evacv1.UpdateSettingsRequest) error {
+	if request.GroupSize != nil {
+		if err := placement.ValidateGroupSize(int(request.GetGroupSize())); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
+	if rate := request.GetObjectStoreFetchRate(); request.ObjectStoreFetchRate != nil && rate <= 0 {
+		return newError(connect.CodeInvalidArgument, "the object store's fetch rate is %d bytes per second, expected a positive one", rate)
+	}
+	return nil
+}
+
+// UpdateSettings implements the API call of the same name. After its first commit, only an outage can fail it.
+func (s *Server) UpdateSettings(ctx context.Context, request *evacv1.UpdateSettingsRequest) (*evacv1.UpdateSettingsResponse, error) {
+	if err := validateSettings(request); err != nil {
+		return nil, err
+	}
+	// This goes first, because the store or the current setting can still refuse it.
 	if err := s.updateObjectStore(ctx, request); err != nil {
 		return nil, err
+	}
+	if request.GroupSize != nil {
+		if err := s.Provisioner.SetGroupSize(ctx, int(request.GetGroupSize())); err != nil {
+			return nil, err
+		}
 	}
 	if request.PauseRebalancing != nil {
 		if err := s.Provisioner.SetRebalancingPause(ctx, request.GetPauseRebalancing()); err != nil {

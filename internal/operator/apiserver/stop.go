@@ -7,15 +7,11 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
-	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 )
 
-const (
-	// DefaultShutdownTimeout lets a StopVM with default settings end within requestTimeout.
-	DefaultShutdownTimeout = 25 * time.Second
-	maxShutdownTimeout     = time.Hour
-)
+// DefaultShutdownTimeout lets a StopVM with default settings end within requestTimeout.
+const DefaultShutdownTimeout = 25 * time.Second
 
 func getShutdownTimeout(request *evacv1.StopVMRequest) (time.Duration, error) {
 	switch timeout := request.ShutdownTimeout.AsDuration(); {
@@ -25,8 +21,8 @@ func getShutdownTimeout(request *evacv1.StopVMRequest) (time.Duration, error) {
 		return DefaultShutdownTimeout, nil
 	case request.Force:
 		return 0, newError(connect.CodeInvalidArgument, "a forced stop has no shutdown timeout, but the request has %v", timeout)
-	case timeout <= 0 || timeout > maxShutdownTimeout:
-		return 0, newError(connect.CodeInvalidArgument, "the shutdown timeout is %v, expected more than 0 and at most %v", timeout, maxShutdownTimeout)
+	case timeout <= 0 || timeout > vmrecord.MaxShutdownTimeout:
+		return 0, newError(connect.CodeInvalidArgument, "the shutdown timeout is %v, expected more than 0 and at most %v", timeout, vmrecord.MaxShutdownTimeout)
 	default:
 		return timeout, nil
 	}
@@ -40,12 +36,17 @@ func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*ev
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+max(timeout-DefaultShutdownTimeout, 0))
 	defer cancel()
-	response := &evacv1.StopVMResponse{}
-	response.Vm, err = s.changeIntent(ctx, request, vmrecord.IntentStopped, timeout, func(record vmrecord.Record) bool {
-		response.ShutdownTimedOut = !record.HasOwner() && record.LastShutdown == vmrecord.ShutdownTimedOut
-		return !record.HasOwner()
-	})
-	return response, err
+	entry, err := s.changeIntent(ctx, request, vmrecord.IntentStopped, timeout)
+	if err != nil {
+		return nil, err
+	}
+	if entry.Record, err = s.waitForRecord(ctx, entry.Record, func(record vmrecord.Record) bool {
+		return record.Intent != vmrecord.IntentStopped || !record.HasOwner()
+	}); err != nil {
+		return nil, err
+	}
+	hasTimedOut := !entry.Record.HasOwner() && entry.Record.LastShutdown == vmrecord.ShutdownTimedOut
+	return &evacv1.StopVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: hasTimedOut}, nil
 }
 
 // RestartVM implements the API call of the same name.
@@ -60,14 +61,16 @@ func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.Provisioner.BeginRestart(ctx, entry.Record, timeout, requireRevision(ctx, request.Revision))
-	for err == nil && (record.IsRestarting || record.Intent == vmrecord.IntentRunning && !hasStartEnded(record)) {
-		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
-			record, err = vmrecord.Type.Read(ctx, s.Groups, record.ID)
-		}
+	observed := entry.Record
+	record, err := s.Provisioner.BeginRestart(ctx, observed, timeout, requireRevision(ctx, request.Revision))
+	if err == nil {
+		record, err = s.waitForRecord(ctx, record, hasStartEnded)
 	}
 	if entry.Record = record; err != nil {
 		return nil, err
+	}
+	if observed.Booted && record.Booted && record.BootID == observed.BootID {
+		return nil, newError(connect.CodeAborted, "a stop or a deletion has canceled the restart of VM %s", request.Name)
 	}
 	return &evacv1.RestartVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut}, nil
 }

@@ -132,12 +132,26 @@ func (s *Server) ReplaceVM(ctx context.Context, request *evacv1.ReplaceVMRequest
 	if err != nil {
 		return nil, err
 	}
-	entry, err = s.Provisioner.ReplaceVM(ctx, entry.Record, provision.Request{Spec: spec, IsStopped: request.Stopped}, requireRevision(ctx, request.Revision))
+	precondition := requireRevision(ctx, request.Revision)
+	// The catalog's copy can only lag, so a later revision there needs no allocation to be refused.
+	if request.Revision != 0 && getRevision(entry.Record) > request.Revision {
+		return nil, precondition(entry.Record)
+	}
+	entry, err = s.Provisioner.ReplaceVM(ctx, entry.Record, provision.Request{Spec: spec, IsStopped: request.Stopped}, precondition)
 	if err != nil {
 		s.recordRefusal(ctx, spec, err)
 		return nil, err
 	}
 	return &evacv1.ReplaceVMResponse{Vm: s.convertVM(entry.Summary)}, nil
+}
+
+// ValidateVMSpec implements the API call of the same name.
+func (s *Server) ValidateVMSpec(ctx context.Context, request *evacv1.ValidateVMSpecRequest) (*evacv1.ValidateVMSpecResponse, error) {
+	spec, err := s.parseSpec(ctx, request.Spec)
+	if err == nil && !request.Update && spec.Image != "" {
+		_, err = s.Provisioner.FindOrigin(ctx, spec)
+	}
+	return &evacv1.ValidateVMSpecResponse{}, err
 }
 
 // GetVM implements the API call of the same name.
@@ -248,39 +262,55 @@ func (s *Server) UpdateVM(ctx context.Context, request *evacv1.UpdateVMRequest) 
 	return &evacv1.UpdateVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
 }
 
-// changeIntent returns when isSettled accepts the VM's record or the intent has changed again.
-func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, shutdownTimeout time.Duration, isSettled func(vmrecord.Record) bool) (*evacv1.VM, error) {
-	name := request.GetName()
-	entry, err := s.findTargetVM(ctx, name, request.GetVmId())
+// changeIntent returns the VM with the record that has the new intent.
+func (s *Server) changeIntent(ctx context.Context, request conditionalRequest, intent vmrecord.Intent, shutdownTimeout time.Duration) (catalog.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	entry, err := s.findTargetVM(ctx, request.GetName(), request.GetVmId())
 	if err == nil && intent == vmrecord.IntentRunning {
 		err = s.Provisioner.ValidateFirstUse(ctx, entry)
 	}
 	if err != nil {
-		return nil, err
+		return entry, err
 	}
-	vm := entry.Record.ID
 	entry.Record, err = s.Provisioner.SetIntentIf(ctx, entry.Record, intent, shutdownTimeout, requireRevision(ctx, request.GetRevision()))
-	for err == nil && entry.Record.Intent == intent && !isSettled(entry.Record) {
+	if err != nil && !errors.Is(err, vmrecord.ErrConflict) {
+		err = fmt.Errorf("VM %s: %w", request.GetName(), err)
+	}
+	return entry, err
+}
+
+// waitForRecord returns the first record, from the given one on, that isSettled accepts.
+func (s *Server) waitForRecord(ctx context.Context, record vmrecord.Record, isSettled func(vmrecord.Record) bool) (_ vmrecord.Record, err error) {
+	for name, vm := record.Spec.Name, record.ID; !isSettled(record); {
 		if err = workqueue.Sleep(ctx, pollInterval); err == nil {
-			entry.Record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
+			record, err = vmrecord.Type.Read(ctx, s.Groups, vm)
+		}
+		if err != nil {
+			return record, fmt.Errorf("VM %s: %w", name, err)
 		}
 	}
-	if errors.Is(err, vmrecord.ErrConflict) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("VM %s: %w", name, err)
-	}
-	return s.convertAndPublish(ctx, entry), nil
+	return record, nil
 }
 
-// StartVM implements the API call of the same name.
+// StartVM implements the API call of the same name. It also waits for the shutdown of a restart in progress.
 func (s *Server) StartVM(ctx context.Context, request *evacv1.StartVMRequest) (*evacv1.StartVMResponse, error) {
-	vm, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, 0, hasStartEnded)
-	return &evacv1.StartVMResponse{Vm: vm}, err
+	deadline := time.Now().Add(requestTimeout)
+	entry, err := s.changeIntent(ctx, request, vmrecord.IntentRunning, 0)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(entry.Record.ShutdownTimeout))
+	defer cancel()
+	if entry.Record, err = s.waitForRecord(ctx, entry.Record, hasStartEnded); err != nil {
+		return nil, err
+	}
+	return &evacv1.StartVMResponse{Vm: s.convertAndPublish(ctx, entry)}, nil
 }
 
+// hasStartEnded reports whether a VM that was started or restarted has booted, has a reason to wait, or was stopped again.
 func hasStartEnded(record vmrecord.Record) bool {
-	return record.Booted || record.WaitReason != "" || record.FailureCount > 0
+	return !record.IsRestarting && (record.Intent != vmrecord.IntentRunning || record.Booted || record.WaitReason != "" || record.FailureCount > 0)
 }
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -38,8 +39,8 @@ var errGuestEnded = errors.New("the simulated guest has ended")
 type guestDriver struct{ process *process }
 
 func (guestDriver) ValidateOptions(_ int64, options map[string]string) error {
-	if len(options) > 0 {
-		return fmt.Errorf("driver %s accepts no options, got %v", driverName, options)
+	if len(options) > 0 && !maps.Equal(options, slowShutdownOptions) {
+		return fmt.Errorf("driver %s accepts no options but %v, got %v", driverName, slowShutdownOptions, options)
 	}
 	return nil
 }
@@ -66,8 +67,19 @@ func (d guestDriver) Start(_ context.Context, config driver.Config) (driver.Inst
 	g.vm.guests[g] = struct{}{}
 	g.vm.mayRestart = g.vm.mayRestart || o.faulty[p]
 	g.ctx, g.cancel = context.WithCancel(context.Background())
+	if maps.Equal(config.Options, slowShutdownOptions) {
+		return slowShutdownGuest{g}, nil
+	}
 	return g, nil
 }
+
+// slowShutdownOptions select a slowShutdownGuest.
+var slowShutdownOptions = map[string]string{"shutdown": "slow"}
+
+// slowShutdownGuest ignores its power button, so a stop takes the whole shutdown timeout.
+type slowShutdownGuest struct{ *guest }
+
+func (slowShutdownGuest) PressPowerButton(context.Context) error { return nil }
 
 // guest implements driver.Instance. The oracle's mutex guards its mutable fields.
 type guest struct {
@@ -91,6 +103,9 @@ type guest struct {
 	deviceState []byte
 	isAdopted   bool
 }
+
+// getGuest unwraps a slowShutdownGuest.
+func (g *guest) getGuest() *guest { return g }
 
 func (g *guest) isRunningLocked() bool { return g.boot != nil && g.boot.running == g }
 

@@ -106,7 +106,7 @@ func (*guestKeeper) ClaimOrphans()                      {}
 
 func (k *guestKeeper) KeepGuest(description []byte, wordCount int, instance driver.Instance, region *memory.Region) (supervisor.KeptGuest, error) {
 	p := k.process
-	kept := &keptGuest{process: p, description: description, words: make([]uint64, wordCount), guest: instance.(*guest), region: region, discarded: make(chan struct{})}
+	kept := &keptGuest{process: p, description: description, words: make([]uint64, wordCount), guest: instance.(interface{ getGuest() *guest }).getGuest(), region: region, discarded: make(chan struct{})}
 	p.cluster.oracle.mu.Lock()
 	defer p.cluster.oracle.mu.Unlock()
 	p.keptGuests = append(p.keptGuests, kept)

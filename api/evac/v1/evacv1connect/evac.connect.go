@@ -51,6 +51,9 @@ const (
 	EvacServiceUpdateVMProcedure = "/evac.v1.EvacService/UpdateVM"
 	// EvacServiceReplaceVMProcedure is the fully-qualified name of the EvacService's ReplaceVM RPC.
 	EvacServiceReplaceVMProcedure = "/evac.v1.EvacService/ReplaceVM"
+	// EvacServiceValidateVMSpecProcedure is the fully-qualified name of the EvacService's
+	// ValidateVMSpec RPC.
+	EvacServiceValidateVMSpecProcedure = "/evac.v1.EvacService/ValidateVMSpec"
 	// EvacServiceDeleteVMProcedure is the fully-qualified name of the EvacService's DeleteVM RPC.
 	EvacServiceDeleteVMProcedure = "/evac.v1.EvacService/DeleteVM"
 	// EvacServiceStartVMProcedure is the fully-qualified name of the EvacService's StartVM RPC.
@@ -158,11 +161,15 @@ type EvacServiceClient interface {
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.
 	ReplaceVM(context.Context, *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error)
+	// Returns the error that CreateVM or UpdateVM would return for the spec itself. It checks no capacity.
+	ValidateVMSpec(context.Context, *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error)
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
+	// During a RestartVM it changes nothing, and waits for the next guest. During a StopVM it cancels the kill,
+	// and a guest that still powers off within an hour boots again.
 	StartVM(context.Context, *v1.StartVMRequest) (*v1.StartVMResponse, error)
 	StopVM(context.Context, *v1.StopVMRequest) (*v1.StopVMResponse, error)
 	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
-	// guest still running, if no host has room for a pending change.
+	// guest still running, if no host has room for a pending change. ABORTED if a stop cancels the restart.
 	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
@@ -202,7 +209,7 @@ type EvacServiceClient interface {
 	RevokeHost(context.Context, *v1.RevokeHostRequest) (*v1.RevokeHostResponse, error)
 	// Moves everything off the host, without a deadline.
 	DrainHost(context.Context, *v1.DrainHostRequest) (*v1.DrainHostResponse, error)
-	// Sets whether the host refuses new VMs and replicas. Uncordoning also ends a drain.
+	// Sets whether the host refuses new VMs, and replicas of disks that have two copies elsewhere. Uncordoning also ends a drain.
 	CordonHost(context.Context, *v1.CordonHostRequest) (*v1.CordonHostResponse, error)
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
@@ -273,6 +280,13 @@ func NewEvacServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+EvacServiceReplaceVMProcedure,
 			connect.WithSchema(evacServiceMethods.ByName("ReplaceVM")),
+			connect.WithClientOptions(opts...),
+		),
+		validateVMSpec: connect.NewClient[v1.ValidateVMSpecRequest, v1.ValidateVMSpecResponse](
+			httpClient,
+			baseURL+EvacServiceValidateVMSpecProcedure,
+			connect.WithSchema(evacServiceMethods.ByName("ValidateVMSpec")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		deleteVM: connect.NewClient[v1.DeleteVMRequest, v1.DeleteVMResponse](
@@ -530,6 +544,7 @@ type evacServiceClient struct {
 	listVMs         *connect.Client[v1.ListVMsRequest, v1.ListVMsResponse]
 	updateVM        *connect.Client[v1.UpdateVMRequest, v1.UpdateVMResponse]
 	replaceVM       *connect.Client[v1.ReplaceVMRequest, v1.ReplaceVMResponse]
+	validateVMSpec  *connect.Client[v1.ValidateVMSpecRequest, v1.ValidateVMSpecResponse]
 	deleteVM        *connect.Client[v1.DeleteVMRequest, v1.DeleteVMResponse]
 	startVM         *connect.Client[v1.StartVMRequest, v1.StartVMResponse]
 	stopVM          *connect.Client[v1.StopVMRequest, v1.StopVMResponse]
@@ -610,6 +625,15 @@ func (c *evacServiceClient) UpdateVM(ctx context.Context, req *v1.UpdateVMReques
 // ReplaceVM calls evac.v1.EvacService.ReplaceVM.
 func (c *evacServiceClient) ReplaceVM(ctx context.Context, req *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error) {
 	response, err := c.replaceVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ValidateVMSpec calls evac.v1.EvacService.ValidateVMSpec.
+func (c *evacServiceClient) ValidateVMSpec(ctx context.Context, req *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error) {
+	response, err := c.validateVMSpec.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -971,11 +995,15 @@ type EvacServiceHandler interface {
 	// Deletes a VM with its disk and creates an empty one under its name. The new VM's memory, disk
 	// and address are allocated first; if that fails, the old VM is unchanged.
 	ReplaceVM(context.Context, *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error)
+	// Returns the error that CreateVM or UpdateVM would return for the spec itself. It checks no capacity.
+	ValidateVMSpec(context.Context, *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error)
 	DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error)
+	// During a RestartVM it changes nothing, and waits for the next guest. During a StopVM it cancels the kill,
+	// and a guest that still powers off within an hour boots again.
 	StartVM(context.Context, *v1.StartVMRequest) (*v1.StartVMResponse, error)
 	StopVM(context.Context, *v1.StopVMRequest) (*v1.StopVMResponse, error)
 	// Shuts the guest down and boots it again, also if the caller disconnects. RESOURCE_EXHAUSTED, with the
-	// guest still running, if no host has room for a pending change.
+	// guest still running, if no host has room for a pending change. ABORTED if a stop cancels the restart.
 	RestartVM(context.Context, *v1.RestartVMRequest) (*v1.RestartVMResponse, error)
 	// Returns when the migration has ended.
 	MigrateVM(context.Context, *v1.MigrateVMRequest) (*v1.MigrateVMResponse, error)
@@ -1015,7 +1043,7 @@ type EvacServiceHandler interface {
 	RevokeHost(context.Context, *v1.RevokeHostRequest) (*v1.RevokeHostResponse, error)
 	// Moves everything off the host, without a deadline.
 	DrainHost(context.Context, *v1.DrainHostRequest) (*v1.DrainHostResponse, error)
-	// Sets whether the host refuses new VMs and replicas. Uncordoning also ends a drain.
+	// Sets whether the host refuses new VMs, and replicas of disks that have two copies elsewhere. Uncordoning also ends a drain.
 	CordonHost(context.Context, *v1.CordonHostRequest) (*v1.CordonHostResponse, error)
 	// Projects what a notice would do now. It changes nothing.
 	PlanEvacuation(context.Context, *v1.PlanEvacuationRequest) (*v1.PlanEvacuationResponse, error)
@@ -1082,6 +1110,13 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 		EvacServiceReplaceVMProcedure,
 		svc.ReplaceVM,
 		connect.WithSchema(evacServiceMethods.ByName("ReplaceVM")),
+		connect.WithHandlerOptions(opts...),
+	)
+	evacServiceValidateVMSpecHandler := connect.NewUnaryHandlerSimple(
+		EvacServiceValidateVMSpecProcedure,
+		svc.ValidateVMSpec,
+		connect.WithSchema(evacServiceMethods.ByName("ValidateVMSpec")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	evacServiceDeleteVMHandler := connect.NewUnaryHandlerSimple(
@@ -1341,6 +1376,8 @@ func NewEvacServiceHandler(svc EvacServiceHandler, opts ...connect.HandlerOption
 			evacServiceUpdateVMHandler.ServeHTTP(w, r)
 		case EvacServiceReplaceVMProcedure:
 			evacServiceReplaceVMHandler.ServeHTTP(w, r)
+		case EvacServiceValidateVMSpecProcedure:
+			evacServiceValidateVMSpecHandler.ServeHTTP(w, r)
 		case EvacServiceDeleteVMProcedure:
 			evacServiceDeleteVMHandler.ServeHTTP(w, r)
 		case EvacServiceStartVMProcedure:
@@ -1446,6 +1483,10 @@ func (UnimplementedEvacServiceHandler) UpdateVM(context.Context, *v1.UpdateVMReq
 
 func (UnimplementedEvacServiceHandler) ReplaceVM(context.Context, *v1.ReplaceVMRequest) (*v1.ReplaceVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ReplaceVM is not implemented"))
+}
+
+func (UnimplementedEvacServiceHandler) ValidateVMSpec(context.Context, *v1.ValidateVMSpecRequest) (*v1.ValidateVMSpecResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("evac.v1.EvacService.ValidateVMSpec is not implemented"))
 }
 
 func (UnimplementedEvacServiceHandler) DeleteVM(context.Context, *v1.DeleteVMRequest) (*v1.DeleteVMResponse, error) {

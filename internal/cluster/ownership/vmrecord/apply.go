@@ -132,7 +132,7 @@ func (r *Record) bootGuest(command Command) error {
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
 	r.RestartCause, r.PreviousHost, r.Platform = "", "", command.Platform
-	r.ExpectedShutdownEnd = time.Time{}
+	r.ExpectedShutdownEnd, r.CanceledStopEnd = time.Time{}, time.Time{}
 	r.appendEvent(command.Time, event)
 	return nil
 }
@@ -253,6 +253,7 @@ func (r *Record) setIntent(command Command) error {
 	}
 	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
 	r.Conflict, r.IsRestarting = "", false
+	r.CanceledStopEnd, r.Successor = command.CanceledStopEnd, command.Successor
 	if r.Intent == IntentDeleted && !r.HasEventArchive() {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})
 	}

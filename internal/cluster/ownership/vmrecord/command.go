@@ -108,6 +108,9 @@ type Command struct {
 	Platform Platform `cbor:"200,keyasint,omitzero"`
 	// EndTime belongs to an ExpectShutdown.
 	EndTime time.Time `cbor:"201,keyasint,omitzero"`
+	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor to one with IntentDeleted. See Record.
+	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
+	Successor       ids.VMID  `cbor:"301,keyasint,omitempty" since:"3"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

@@ -101,6 +101,11 @@ type Record struct {
 	LastShutdown Shutdown `cbor:"61,keyasint,omitempty"`
 	// ExpectedShutdownEnd is the time until which a power-off of the current guest restarts the VM.
 	ExpectedShutdownEnd time.Time `cbor:"203,keyasint,omitzero"`
+	// CanceledStopEnd is the time until which a power-off of the current guest answers a stop that a start has
+	// canceled. Such a power-off restarts the VM.
+	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
+	// Successor is the VM whose creation has deleted this one in order to take its name, or zero.
+	Successor ids.VMID `cbor:"301,keyasint,omitempty" since:"3"`
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`

@@ -6,6 +6,9 @@ import (
 	"evac/internal/base/ids"
 )
 
+// MaxShutdownTimeout is the longest time that a guest gets to shut down.
+const MaxShutdownTimeout = time.Hour
+
 // Shutdown says how a guest with a power button ended. It is zero if the guest was not asked or failed.
 type Shutdown uint8
 
@@ -33,8 +36,18 @@ func (r *Record) expectShutdown(command Command) error {
 	return nil
 }
 
-// interpretPowerOff replaces a ShutdownByGuest that ExpectShutdown covers by CauseMissedDeadline.
+// IsShuttingDown reports whether a guest has been asked to end, and has not ended yet.
+func (r *Record) IsShuttingDown() bool { return r.Intent == IntentStopped && r.Booted }
+
+// interpretPowerOff turns a power-off that answers a canceled stop into a restart, and replaces a ShutdownByGuest
+// that ExpectShutdown covers by CauseMissedDeadline.
 func (r *Record) interpretPowerOff(command Command) Command {
+	if command.Shutdown != 0 && r.Intent == IntentRunning && command.Time.Before(r.CanceledStopEnd) {
+		r.Intent, r.IsRestarting = IntentStopped, true
+		if command.Shutdown == ShutdownByGuest {
+			command.Shutdown, command.Message = ShutdownOnRequest, "the guest shut down on request"
+		}
+	}
 	if command.Shutdown == ShutdownByGuest && r.Intent == IntentRunning && command.Time.Before(r.ExpectedShutdownEnd) {
 		command.Shutdown, command.Cause, command.Message = 0, CauseMissedDeadline, "the guest shut down after the warning of a restart"
 	}
@@ -43,7 +56,7 @@ func (r *Record) interpretPowerOff(command Command) Command {
 
 // recordShutdown applies the Shutdown of a command that removes the owner.
 func (r *Record) recordShutdown(command Command) {
-	r.LastShutdown, r.ShutdownTimeout = command.Shutdown, 0
+	r.LastShutdown, r.ShutdownTimeout, r.CanceledStopEnd = command.Shutdown, 0, time.Time{}
 	if command.Shutdown == ShutdownByGuest && r.Intent == IntentRunning {
 		r.Intent = IntentStopped
 		r.ChangeCount++
