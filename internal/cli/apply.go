@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,7 +39,8 @@ func newApplyCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use: "apply -f FILE", Short: "Make the VMs match a YAML manifest", Args: cobra.NoArgs,
 		Long: `Create, update and start VMs until they match a manifest. Stopping, replacing and deleting each need a
-flag. If the manifest needs one that is missing, nothing is changed and the exit status is 4.
+flag. If the manifest needs one that is missing, nothing is changed and the exit status is 4. Neither is anything
+changed if the cluster would refuse a spec. The command fails if a VM that it creates or starts does not run.
 
   vms:
     - name: lobby                  # required
@@ -59,8 +61,10 @@ flag. If the manifest needs one that is missing, nothing is changed and the exit
       state: running               # default; or stopped
 
 A change of memory, disk, options, ssh_keys, user_data or dns_servers keeps the disk and the address, and takes
-effect at the next evac vm restart. A disk cannot shrink. A change of image or driver replaces the VM. The old
-VM is deleted only after the new one has been allocated, so the hosts need room for both disks.`,
+effect at the next evac vm restart. A disk cannot shrink. A change of image, driver or address replaces the
+VM. The old VM is deleted only after the new one has been allocated, so the hosts need room for both disks.
+
+--prune keeps VMs named NAME-conflict-N, which evac has renamed after a recovery.`,
 		Example: "  evac apply -f lobby.yaml --prune app=lobby --dry-run",
 	}, func(ctx context.Context, s *session, _ []string) error { return s.applyManifest(ctx, options) })
 	flags := command.Flags()
@@ -109,21 +113,11 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 		return err
 	}
 	changes, unchangedCount := manifest.ListChanges(desired, existing.Vms, options.pruneLabels)
-	reports := make([]changeReport, len(changes))
-	var missingFlags []string
-	var outcome error
-	for index, change := range changes {
-		reports[index] = changeReport{VM: change.Spec.Name, Action: change.Action, Detail: change.Detail, Result: "planned"}
-		if flag := options.getMissingFlag(change); flag != "" {
-			reports[index].Result, reports[index].Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
-		} else if change.ShrinksDisk() {
-			reports[index].Result, reports[index].Error = "refused", "a disk cannot shrink"
-			outcome = newExitError(exitConflict, "nothing was changed, because the disk of VM %s would shrink", change.Spec.Name)
-		}
+	for _, warning := range manifest.ListWarnings(desired, existing.Vms, options.pruneLabels) {
+		printLine(s.messages, "Warning: %s", warning)
 	}
-	if slices.Sort(missingFlags); len(missingFlags) > 0 {
-		outcome = newExitError(exitConflict, "nothing was changed, because the manifest would destroy data; to allow that, add %s", strings.Join(slices.Compact(missingFlags), " "))
-	} else if outcome == nil && !options.isDryRun {
+	reports, outcome := s.validateChanges(ctx, changes, existing.Vms, options)
+	if outcome == nil && !options.isDryRun {
 		outcome = s.applyChanges(ctx, changes, reports)
 	}
 	if err := s.printResult(map[string]any{"changes": reports, "unchanged_count": unchangedCount}, func(table io.Writer) {
@@ -138,6 +132,41 @@ func (s *session) applyManifest(ctx context.Context, options applyOptions) error
 		return err
 	}
 	return outcome
+}
+
+// validateChanges returns the plan, and an error if a change of it is known to fail. Only capacity is left unchecked.
+func (s *session) validateChanges(ctx context.Context, changes []manifest.Change, existing []*evacv1.VM, options applyOptions) (_ []changeReport, outcome error) {
+	reports, refusals := make([]changeReport, len(changes)), manifest.ListRefusals(changes, existing)
+	var missingFlags []string
+	for index, err := range mapConcurrently(changes, maxConcurrentCalls, func(change manifest.Change) error { return s.validateSpec(ctx, change) }) {
+		change, report := changes[index], &reports[index]
+		*report = changeReport{VM: change.Spec.Name, Action: change.Action, Detail: change.Detail, Result: "planned"}
+		if err == nil && refusals[index] != "" {
+			err = newExitError(exitConflict, "%s", refusals[index])
+		}
+		if flag := options.getMissingFlag(change); err != nil {
+			report.Result, report.Error = "refused", formatError(err)
+			outcome = cmp.Or(outcome, fmt.Errorf("nothing was changed, because of VM %s: %w", report.VM, err))
+		} else if flag != "" {
+			report.Result, report.Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
+		}
+	}
+	if slices.Sort(missingFlags); len(missingFlags) > 0 {
+		outcome = newExitError(exitConflict, "nothing was changed, because the manifest would destroy data; to allow that, add %s", strings.Join(slices.Compact(missingFlags), " "))
+	}
+	return reports, outcome
+}
+
+// validateSpec accepts every spec if the agent's release lacks the call.
+func (s *session) validateSpec(ctx context.Context, change manifest.Change) error {
+	if change.Action == manifest.ActionDelete {
+		return nil
+	}
+	_, err := s.ValidateVMSpec(ctx, &evacv1.ValidateVMSpecRequest{Spec: change.Spec, Update: !change.CreatesVM()})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil
+	}
+	return err
 }
 
 // applyChanges prunes only after every other change has succeeded, so that a failed rename keeps the
@@ -181,14 +210,18 @@ func (s *session) applyChange(ctx context.Context, change manifest.Change) (err 
 		}
 		return err
 	case manifest.ActionReplace:
-		_, err = s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{Spec: change.Spec, Stopped: change.IsStopped, VmId: vmID, Revision: revision})
-		if connect.CodeOf(err) != connect.CodeNotFound {
+		// A VM that was deleted meanwhile is not created again: that deletion is the later request.
+		response, err := s.ReplaceVM(ctx, &evacv1.ReplaceVMRequest{Spec: change.Spec, Stopped: change.IsStopped, VmId: vmID, Revision: revision})
+		if err != nil || change.IsStopped {
 			return err
 		}
-		fallthrough
+		return s.requireBoot(ctx, response.Vm)
 	case manifest.ActionCreate:
-		_, err = s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: change.Spec, Stopped: change.IsStopped})
-		return err
+		response, err := s.CreateVM(ctx, &evacv1.CreateVMRequest{Spec: change.Spec, Stopped: change.IsStopped})
+		if err != nil || change.IsStopped {
+			return err
+		}
+		return s.requireBoot(ctx, response.Vm)
 	}
 	_, err = s.UpdateVM(ctx, &evacv1.UpdateVMRequest{Spec: change.Spec, VmId: vmID})
 	switch {
@@ -196,7 +229,12 @@ func (s *session) applyChange(ctx context.Context, change manifest.Change) (err 
 	case change.Action == manifest.ActionStop:
 		_, err = s.stopAndWarn(ctx, &evacv1.StopVMRequest{Name: name, VmId: vmID})
 	case change.Action == manifest.ActionStart:
-		_, err = s.StartVM(ctx, &evacv1.StartVMRequest{Name: name, VmId: vmID})
+		err = s.startVM(ctx, change.Existing)
 	}
 	return err
+}
+
+func (s *session) requireBoot(ctx context.Context, vm *evacv1.VM) error {
+	vm, err := s.waitWhileStarting(ctx, vm)
+	return cmp.Or(err, checkRunning(vm))
 }

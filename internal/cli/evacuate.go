@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,15 +24,14 @@ const (
 
 const (
 	maxConcurrentCalls = 32
-	// snapshotTimeout bounds how much the reading of boot IDs can delay a notice.
-	snapshotTimeout = 500 * time.Millisecond
 	// hostSilenceTimeout is how long a host may fail to answer before the command stops waiting for it.
 	hostSilenceTimeout = 15 * time.Second
 
 	evacuationHelp = `
 
 The command shows the progress and returns when the VMs have left, with exit status 8 if one lost its
-memory. --wait released also waits for disk copies and Raft members: use it before you destroy a host.
+memory, and 6 if that is unknown. --wait released also waits for disk copies and Raft members: use it
+before you destroy a host.
 Interrupting the command does not end the evacuation, and neither does a restart of the agent.`
 )
 
@@ -42,14 +40,14 @@ func newHostRevokeCommand() *cobra.Command {
 	var isWithdrawal bool
 	command := &cobra.Command{
 		Use: "revoke NAME...", Short: "Give hosts a revocation notice",
-		Long:    "Give hosts a notice, as a cloud would. VMs that have not left by the deadline are restarted elsewhere.\nOf several deadlines the earliest stands." + evacuationHelp,
+		Long:    "Give hosts a notice, as a cloud would. VMs that have not left 0.6 s before the deadline are stopped, and\nrestarted elsewhere. Of several deadlines the earliest stands." + evacuationHelp,
 		Example: "  evac host revoke a-0 a-1 --notice 120s",
 	}
 	addDurationFlag(command, &notice, "notice", defaultNotice, "time until the hosts are gone")
 	command.Flags().BoolVar(&isWithdrawal, "cancel", false, "withdraw the notices that this command gave")
 	command.MarkFlagsMutuallyExclusive("notice", "cancel")
-	return newEvacuationCommand(command, func(ctx context.Context, s *session, name string) (hostResponse, error) {
-		return s.RevokeHost(ctx, &evacv1.RevokeHostRequest{Name: name, Notice: durationpb.New(notice), Withdraw: isWithdrawal})
+	return newEvacuationCommand(command, func(ctx context.Context, s *session, host *evacv1.Host) (hostResponse, error) {
+		return s.RevokeHost(ctx, &evacv1.RevokeHostRequest{Name: host.Name, HostId: host.Id, Notice: durationpb.New(notice), Withdraw: isWithdrawal})
 	}, &isWithdrawal)
 }
 
@@ -57,35 +55,40 @@ func newHostDrainCommand() *cobra.Command {
 	return newEvacuationCommand(&cobra.Command{
 		Use: "drain NAME...", Short: "Move everything off hosts, without a deadline",
 		Long: "Move VMs, disk replicas and Raft members off hosts, until evac host uncordon. A VM that fits nowhere\nelse keeps running." + evacuationHelp,
-	}, func(ctx context.Context, s *session, name string) (hostResponse, error) {
-		return s.DrainHost(ctx, &evacv1.DrainHostRequest{Name: name})
+	}, func(ctx context.Context, s *session, host *evacv1.Host) (hostResponse, error) {
+		return s.DrainHost(ctx, &evacv1.DrainHostRequest{Name: host.Name, HostId: host.Id})
 	}, new(false))
 }
 
 type hostResponse interface{ GetHost() *evacv1.Host }
 
 // newEvacuationCommand does not wait if a flag has set *isWithdrawal.
-func newEvacuationCommand(command *cobra.Command, change func(context.Context, *session, string) (hostResponse, error), isWithdrawal *bool) *cobra.Command {
+func newEvacuationCommand(command *cobra.Command, change func(context.Context, *session, *evacv1.Host) (hostResponse, error), isWithdrawal *bool) *cobra.Command {
 	var waitTarget string
 	addChoiceFlag(command, &waitTarget, "wait", "", "what to wait for", waitForVMs, waitForRelease, waitForNothing)
 	command.Args, command.ValidArgsFunction = cobra.MatchAll(cobra.MinimumNArgs(1), rejectEmptyArguments), completeHosts
 	return newClientCommand(command, func(ctx context.Context, s *session, names []string) error {
 		isWaiting := waitTarget != waitForNothing && !*isWithdrawal
-		var vms []*evacv1.VM
-		if isWaiting {
-			vms = s.snapshotVMs(ctx, names)
-		}
-		hosts, err := s.changeHosts(names, func(name string) (hostResponse, error) { return change(ctx, s, name) })
+		guests := &guestTracker{}
+		hosts, err := s.changeHosts(names, func(name string) (hostResponse, error) {
+			// The change needs this call for the host's ID, so the list of guests does not delay a notice.
+			current, err := s.GetHost(ctx, &evacv1.GetHostRequest{Name: name})
+			if err != nil {
+				return nil, err
+			}
+			guests.addGuests(current)
+			return change(ctx, s, current.Host)
+		})
 		if err != nil {
 			return err
 		}
 		if !isWaiting {
 			return s.printHosts(hosts)
 		}
-		if err := s.followEvacuation(ctx, hosts, waitTarget); err != nil {
+		if err := s.followEvacuation(ctx, hosts, guests, waitTarget); err != nil {
 			return err
 		}
-		return errors.Join(s.printHosts(hosts), s.reportOutcome(ctx, hosts, vms))
+		return errors.Join(s.printHosts(hosts), s.reportOutcome(ctx, hosts, guests))
 	})
 }
 
@@ -132,28 +135,6 @@ func (s *session) changeHosts(names []string, change func(name string) (hostResp
 	return hosts, firstErr
 }
 
-// snapshotVMs returns the VMs that run on the hosts, as far as they can be read in time.
-func (s *session) snapshotVMs(ctx context.Context, hostNames []string) []*evacv1.VM {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	var names []string
-	for _, instances := range mapConcurrently(hostNames, maxConcurrentCalls, func(name string) []*evacv1.Instance {
-		response, _ := s.GetHost(ctx, &evacv1.GetHostRequest{Name: name})
-		return response.GetDetail().GetInstances()
-	}) {
-		for _, instance := range instances {
-			names = append(names, instance.Vm)
-		}
-	}
-	slices.Sort(names)
-	return mapConcurrently(slices.Compact(names), maxConcurrentCalls, func(name string) *evacv1.VM {
-		if response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name}); err == nil {
-			return response.Vm
-		}
-		return &evacv1.VM{Spec: &evacv1.VMSpec{Name: name}}
-	})
-}
-
 func isLeaving(host *evacv1.Host) bool {
 	return host.State == evacv1.HostState_HOST_STATE_DRAINING || host.State == evacv1.HostState_HOST_STATE_REVOKED
 }
@@ -163,7 +144,7 @@ func describeRemainder(host *evacv1.Host) string {
 }
 
 // followEvacuation keeps hosts current until each has reached waitTarget or has stopped answering.
-func (s *session) followEvacuation(ctx context.Context, hosts []*evacv1.Host, waitTarget string) error {
+func (s *session) followEvacuation(ctx context.Context, hosts []*evacv1.Host, guests *guestTracker, waitTarget string) error {
 	display := newProgressDisplay(s.messages)
 	defer display.showLines()
 	answerTimes := slices.Repeat([]time.Time{time.Now()}, len(hosts))
@@ -196,6 +177,7 @@ func (s *session) followEvacuation(ctx context.Context, hosts []*evacv1.Host, wa
 		for position, index := range pending {
 			if response := responses[position]; response != nil {
 				hosts[index], answerTimes[index] = response.Host, time.Now()
+				guests.addGuests(response)
 			} else if time.Since(answerTimes[index]) > hostSilenceTimeout {
 				hosts[index].State = evacv1.HostState_HOST_STATE_UNREACHABLE
 			}
@@ -229,45 +211,4 @@ func (s *session) describeEvacuation(ctx context.Context, host *evacv1.Host, wai
 		lines[1+index].state = "  " + lines[1+index].state
 	}
 	return lines
-}
-
-// reportOutcome compares boot IDs, because a host is also empty after it has stopped its VMs.
-func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, earlierVMs []*evacv1.VM) error {
-	const live, restarted, unknown = "migrated live", "lost their memory", "not checked"
-	namesByOutcome := map[string][]string{}
-	for index, outcome := range mapConcurrently(earlierVMs, maxConcurrentCalls, func(earlier *evacv1.VM) string {
-		response, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: earlier.Spec.Name})
-		switch {
-		case err != nil || !isRunning(earlier):
-			return unknown
-		case isRunning(response.Vm) && response.Vm.BootId == earlier.BootId:
-			return live
-		}
-		return restarted
-	}) {
-		namesByOutcome[outcome] = append(namesByOutcome[outcome], earlierVMs[index].Spec.Name)
-	}
-	var silentHosts, neededHosts []string
-	for _, host := range hosts {
-		if host.State == evacv1.HostState_HOST_STATE_UNREACHABLE {
-			silentHosts = append(silentHosts, host.Name)
-		} else if !host.Released {
-			neededHosts = append(neededHosts, host.Name)
-		}
-	}
-	if len(silentHosts) > 0 {
-		return newExitError(exitUnavailable, "%s stopped answering before the evacuation ended; see evac status and evac events", formatNames(silentHosts))
-	}
-	for _, outcome := range []string{live, unknown} {
-		if names := namesByOutcome[outcome]; len(names) > 0 {
-			printLine(s.messages, "VMs %s: %s", outcome, formatCountedNames(names))
-		}
-	}
-	if len(neededHosts) > 0 {
-		printLine(s.messages, "Disk replicas or Raft members remain on %s; --wait released waits for them.", strings.Join(neededHosts, ", "))
-	}
-	if names := namesByOutcome[restarted]; len(names) > 0 {
-		return newExitError(exitAtRisk, "VMs that %s: %s; see evac events", restarted, formatCountedNames(names))
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cli/manifest"
 )
 
 // newSelectableVMCommand returns a command that takes either the name of a VM or a label selector.
@@ -82,6 +83,4 @@ func (s *session) printGroupResults(group vmGroup, errs []error) error {
 	}), failure)
 }
 
-func isStopped(vm *evacv1.VM) bool {
-	return vm.State == evacv1.VMState_VM_STATE_STOPPED || vm.State == evacv1.VMState_VM_STATE_STOPPING
-}
+func isStopped(vm *evacv1.VM) bool { return manifest.IsStopped(vm) }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,9 +52,16 @@ func newVMStopCommand() *cobra.Command {
 	})
 }
 
+// endedStates are those in which a stop can leave a VM.
+var endedStates = []evacv1.VMState{evacv1.VMState_VM_STATE_STOPPED, evacv1.VMState_VM_STATE_DELETING, evacv1.VMState_VM_STATE_DISK_LOST}
+
+// stopAndWarn fails if the VM was started again before it had stopped.
 func (s *session) stopAndWarn(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
 	response, err := s.StopVM(ctx, request)
 	s.warnOfKill(request.Name, response.GetShutdownTimedOut())
+	if vm := response.GetVm(); err == nil && !slices.Contains(endedStates, vm.State) {
+		err = newExitError(exitConflict, "a start has canceled the stop of VM %s, which is %s", request.Name, describeVMState(vm))
+	}
 	return response, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cli/diskimage"
 	"evac/internal/cli/manifest"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 )
@@ -72,13 +73,8 @@ func newVMCreateCommand() *cobra.Command {
 		if !response.Created {
 			printLine(s.messages, "VM %s already exists with these settings.", spec.Name)
 		}
-		for start := time.Now(); response.Vm.State == evacv1.VMState_VM_STATE_STARTING && time.Since(start) < bootTimeout; {
-			if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
-				return fmt.Errorf("VM %s exists but is still starting: %w", spec.Name, err)
-			}
-			if current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: spec.Name}); err == nil {
-				response.Vm = current.Vm
-			}
+		if response.Vm, err = s.waitWhileStarting(ctx, response.Vm); err != nil {
+			return err
 		}
 		if err := s.printVMs(response, response.Vm); err != nil || !response.Created || request.Stopped {
 			return err
@@ -100,6 +96,19 @@ func newVMCreateCommand() *cobra.Command {
 	return command
 }
 
+// waitWhileStarting returns the latest state of a new VM, after at most bootTimeout.
+func (s *session) waitWhileStarting(ctx context.Context, vm *evacv1.VM) (*evacv1.VM, error) {
+	for start := time.Now(); vm.State == evacv1.VMState_VM_STATE_STARTING && time.Since(start) < bootTimeout; {
+		if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
+			return vm, fmt.Errorf("VM %s exists but is still starting: %w", vm.Spec.Name, err)
+		}
+		if current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: vm.Spec.Name}); err == nil {
+			vm = current.Vm
+		}
+	}
+	return vm, nil
+}
+
 func isRunning(vm *evacv1.VM) bool {
 	return vm.State == evacv1.VMState_VM_STATE_RUNNING || vm.State == evacv1.VMState_VM_STATE_MIGRATING
 }
@@ -115,6 +124,8 @@ func describeVMState(vm *evacv1.VM) string {
 	switch {
 	case vm.MigrationTarget != "":
 		return formatEnum(vm.State) + " to " + vm.MigrationTarget
+	case vm.Restarting:
+		return formatEnum(vm.State) + " for a restart"
 	case vm.StateReason != "":
 		return formatEnum(vm.State) + " (" + vm.StateReason + ")"
 	}
@@ -276,13 +287,22 @@ func newVMStartCommand() *cobra.Command {
 			return checkRunning(response.Vm)
 		}, func(ctx context.Context, s *session, group vmGroup) error {
 			return s.changeGroup(group, func(vm *evacv1.VM) error {
-				response, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: vm.Spec.Name, VmId: vm.Id})
-				if err != nil {
-					return err
+				// It has the labels of the VM that has its name now, and would take a share of that VM's clients.
+				if catalog.IsConflictName(vm.Spec.Name) && isStopped(vm) {
+					return errSkipped
 				}
-				return checkRunning(response.Vm)
+				return s.startVM(ctx, vm)
 			})
 		})
+}
+
+// startVM fails unless the VM then runs.
+func (s *session) startVM(ctx context.Context, vm *evacv1.VM) error {
+	response, err := s.StartVM(ctx, &evacv1.StartVMRequest{Name: vm.Spec.Name, VmId: vm.Id})
+	if err != nil {
+		return err
+	}
+	return checkRunning(response.Vm)
 }
 
 func newVMDeleteCommand() *cobra.Command {

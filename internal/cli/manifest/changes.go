@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
+	"evac/internal/cluster/catalog"
 	"evac/internal/operator/apiserver"
 )
 
@@ -36,7 +38,8 @@ type Change struct {
 }
 
 // ListChanges returns the changes in the order of desired, followed by the deletions. A VM is deleted
-// only if pruneLabels is not empty and the VM has all of them.
+// only if pruneLabels is not empty and the VM has all of them. One that evac has renamed is never deleted: the
+// operator did not take it out of the manifest, and its disk is not a copy of the VM that has its name now.
 func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]string) (changes []Change, unchangedCount int) {
 	unmatched := map[string]*evacv1.VM{}
 	for _, vm := range existing {
@@ -53,11 +56,34 @@ func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]str
 		delete(unmatched, vm.Spec.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
-		if spec := unmatched[name].Spec; len(pruneLabels) > 0 && hasLabels(spec, pruneLabels) {
+		if spec := unmatched[name].Spec; len(pruneLabels) > 0 && hasLabels(spec, pruneLabels) && !catalog.IsConflictName(name) {
 			changes = append(changes, Change{VM{Spec: spec}, ActionDelete, "not in the manifest", unmatched[name]})
 		}
 	}
 	return changes, unchangedCount
+}
+
+// ListWarnings describes the VMs that have no change, although they are not what the manifest asks for.
+func ListWarnings(desired []VM, existing []*evacv1.VM, pruneLabels map[string]string) (warnings []string) {
+	shouldRun := map[string]bool{}
+	for _, vm := range desired {
+		shouldRun[vm.Spec.Name] = !vm.IsStopped
+	}
+	for _, vm := range existing {
+		name := vm.Spec.Name
+		switch isExpectedToRun, isListed := shouldRun[name]; {
+		case isExpectedToRun && (vm.State == evacv1.VMState_VM_STATE_PENDING || vm.State == evacv1.VMState_VM_STATE_DISK_LOST):
+			warnings = append(warnings, fmt.Sprintf("VM %s is not running: %s", name, vm.StateReason))
+		case !isListed && len(pruneLabels) > 0 && hasLabels(vm.Spec, pruneLabels) && catalog.IsConflictName(name):
+			warnings = append(warnings, fmt.Sprintf("VM %s is not pruned, because its name is that of a VM that evac renamed after a conflict; save its disk, and run evac vm delete %[1]s", name))
+		}
+	}
+	return warnings
+}
+
+// IsStopped reports whether vm has stopped or is stopping, and will not boot again by itself.
+func IsStopped(vm *evacv1.VM) bool {
+	return vm.State == evacv1.VMState_VM_STATE_STOPPED || vm.State == evacv1.VMState_VM_STATE_STOPPING && !vm.Restarting
 }
 
 func hasLabels(spec *evacv1.VMSpec, labels map[string]string) bool {
@@ -88,6 +114,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 	var found differences
 	found.compareField("image", old.Image == spec.Image, `"`+old.Image+`"`, `"`+spec.Image+`"`)
 	found.compareField("driver", old.Driver == spec.Driver, old.Driver, spec.Driver)
+	found.compareField("address", spec.Address == "" || spec.Address == old.Address || spec.Address == existing.Address, existing.Address, spec.Address)
 	if len(found) > 0 {
 		return Change{desired, ActionReplace, strings.Join(found, ", "), existing}
 	}
@@ -95,7 +122,7 @@ func compareVM(desired VM, existing *evacv1.VM) Change {
 		desired.Spec = proto.CloneOf(spec)
 		desired.Spec.DriverOptions = old.DriverOptions
 	}
-	isStopped := existing.State == evacv1.VMState_VM_STATE_STOPPED || existing.State == evacv1.VMState_VM_STATE_STOPPING
+	isStopped := IsStopped(existing)
 	if found = ListResourceChanges(old, desired.Spec); len(found) > 0 && !isStopped {
 		found[len(found)-1] += " at the next restart"
 	}
@@ -135,9 +162,33 @@ func ListResourceChanges(old, spec *evacv1.VMSpec) []string {
 	return found
 }
 
-// ShrinksDisk reports whether the cluster would refuse the change for that reason.
-func (c Change) ShrinksDisk() bool {
-	return c.Action != ActionReplace && c.Spec.DiskBytes < c.Existing.GetSpec().GetDiskBytes()
+// CreatesVM reports whether the change makes a new VM.
+func (c Change) CreatesVM() bool { return c.Action == ActionCreate || c.Action == ActionReplace }
+
+// ListRefusals returns, for each change, why the existing VMs or an earlier change make the cluster refuse it, or "".
+func ListRefusals(changes []Change, existing []*evacv1.VM) []string {
+	addressHolders := map[string]string{}
+	for _, vm := range existing {
+		if vm.State != evacv1.VMState_VM_STATE_DELETING {
+			addressHolders[vm.Address] = vm.Spec.Name
+		}
+	}
+	refusals := make([]string, len(changes))
+	for index, change := range changes {
+		name, address, importState := change.Spec.Name, change.Spec.Address, change.Existing.GetImportState()
+		switch {
+		case !change.CreatesVM() && change.Spec.DiskBytes < change.Existing.Spec.DiskBytes:
+			refusals[index] = "a disk cannot shrink"
+		case change.Action == ActionStart && (importState == evacv1.ImportState_IMPORT_STATE_AWAITED || importState == evacv1.ImportState_IMPORT_STATE_INCOMPLETE):
+			refusals[index] = "an import into its disk is unfinished"
+		case !change.CreatesVM() || address == "":
+		case cmp.Or(addressHolders[address], name) != name:
+			refusals[index] = fmt.Sprintf("the address %s belongs to VM %s", address, addressHolders[address])
+		default:
+			addressHolders[address] = name
+		}
+	}
+	return refusals
 }
 
 // isSameOption accepts another spelling of a size or a rate, which is no reason for a restart.

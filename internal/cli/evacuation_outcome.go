@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/ownership/vmrecord"
+)
+
+// outcomeTimeout is how long the events of an evacuation may take to reach the catalog. Tests shorten it.
+var outcomeTimeout = 15 * time.Second
+
+// guestOutcome is what became of a guest. It completes the sentence "VMs ...".
+type guestOutcome string
+
+const (
+	outcomeUnknown    guestOutcome = "whose outcome is unknown"
+	outcomeMigrated   guestOutcome = "migrated live"
+	outcomeStopped    guestOutcome = "stopped meanwhile"
+	outcomeMemoryLost guestOutcome = "that lost their memory"
+)
+
+// observedGuest is a guest that ran on an evacuated host.
+type observedGuest struct {
+	vm, host string
+	epoch    uint64
+}
+
+// guestTracker holds the first observation of each VM. It is safe for concurrent use.
+type guestTracker struct {
+	mu     sync.Mutex
+	guests map[string]observedGuest
+}
+
+func (t *guestTracker) addGuests(response *evacv1.GetHostResponse) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.guests == nil {
+		t.guests = map[string]observedGuest{}
+	}
+	for _, instance := range response.GetDetail().GetInstances() {
+		if _, isKnown := t.guests[instance.Vm]; instance.Running && !isKnown {
+			t.guests[instance.Vm] = observedGuest{vm: instance.Vm, host: response.Host.Name, epoch: instance.Epoch}
+		}
+	}
+}
+
+// findOutcome interprets the events of the guest's name, of which other VMs may have had a part.
+func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
+	var vmID string
+	for _, event := range events {
+		if event.Host == g.host && event.Epoch == g.epoch || event.PreviousHost == g.host && event.Epoch > g.epoch {
+			vmID = event.VmId
+		}
+	}
+	outcome := outcomeUnknown
+	for _, event := range events {
+		if event.VmId != vmID || event.Epoch <= g.epoch {
+			continue
+		}
+		switch eventType := vmrecord.EventType(event.Type); {
+		case eventType == vmrecord.EventEvicted, eventType == vmrecord.EventRecovered:
+			return outcomeMemoryLost
+		case eventType == vmrecord.EventMigrated:
+			outcome = outcomeMigrated
+		case eventType == vmrecord.EventStopped && outcome == outcomeUnknown:
+			return outcomeStopped
+		case eventType == vmrecord.EventStopped:
+			return outcome
+		}
+	}
+	return outcome
+}
+
+// waitForOutcome returns outcomeUnknown if no event shows the outcome before ctx ends. The guest's outcome is final
+// once its VM has left all of evacuatedHosts.
+func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []string) guestOutcome {
+	for {
+		response, _ := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: guest.vm}) // A failure shows no outcome.
+		events := response.GetEvents()
+		if outcome := guest.findOutcome(events); outcome != outcomeUnknown && (outcome != outcomeMigrated || !slices.Contains(evacuatedHosts, findLatestHost(events))) {
+			return outcome
+		}
+		if workqueue.Sleep(ctx, readinessPollInterval) != nil {
+			return outcomeUnknown
+		}
+	}
+}
+
+// findLatestHost returns the owner after the event with the highest epoch of the latest VM.
+func findLatestHost(events []*evacv1.Event) string {
+	var latest *evacv1.Event
+	for _, event := range events {
+		if event.Epoch > 0 && (event.VmId != latest.GetVmId() || event.Epoch > latest.GetEpoch()) {
+			latest = event
+		}
+	}
+	return latest.GetHost()
+}
+
+// reportOutcome reads the events of the guests, because a host is also empty after it has stopped its VMs.
+func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, tracker *guestTracker) error {
+	namesByOutcome := map[guestOutcome][]string{}
+	var hostNames, silentHosts, neededHosts []string
+	for _, host := range hosts {
+		hostNames = append(hostNames, host.Name)
+		if host.State == evacv1.HostState_HOST_STATE_UNREACHABLE {
+			silentHosts = append(silentHosts, host.Name)
+		} else if !host.Released {
+			neededHosts = append(neededHosts, host.Name)
+		}
+		// These were never seen running, for example because they arrived just before the deadline.
+		for _, name := range host.StoppedVms {
+			if _, isKnown := tracker.guests[name]; !isKnown {
+				namesByOutcome[outcomeMemoryLost] = append(namesByOutcome[outcomeMemoryLost], name)
+			}
+		}
+	}
+	if len(silentHosts) > 0 {
+		return newExitError(exitUnavailable, "%s stopped answering before the evacuation ended; see evac status and evac events", formatNames(silentHosts))
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	names := slices.Sorted(maps.Keys(tracker.guests))
+	for index, outcome := range mapConcurrently(names, maxConcurrentCalls, func(name string) guestOutcome {
+		return s.waitForOutcome(waitCtx, tracker.guests[name], hostNames)
+	}) {
+		namesByOutcome[outcome] = append(namesByOutcome[outcome], names[index])
+	}
+	for _, outcome := range []guestOutcome{outcomeMigrated, outcomeStopped, outcomeUnknown} {
+		if names := namesByOutcome[outcome]; len(names) > 0 {
+			printLine(s.messages, "VMs %s: %s", outcome, formatCountedNames(names))
+		}
+	}
+	if len(neededHosts) > 0 {
+		printLine(s.messages, "Disk replicas or Raft members remain on %s; --wait released waits for them.", strings.Join(neededHosts, ", "))
+	}
+	if names := namesByOutcome[outcomeMemoryLost]; len(names) > 0 {
+		return newExitError(exitAtRisk, "VMs %s: %s; see evac events", outcomeMemoryLost, formatCountedNames(names))
+	}
+	if names := namesByOutcome[outcomeUnknown]; len(names) > 0 {
+		return cmp.Or(ctx.Err(), newExitError(exitUnavailable, "the hosts have no VMs left, but no event shows whether %s kept their memory; see evac status and evac events", formatNames(names)))
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
+)
+
+// evacuationService has the host a, from which the guest of VM lobby at epoch 4 is gone after a notice.
+type evacuationService struct {
+	evacv1connect.UnimplementedEvacServiceHandler
+	hostDelay time.Duration
+	events    []*evacv1.Event
+}
+
+func (f *evacuationService) GetHost(context.Context, *evacv1.GetHostRequest) (*evacv1.GetHostResponse, error) {
+	time.Sleep(f.hostDelay)
+	return &evacv1.GetHostResponse{
+		Host: &evacv1.Host{Name: "a", Id: "1"}, Detail: &evacv1.HostDetail{Instances: []*evacv1.Instance{{Vm: "lobby", Epoch: 4, Running: true}}},
+	}, nil
+}
+
+func (*evacuationService) RevokeHost(context.Context, *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
+	return &evacv1.RevokeHostResponse{Host: &evacv1.Host{Name: "a", State: evacv1.HostState_HOST_STATE_REVOKED, VmsEvacuated: true}}, nil
+}
+
+func (f *evacuationService) ListEvents(context.Context, *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
+	return &evacv1.ListEventsResponse{Events: f.events}, nil
+}
+
+func TestRevokeReportsWhatTheEventsShow(t *testing.T) {
+	defer func(timeout time.Duration) { outcomeTimeout = timeout }(outcomeTimeout)
+	history := []*evacv1.Event{
+		{VmId: "earlier", Type: "evicted", PreviousHost: "a", Epoch: 9},
+		{VmId: "current", Type: "evicted", PreviousHost: "a", Epoch: 3},
+		{VmId: "current", Type: "restarted", Host: "a", Epoch: 4},
+	}
+	eviction := &evacv1.Event{VmId: "current", Type: "evicted", PreviousHost: "a", Epoch: 6}
+	migration := &evacv1.Event{VmId: "current", Type: "migrated", Host: "b", PreviousHost: "a", Epoch: 5}
+	for _, test := range []struct {
+		service        *evacuationService
+		expectedStatus int
+		expectedText   string
+	}{
+		{&evacuationService{events: []*evacv1.Event{eviction}, hostDelay: time.Second}, exitAtRisk, "lost their memory: 1 (lobby)"},
+		{&evacuationService{events: []*evacv1.Event{migration, {VmId: "current", Type: "stopped", PreviousHost: "b", Epoch: 6}, {VmId: "current", Type: "deleted", Epoch: 6}}}, 0, "migrated live: 1 (lobby)"},
+		{&evacuationService{events: []*evacv1.Event{{VmId: "current", Type: "stopped", PreviousHost: "a", Epoch: 5}}}, 0, "stopped meanwhile: 1 (lobby)"},
+		{&evacuationService{}, exitUnavailable, "unknown: 1 (lobby)"},
+	} {
+		if test.expectedStatus == exitUnavailable {
+			outcomeTimeout = time.Second
+		}
+		test.service.events = slices.Concat(history, test.service.events)
+		startService(t, test.service)
+		if _, message := runCommand(t, test.expectedStatus, "host", "revoke", "a"); !strings.Contains(message, test.expectedText) {
+			t.Errorf("the report lacks %q: %s", test.expectedText, message)
+		}
+	}
+}
