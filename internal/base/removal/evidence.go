@@ -106,6 +106,20 @@ func (e MemberRemoval) validateFor(subject Subject) error {
 	return nil
 }
 
+// Divergence states that a Raft replica is the only voter in its log, whose last configuration has
+// LastConfigIndex, while a peer has a later committed one. The replica is therefore from an old copy of its store.
+type Divergence struct {
+	Group                                 ids.GroupID
+	LastConfigIndex, CommittedConfigIndex uint64
+}
+
+func (e Divergence) validateFor(subject Subject) error {
+	if subject.Kind != KindRaftReplica || subject.Group != e.Group || e.CommittedConfigIndex <= e.LastConfigIndex {
+		return fmt.Errorf("configuration %d of Raft group %s is not later than configuration %d", e.CommittedConfigIndex, e.Group, e.LastConfigIndex)
+	}
+	return nil
+}
+
 // Supersession states that a later replica takes the place of a Raft replica: the first one of the
 // generation that a forced recovery has started, or one that a committed configuration gives to the
 // same host together with the committed state.

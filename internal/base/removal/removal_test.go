@@ -39,6 +39,8 @@ func TestGateAuthorizesOnlySufficientEvidence(t *testing.T) {
 		"partly copied":                {replica, NeverWritten{Disk: disk, AllocatedBytes: 4096}, false},
 		"quarantined without a status": {quarantined, NeverWritten{Disk: disk}, false},
 		"removed member":               {member, MemberRemoval{group, 1, []uint64{2, 3, 4}, 5}, true},
+		"sole voter of an old copy":    {member, Divergence{group, 1, 2}, true},
+		"current sole voter":           {member, Divergence{group, 2, 2}, false},
 		"current member":               {member, MemberRemoval{group, 2, []uint64{2, 3, 4}, 5}, false},
 		"member added later":           {member, MemberRemoval{group, 5, []uint64{2, 3, 4}, 5}, false},
 		"configuration for disk files": {replica, MemberRemoval{group, 1, []uint64{2, 3, 4}, 5}, false},

@@ -69,6 +69,8 @@ type Member struct {
 	Conditions ConditionSet `cbor:"70,keyasint,omitempty"`
 	// IsDrainAdvisory is set if the host is Leaving only because of Conditions. It still takes a VM that has no other host.
 	IsDrainAdvisory bool `cbor:"71,keyasint,omitempty"`
+	// IsUnfitVoter is set while Conditions keep the host from storing Raft entries or from vouching for routes.
+	IsUnfitVoter bool `cbor:"72,keyasint,omitempty" since:"3"`
 }
 
 // ConditionSet has one bit for each health.Kind.

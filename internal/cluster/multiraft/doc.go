@@ -47,6 +47,13 @@
 // A replica whose ID was allocated for the current boot needs no verification, so a member that
 // cannot be verified is repaired by giving its host a new replica ID.
 //
+// # Sole voters
+//
+// A sole voter has nobody to verify it, and an old copy of it cannot tell that the group has grown since.
+// It leads at once, but after each start it asks every agent that it learns of for a report. It holds
+// requests while one is outstanding, and neither adds a host nor sends it a Raft message before it has
+// reported. Any envelope that names a later configuration than its log has makes it discard itself.
+//
 // # Witnesses
 //
 // Witnesses enforce that assumption where they can. A host stores the final sequence number of each of

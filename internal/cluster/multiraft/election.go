@@ -37,6 +37,7 @@ func (r *replica) handleTick() {
 	}
 	r.raw.Tick()
 	if r.isLeader() {
+		r.advanceInquiry()
 		r.leadership.probeSent, r.leadership.voterProbeSent = false, false
 	} else if !r.isVoter() && r.awakeTicks > 2*electionTicks {
 		// A learner has no election timeout.
@@ -196,6 +197,9 @@ func (r *replica) quiesceLeader() bool {
 }
 
 func (r *replica) sendHeartbeat(to uint64, kind envelopeKind) {
+	if !r.isClearedBy(r.getReplicaHost(to)) {
+		return
+	}
 	r.sendEnvelope(member{ID: to, Host: r.getReplicaHost(to)}, kind, encodeProto(&pb.Message{
 		Type: pb.MsgHeartbeat.Enum(), From: new(r.id), To: new(to), Term: new(r.leadership.term),
 		Commit: new(min(r.storage.Commit, r.getMatchIndexes()[to])),

@@ -29,6 +29,9 @@ type leadership struct {
 
 	target        membershipTarget
 	changePending bool
+	// lagStartTimes holds since when each host of target has lacked a member that has caught up.
+	lagStartTimes  map[ids.HostID]time.Time
+	hasStalledHost bool
 	// probeSent limits the probes of prospective learners to one round per tick, and voterProbeSent the
 	// heartbeats before a joint configuration. One replacement needs both within a tick.
 	probeSent, voterProbeSent bool
@@ -42,6 +45,7 @@ type leadership struct {
 func newLeadership(term uint64) *leadership {
 	return &leadership{
 		term: term, inactiveSince: map[uint64]time.Time{}, answered: map[uint64]bool{}, transferFailures: map[uint64]time.Time{},
+		lagStartTimes: map[ids.HostID]time.Time{},
 	}
 }
 
@@ -104,10 +108,11 @@ func (r *replica) chooseTransferee() (member, bool) {
 }
 
 // getColocationHost returns the leader of the VM group if r is an idle disk or address group of
-// the same VM with another leader.
+// the same VM with another leader. A group that waits for a stalled host counts as idle: that leader
+// chose the host, and either reaches it or finds it stalled too.
 func (r *replica) getColocationHost() ids.HostID {
-	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || r.awakeTicks < idleTicks ||
-		len(r.requests) > 0 || r.leadership.target.isActive() || r.storage.Config.isJoint() {
+	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive()
+	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
 		return 0
 	}
 	sibling := r.node.replicas[ids.VMID(r.group.Key).GetGroup(ids.KindVM)]

@@ -38,6 +38,8 @@ type replicaStorage struct {
 	// compacted is the position before entries[0].
 	compacted logPosition
 	entries   []*pb.Entry
+	// snapshotBytes is the size of the last result of Snapshot.
+	snapshotBytes int
 }
 
 func getEntryPosition(entry *pb.Entry) logPosition {
@@ -114,5 +116,7 @@ func (s *replicaStorage) FirstIndex() (uint64, error) { return s.compacted.Index
 // Snapshot returns the current state, so the snapshot always names the newest learners.
 func (s *replicaStorage) Snapshot() (*pb.Snapshot, error) {
 	current := s.createSnapshot()
-	return &pb.Snapshot{Data: encodeSnapshot(current), Metadata: current.getMetadata()}, nil
+	data := encodeSnapshot(current)
+	s.snapshotBytes = len(data)
+	return &pb.Snapshot{Data: data, Metadata: current.getMetadata()}, nil
 }

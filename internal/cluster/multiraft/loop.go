@@ -50,9 +50,11 @@ type loopState struct {
 
 	pending *writeBatch
 	// writeStart is the submission time of the batch in flight, or zero if there is none.
-	writeStart  time.Time
-	leaving     bool
-	auditTicker *time.Ticker
+	writeStart time.Time
+	// lastSyncDuration is the time that the last synced batch took.
+	lastSyncDuration time.Duration
+	leaving          bool
+	auditTicker      *time.Ticker
 
 	wakeLimiter, changeLimiter *rate.Limiter
 }
@@ -203,6 +205,15 @@ func (n *Node) isWriteStalled() bool {
 	return !n.writeStart.IsZero() && time.Since(n.writeStart) > writeStallTimeout
 }
 
+// getWriteLatency returns the time that a sync is expected to take, up to writeStallTimeout.
+func (n *Node) getWriteLatency() time.Duration {
+	latency := n.lastSyncDuration
+	if !n.writeStart.IsZero() {
+		latency = max(latency, time.Since(n.writeStart))
+	}
+	return min(latency, writeStallTimeout)
+}
+
 func (n *Node) runWriter() {
 	for {
 		select {
@@ -218,9 +229,11 @@ func (n *Node) runWriter() {
 				return
 			}
 			n.postTask(func() {
-				if n.writeStart = (time.Time{}); w.mustSync {
+				if w.mustSync {
 					n.syncedSequence++
+					n.lastSyncDuration = time.Since(n.writeStart)
 				}
+				n.writeStart = time.Time{}
 				for _, callback := range w.callbacks {
 					callback()
 				}

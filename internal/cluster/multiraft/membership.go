@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func (r *replica) processSetMembers(q *request) bool {
 	if !target.isActive() {
 		target.adoptionTime = now
 		clear(r.leadership.answered)
+		// Only a member has had the time since the previous target to catch up.
+		members := r.storage.Config.listAllHosts()
+		maps.DeleteFunc(r.leadership.lagStartTimes, func(host ids.HostID, _ time.Time) bool { return !slices.Contains(members, host) })
 	}
 	if q.callTime.After(target.callTime) {
 		target.callTime = q.callTime
@@ -74,6 +78,7 @@ func (r *replica) advanceMembership() {
 		return
 	}
 	if !l.target.isActive() || r.isTargetReached() {
+		l.hasStalledHost = false
 		return
 	}
 	selected := map[uint64]bool{}
@@ -87,6 +92,7 @@ func (r *replica) advanceMembership() {
 			absentHosts = append(absentHosts, host)
 		}
 	}
+	r.detectStalls(selected, absentHosts)
 	if next := r.planLearners(selected, absentHosts); !slices.Equal(next.Members, config.Members) {
 		r.proposeConfiguration(next)
 	} else if len(absentHosts) == 0 {
@@ -101,7 +107,7 @@ func (r *replica) planLearners(selected map[uint64]bool, absentHosts []ids.HostI
 	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(m member) bool { return m.isLearner() && !selected[m.ID] })
 	var silentHosts []ids.HostID
 	for _, host := range absentHosts {
-		if p := r.node.getPeer(host); p.lastBatchTime.Before(l.target.adoptionTime) {
+		if p := r.node.getPeer(host); p.lastBatchTime.Before(l.target.adoptionTime) || !r.isClearedBy(host) {
 			silentHosts = append(silentHosts, host)
 		} else {
 			next.Members = append(next.Members, member{ID: next.NextReplicaID, Host: host, Role: roleLearner, Boot: p.boot})
@@ -119,10 +125,7 @@ func (r *replica) planLearners(selected map[uint64]bool, absentHosts []ids.HostI
 
 // enterJoint makes the selected members the voters once every learner among them has caught up.
 func (r *replica) enterJoint(selected map[uint64]bool) {
-	next, matchIndexes := r.storage.Config, r.getMatchIndexes()
-	// Under continuous proposals a learner may always trail the commit index slightly.
-	minIndex := max(next.Position.Index, r.storage.Commit-min(r.storage.Commit, retainedEntryCount))
-	isCurrent := func(m member) bool { return r.isResponsive(m) && matchIndexes[m.ID] >= minIndex }
+	next, isCurrent := r.storage.Config, r.newProgressCheck()
 	next.Members = slices.Clone(next.Members)
 	for index, m := range next.Members {
 		switch {

@@ -53,6 +53,8 @@ type Node struct {
 	stats   statCounters
 	// probeAnswerTimes maps an ids.HostID to the time.Time of its last answer to listUnreachableHosts.
 	probeAnswerTimes sync.Map
+	// stallTimes maps an ids.HostID to the time.Time at which detectStalls last found it stalled.
+	stallTimes sync.Map
 
 	// lifetime ends when the node fails or is closed.
 	lifetime    context.Context

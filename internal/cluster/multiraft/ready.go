@@ -238,7 +238,9 @@ func (r *replica) applyConfigurationEntry(entry *pb.Entry) {
 }
 
 func (r *replica) setConfiguration(config configuration) {
-	r.storage.Config = config
+	if r.storage.Config = config; !r.isSoleVoter() {
+		r.inquiry = nil
+	}
 	r.node.setWatchedHosts(r, config.listAllHosts())
 	r.wakeReplica()
 }

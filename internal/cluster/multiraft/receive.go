@@ -42,6 +42,9 @@ func (n *Node) receiveBatch(from ids.HostID, payload []byte) {
 
 func (n *Node) dispatchEnvelope(from ids.HostID, boot bootID, e *envelope) {
 	n.addFence(fence{e.Group, e.getGeneration()})
+	if r := n.replicas[e.Group]; r != nil && r.inquiry != nil {
+		r.runGuarded(func() { r.observeEnvelope(from, e) })
+	}
 	r := n.replicas[e.Group]
 	switch e.Kind {
 	case kindProbe:

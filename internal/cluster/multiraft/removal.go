@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (r *replica) removeReplica(evidence removal.Evidence, removed tombstone) {
 	if _, err := n.config.Removals.Authorize(removal.NewRaftSubject(r.group, n.host), evidence); err != nil {
 		panic(err) // Each caller has checked its evidence.
 	}
-	removed.MinReplicaID = r.id + 1
+	removed.MinReplicaID = cmp.Or(removed.MinReplicaID, r.id+1)
 	n.pending.deleteReplica(r.group)
 	n.setTombstone(r.group, removed)
 	delete(n.replicas, r.group)

@@ -22,6 +22,8 @@ type replica struct {
 	// longer in Node.replicas.
 	verified, disabled, removed bool
 	verification                *verification
+	// inquiry is nil unless r has been the only voter since its store was opened.
+	inquiry *inquiry
 	// halted is true if r is disabled because it cannot interpret an entry.
 	halted bool
 	// abstentionTerm is the highest term in which an earlier boot may have voted.
@@ -55,6 +57,9 @@ func (n *Node) startReplica(group ids.GroupID, stored *storedReplica, isNew bool
 	}}
 	if !isNew {
 		r.verification = &verification{reports: map[ids.HostID]*report{}}
+		if r.isSoleVoter() {
+			r.inquiry = newInquiry()
+		}
 	}
 	n.replicas[group] = r
 	n.setWatchedHosts(r, stored.Config.listAllHosts())
@@ -159,7 +164,9 @@ func (r *replica) sendRaftMessage(m *pb.Message) {
 	if isVoteRequest(m) && !r.canSupportCandidate(logPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
-	r.sendEnvelope(member{ID: m.GetTo(), Host: r.getReplicaHost(m.GetTo())}, kindRaft, encodeProto(m))
+	if host := r.getReplicaHost(m.GetTo()); r.isClearedBy(host) {
+		r.sendEnvelope(member{ID: m.GetTo(), Host: host}, kindRaft, encodeProto(m))
+	}
 }
 
 // sendSeed creates the replica of a member that missed the creation. The snapshot holds only committed

@@ -102,7 +102,7 @@ func (q *request) isProposal() bool {
 	return q.Operation == operationPropose || q.Operation == operationDestroy
 }
 
-func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupRequest) (response, error) {
+func (n *Node) serveRequest(ctx context.Context, from ids.HostID, received groupRequest) (response, error) {
 	if err := received.validateFields(); err != nil {
 		return response{Done: true, Error: wire.ConvertError(err)}, nil
 	}
@@ -122,6 +122,7 @@ func (n *Node) serveRequest(ctx context.Context, _ ids.HostID, received groupReq
 			respond(n.createRedirection(received.Group))
 			return
 		}
+		r.requestInquiryReport(from) // Gossip may not list the caller yet.
 		r.requests = append(r.requests, &request{
 			groupRequest: received, ctx: ctx, respond: respond, callTime: now.Add(-received.Age), arrivalTime: now,
 		})
@@ -189,7 +190,9 @@ func (r *replica) processRequest(q *request) bool {
 	if !r.isLeader() || isProposed {
 		return false
 	}
-	r.wakeReplica()
+	if r.wakeReplica(); !r.advanceInquiry() {
+		return false
+	}
 	switch q.Operation {
 	case operationPropose:
 		r.submitProposal(q, entryCommand, q.Payload)

@@ -35,7 +35,7 @@ type VoterRequest struct {
 	// Key spreads the choices of different groups over the fleet.
 	Key   uint64
 	Count int
-	// Required hosts are taken first, in order.
+	// Required hosts are taken first, in order, unless they are unfit.
 	Required []ids.HostID
 	// Current holds the healthy voters. They stay eligible whatever gossip says about them.
 	Current []ids.HostID
@@ -47,7 +47,7 @@ type VoterRequest struct {
 	// IsNew lets a group that is being created reach MinVoterCount with leaving hosts. It prefers those that
 	// the catalog has kept, because the others may be released already.
 	IsNew bool
-	// Excluded hosts are known to be failed or leaving.
+	// Excluded hosts are known to be failed, leaving or stalled.
 	Excluded []ids.HostID
 }
 
@@ -81,8 +81,15 @@ func (p *Placer) ChooseVoters(ctx context.Context, request VoterRequest) []ids.H
 	}
 }
 
+// IsUnfitVoter reports whether host says that it cannot serve as a voter. It gets or keeps a vote only to reach MinVoterCount.
+func (p *Placer) IsUnfitVoter(host ids.HostID) bool {
+	member, _ := p.Members.GetMember(host)
+	return member.IsUnfitVoter
+}
+
 func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
-	voters := slices.Clone(request.Required[:min(len(request.Required), request.Count)])
+	voters := slices.DeleteFunc(slices.Clone(request.Required), p.IsUnfitVoter)
+	voters = voters[:min(len(voters), request.Count)]
 	if len(voters) == request.Count {
 		return voters
 	}
@@ -110,13 +117,17 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 	if !request.IsShard {
 		neighbors = findNeighborhood(members, ids.VMID(request.Key))
 	}
-	isOpen := func(member membership.Member) bool { return isCurrent(member) || IsUsable(member) }
+	isOpen := func(member membership.Member) bool {
+		return !member.IsUnfitVoter && (isCurrent(member) || IsUsable(member))
+	}
 	for len(voters) < request.Count && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b membership.Member) int {
 			return cmp.Or(
 				preferTrue(isOpen(a), isOpen(b)),
 				preferTrue(isOpen(a) || !a.Leaving, isOpen(b) || !b.Leaving),
 				preferTrue(isOpen(a) || !a.Leaving || a.CatalogShards != 0, isOpen(b) || !b.Leaving || b.CatalogShards != 0),
+				preferTrue(!a.IsUnfitVoter, !b.IsUnfitVoter),
+				preferTrue(!a.IsUnfitVoter || isCurrent(a), !b.IsUnfitVoter || isCurrent(b)),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
 				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
 				preferTrue(!a.LastResort, !b.LastResort),

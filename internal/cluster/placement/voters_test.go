@@ -40,3 +40,13 @@ func TestVotersOfVMAreInItsNeighborhood(t *testing.T) {
 		}
 	}
 }
+
+func TestUnfitHostsAreVotersOnlyUpToMinimum(t *testing.T) {
+	for fitCount, expected := range map[ids.HostID][]ids.HostID{2: {1, 2, 7}, 3: {1, 2, 3}, 5: {1, 2, 3, 4, 5}} {
+		placer := newVoterPlacer(7, func(member *membership.Member) { member.IsUnfitVoter = member.ID > fitCount })
+		voters := placer.selectVoters(VoterRequest{Count: DefaultGroupSize, Required: []ids.HostID{7}, Current: []ids.HostID{1, 7}, Sticky: true})
+		if slices.Sort(voters); !slices.Equal(voters, expected) {
+			t.Errorf("voters are %v with %d fit hosts, expected %v", voters, fitCount, expected)
+		}
+	}
+}

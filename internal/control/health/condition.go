@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -104,6 +105,22 @@ func SummarizeConditions(conditions []Condition) (severity Severity, kinds membe
 		}
 	}
 	return severity, kinds
+}
+
+// IsUnfitVoter reports whether a host with conditions should give up its votes. A gateway routes to a VM only
+// if it reaches most voters of its address group. That symptom needs its confirmation, because every host has it
+// while a gateway is down.
+func IsUnfitVoter(conditions []Condition) bool {
+	return slices.ContainsFunc(conditions, func(condition Condition) bool {
+		switch condition.Kind {
+		case KindStorageFailed, KindStorageStalled:
+			return condition.Severity >= SeverityAvoided
+		case KindGatewaysUnreachable, KindGatewayUnreachable:
+			return condition.Severity >= SeverityEvacuated
+		default:
+			return false
+		}
+	})
 }
 
 // ListGossipedConditions returns what is known about a host that does not answer.

@@ -210,6 +210,7 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Members.UpdateLocal(func(member *membership.Member) {
 		member.Leaving, member.IsDrainAdvisory, member.Conditions = isLeaving, isLeaving && !state.IsLeaving(), inputs.conditions
 		member.Cordoned, member.LastResort = state.Cordoned && !state.IsLastResort, state.IsLastResort || member.IsDegraded()
+		member.IsUnfitVoter = inputs.isUnfitVoter
 	})
 	c.Evacuator.SetNotice(isLeaving || inputs.severity >= health.SeverityEvacuated, deadline)
 	c.Standby.SetLeaving(isLeaving)

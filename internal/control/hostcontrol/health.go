@@ -6,6 +6,7 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/health"
+	"evac/internal/format/version"
 )
 
 // ApplyConditions applies the host's current conditions, and reports those that begin or end its degradation.
@@ -14,6 +15,7 @@ func (c *Controller) ApplyConditions(conditions []health.Condition) {
 	defer c.mu.Unlock()
 	inputs := c.inputs
 	inputs.severity, inputs.conditions = health.SummarizeConditions(conditions)
+	inputs.isUnfitVoter = health.IsUnfitVoter(conditions) && c.Transport.GetVersions().IsEnabled(version.V3)
 	if inputs == c.inputs || c.ctx.Err() != nil {
 		return
 	}

@@ -83,8 +83,9 @@ type stateInputs struct {
 	isCordonedByCloud, isDrainedByCloud bool
 	exitDeadline                        time.Time
 	// The health monitor sets these. They are no part of State, because the host neither closes nor is released.
-	severity   health.Severity
-	conditions membership.ConditionSet
+	severity     health.Severity
+	conditions   membership.ConditionSet
+	isUnfitVoter bool
 }
 
 // selectEarlier treats the zero time as no deadline.

@@ -84,7 +84,7 @@ func (r *Reconciler) getReplacementDelay(vm ids.VMID, request placement.VoterReq
 	}
 	var delays []time.Duration
 	for _, host := range info.Voters {
-		if r.Liveness.GetStatus(host).Suspect {
+		if r.Liveness.GetStatus(host).Suspect || r.Placer.IsUnfitVoter(host) {
 			return 0
 		}
 		if !slices.Contains(request.Current, host) {
@@ -168,6 +168,9 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 // chooseVoters returns errShortOfVoters, together with the best choice, if an unhealthy voter
 // could not be replaced.
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
+	stalled := r.listStalledHosts(info)
+	isStalled := func(host ids.HostID) bool { return slices.Contains(stalled, host) }
+	request.Required, request.Excluded = slices.DeleteFunc(slices.Clone(request.Required), isStalled), slices.Concat(request.Excluded, stalled)
 	voters := r.Placer.ChooseVoters(ctx, request)
 	// Without a majority, a change could commit only because Raft has reconnected before the heartbeats.
 	running := slices.DeleteFunc(slices.Clone(info.Voters), func(host ids.HostID) bool { return r.Liveness.GetStatus(host).Failed })
@@ -175,6 +178,9 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 		return info.Voters, errShortOfVoters
 	}
 	if len(voters) >= min(len(info.Voters), request.Count) && len(r.listRetainedVoters(info, voters)) == 0 {
+		if len(voters) < request.Count && len(stalled) > 0 {
+			return voters, errShortOfVoters
+		}
 		return voters, nil
 	}
 	if voters = append(voters, r.listRetainedVoters(info, voters)...); len(voters) == 0 {
@@ -199,6 +205,17 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 		}
 	}
 	return voters, errShortOfVoters
+}
+
+// listStalledHosts returns the hosts that have failed to catch up, except those that vote already in the group
+// and in its siblings.
+func (r *Reconciler) listStalledHosts(info multiraft.GroupInfo) []ids.HostID {
+	return slices.DeleteFunc(r.Groups.ListStalledHosts(), func(host ids.HostID) bool {
+		return slices.Contains(info.Voters, host) && (info.Group.Kind == ids.KindCatalog || !slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool {
+			sibling, exists := r.Groups.GetLocalInfo(ids.VMID(info.Group.Key).GetGroup(kind))
+			return exists && !slices.Contains(sibling.Voters, host)
+		}))
+	})
 }
 
 // confirmContact reports whether each of hosts, which are watched, answers a heartbeat within contactTimeout.
