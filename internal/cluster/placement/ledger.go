@@ -159,6 +159,21 @@ func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
 	if err := l.admitLocked(demand); err != nil {
 		return nil, err
 	}
+	return l.allocateLocked(demand), nil
+}
+
+// AcquireExisting is Acquire for a guest that already runs on the host. A refusal kills that guest, so it
+// applies no rule of placement but the capacity.
+func (l *Ledger) AcquireExisting(demand Demand) (release func(), err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.getMemoryLoadLocked().checkMemory(demand); err != nil {
+		return nil, err
+	}
+	return l.allocateLocked(demand), nil
+}
+
+func (l *Ledger) allocateLocked(demand Demand) (release func()) {
 	delete(l.reservations, demand.VM)
 	l.allocations[&demand] = struct{}{}
 	l.evictCachesLocked()
@@ -166,7 +181,7 @@ func (l *Ledger) Acquire(demand Demand) (release func(), err error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		delete(l.allocations, &demand)
-	}, nil
+	}
 }
 
 // UpdateAllocations gives the allocations of demand.VM the priority and the anti-affinity group of demand.

@@ -77,13 +77,20 @@ func (l MemoryLoad) hasGroupConflict(demand Demand) bool {
 	return slices.ContainsFunc(l.AntiAffinityGroups[demand.AntiAffinityGroup], func(vm ids.VMID) bool { return vm != demand.VM })
 }
 
+func (l MemoryLoad) checkMemory(demand Demand) error {
+	if available := l.GetObtainableBytes(demand); demand.MemoryBytes > available {
+		return fmt.Errorf("%w: memory: %s needed, %s available", ErrNoCapacity,
+			units.FormatBytes(demand.MemoryBytes), units.FormatBytes(available))
+	}
+	return nil
+}
+
 func (l MemoryLoad) checkDemand(demand Demand) error {
 	if l.ClosedReason != "" {
 		return fmt.Errorf("%w: the host is %s", ErrNoCapacity, l.ClosedReason)
 	}
-	if available := l.GetObtainableBytes(demand); demand.MemoryBytes > available {
-		return fmt.Errorf("%w: memory: %s needed, %s available", ErrNoCapacity,
-			units.FormatBytes(demand.MemoryBytes), units.FormatBytes(available))
+	if err := l.checkMemory(demand); err != nil {
+		return err
 	}
 	if !demand.AllowsColocation && l.hasGroupConflict(demand) {
 		return fmt.Errorf("%w: the host runs a VM of anti-affinity group %s", ErrNoCapacity, demand.AntiAffinityGroup)

@@ -121,23 +121,24 @@ type adoption struct {
 // registerOrphans precedes all requests, so that the ledger counts the orphans and no epoch of theirs is released.
 func (s *Supervisor) registerOrphans() {
 	for _, orphan := range s.Keeper.ListOrphans() {
-		if err := s.registerOrphan(orphan); err != nil {
+		description, err := decodeDescription(orphan)
+		if err == nil {
+			err = s.registerOrphan(orphan, description)
+		}
+		if err != nil {
 			s.Logger.Error("cannot adopt a guest of the previous agent", "error", err)
+			s.adoptionErrors[description.Key] = err
 			s.group.Go(orphan.Discard)
 		}
 	}
 }
 
-func (s *Supervisor) registerOrphan(orphan Orphan) error {
-	description, err := decodeDescription(orphan)
-	if err != nil {
-		return err
-	}
+func (s *Supervisor) registerOrphan(orphan Orphan, description guestDescription) error {
 	record := description.Record
 	if description.Owner != s.Local {
 		return fmt.Errorf("VM %s was started by host %s", record.Spec.Name, description.Owner.Name)
 	}
-	releaseMemory, err := s.Ledger.Acquire(GetDemand(record, true))
+	releaseMemory, err := s.Ledger.AcquireExisting(GetDemand(record, true))
 	if err != nil {
 		return fmt.Errorf("VM %s: %w", record.Spec.Name, err)
 	}
@@ -259,15 +260,10 @@ func (i *instance) settleMigration() (vmrecord.Record, error) {
 
 // reattachMemory prefers the guest's own cause if that has ended while no agent ran.
 func (i *instance) reattachMemory(missingWords []uint64) error {
-	err := i.region.Reattach(i.guest.GetMapping(), missingWords)
-	if err != nil {
-		ctx, cancel := context.WithTimeout(i.ctx, auditTimeout)
-		defer cancel()
-		if i.waitForSignal(ctx, i.guest.Done()) == nil {
-			return i.getExitReason(i.guest.Err())
-		}
+	if err := i.region.Reattach(i.guest.GetMapping(), missingWords); err != nil {
+		return i.preferExitReason(err)
 	}
-	return err
+	return nil
 }
 
 // continueGuest connects the guest of the VM's owner.

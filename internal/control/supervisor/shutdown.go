@@ -76,3 +76,14 @@ func (i *instance) getExitReason(err error) *stopReason {
 	}
 	return &stopReason{shutdown: vmrecord.ShutdownByGuest, message: driver.ErrPoweredOff.Error()}
 }
+
+// preferExitReason returns the guest's own cause if it ends soon, and otherwise err. An operation on the memory of
+// a guest that is exiting fails before the driver reports the exit.
+func (i *instance) preferExitReason(err error) error {
+	ctx, cancel := context.WithTimeout(i.ctx, auditTimeout)
+	defer cancel()
+	if i.waitForSignal(ctx, i.guest.Done()) == nil {
+		return i.getExitReason(i.guest.Err())
+	}
+	return err
+}

@@ -100,6 +100,8 @@ type Supervisor struct {
 	directory *directory.Follower
 	// started is closed by AdoptOrphans.
 	started chan struct{}
+	// adoptionErrors says why orphans were discarded. It does not change after Start.
+	adoptionErrors map[migration.Key]error
 
 	// mu guards instances, and is held from the admission of an instance to its registration. A
 	// host whose ledger is closed and that has no instances therefore stays empty.
@@ -114,7 +116,7 @@ func Start(config Config) *Supervisor {
 	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.directory = &directory.Follower{Transport: s.Transport, Members: s.Members}
-	if s.started = make(chan struct{}); s.Keeper != nil {
+	if s.started, s.adoptionErrors = make(chan struct{}), map[migration.Key]error{}; s.Keeper != nil {
 		s.registerOrphans()
 	}
 	syncMethod.Handle(s.Transport, s.handleSync)

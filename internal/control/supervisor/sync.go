@@ -60,13 +60,16 @@ func (s *Supervisor) handleSync(ctx context.Context, _ ids.HostID, request syncR
 // commands are compare-and-swaps on its epoch, and a boot of an old epoch is rejected.
 func (s *Supervisor) repairDrift(ctx context.Context, record vmrecord.Record) error {
 	var command vmrecord.Command
-	current, err := s.getInstance(migration.Key{VM: record.ID, Epoch: record.Epoch})
+	key := migration.Key{VM: record.ID, Epoch: record.Epoch}
+	current, err := s.getInstance(key)
 	switch {
 	case err == nil:
 		if record.Migration == nil || current.isSendingTo(record.Migration.Epoch) {
 			return nil
 		}
 		command = vmrecord.AbortMigration(record.Epoch, record.Migration.Epoch, "the source has ended it")
+	case record.Booted && s.adoptionErrors[key] != nil:
+		command = vmrecord.Release(record.Epoch, vmrecord.CauseAgentRestart, s.adoptionErrors[key].Error())
 	case record.Booted:
 		command = vmrecord.Release(record.Epoch, vmrecord.CauseGuestExit, "the owner has no guest")
 	case record.Intent != vmrecord.IntentRunning:

@@ -17,8 +17,8 @@ import (
 )
 
 type incomingMigration struct {
-	source   vmrecord.Owner
-	canAdopt bool
+	source                    vmrecord.Owner
+	canAdopt, isProbeStarting bool
 	// ctx ends when no more pages will come from the source.
 	ctx                 context.Context
 	cancel              context.CancelCauseFunc
@@ -106,7 +106,11 @@ func (i *instance) resumeTarget(*lifecycle.Event) error {
 func (i *instance) receivePages(*lifecycle.Event) error {
 	receiver := i.incoming.receiver
 	if err := receiver.WaitUntilComplete(i.incoming.ctx); err != nil && receiver.GetProgress().RemainingBytes > 0 {
-		return &stopReason{cause: vmrecord.CausePostcopyFailure, message: err.Error()}
+		reason := &stopReason{cause: vmrecord.CausePostcopyFailure, message: err.Error()}
+		if i.incoming.ctx.Err() != nil { // The source is lost.
+			return reason
+		}
+		return i.preferExitReason(reason)
 	}
 	return nil
 }
@@ -155,7 +159,7 @@ func (i *instance) monitorSource() {
 		cancel()
 		if errors.Is(err, ErrNoInstance) || (err != nil && i.isSourceFailed(ctx, source.Host)) {
 			cause := vmrecord.CausePostcopyFailure
-			if deadline := i.Liveness.GetStatus(source.Host).Deadline; !deadline.IsZero() && time.Now().After(deadline) {
+			if i.hasDeadlinePassed(source.Host) {
 				cause = vmrecord.CauseMissedDeadline
 			}
 			i.loseSource(cause, fmt.Sprintf("source host %s is gone: %v", source.Name, err))
@@ -175,8 +179,17 @@ func (i *instance) isSourceFailed(ctx context.Context, source ids.HostID) bool {
 	if i.getState().Guest == lifecycle.GuestStarting && i.adoption.orphan == nil {
 		return true
 	}
+	// The source's keeper holds the pages, so the VM waits for them as it would for its owner.
+	if i.Liveness.GetStatus(source).Silence < i.getRecord().Spec.GetFailoverTimeout() && !i.hasDeadlinePassed(source) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	info, err := i.Groups.GetGroupInfo(ctx, i.key.VM.GetGroup(ids.KindVM))
 	return err == nil && quorumcheck.ConfirmSilence(ctx, i.Transport, info, source, liveness.FailureTimeout)
+}
+
+func (i *instance) hasDeadlinePassed(host ids.HostID) bool {
+	deadline := i.Liveness.GetStatus(host).Deadline
+	return !deadline.IsZero() && time.Now().After(deadline)
 }

@@ -87,7 +87,7 @@ func (i *instance) attachStreamedMemory(receiver memoryReceiver) error {
 		err = i.region.AttachPopulated(i.guest.GetMapping())
 	}
 	if err != nil {
-		return &stopReason{cause: vmrecord.CauseGuestExit, message: err.Error()}
+		return i.preferExitReason(&stopReason{cause: vmrecord.CauseGuestExit, message: err.Error()})
 	}
 	return nil
 }

@@ -3,10 +3,16 @@ package simulation
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/failpoint"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/vmrecord"
 )
 
 const agentRestartDelay = time.Second
@@ -120,4 +126,57 @@ func TestKilledAgentCannotReleaseEpochOfItsOrphan(t *testing.T) {
 		restoreCluster(c)
 		requireBootCount(c, subjectVM, 1)
 	})
+}
+
+func TestAgentAdoptsTwoMembersOfOneAntiAffinityGroup(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(_ *testing.T, c *Cluster) {
+		owner, names := c.ListHosts()[0], []string{"first", "second"}
+		// The keeper has the group with which a guest started.
+		for _, name := range names {
+			createVMsOn(c, owner, &evacv1.VMSpec{Name: name, AntiAffinityGroup: "lobby"})
+			updateVMSpec(c, name, func(spec *evacv1.VMSpec) { spec.AntiAffinityGroup = name })
+			time.Sleep(time.Second)
+		}
+		restartAgents(agentRestartDelay/2, owner)
+		time.Sleep(restartLimit)
+		for _, name := range names {
+			requireBootCount(c, name, 1)
+		}
+	})
+}
+
+func TestGuestThatNoLongerFitsItsHostRestartsWithTheTrueCause(t *testing.T) {
+	var isShrunk atomic.Bool
+	options := Options{GroupSize: 3, ConfigureMember: func(member *membership.Member) {
+		if isShrunk.Load() {
+			member.MemoryBytes = DefaultMemoryBytes / 2
+		}
+	}}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		c.AllowRestart(subjectVM)
+		isShrunk.Store(true)
+		restartAgents(agentRestartDelay/2, getVMHosts(c, subjectVM).owner)
+		waitUntilEvent(c, subjectVM, vmrecord.EventRestarted, vmrecord.CauseAgentRestart)
+	})
+}
+
+func TestPostcopyAwaitsItsSourceForTheFailoverTimeout(t *testing.T) {
+	const timeout = 30 * time.Second
+	for outage, bootCount := range map[time.Duration]int{timeout / 2: 1, timeout + restartLimit: 2} {
+		t.Run(outage.String(), func(t *testing.T) {
+			runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+				source, _, result := holdPostcopy(c)
+				updateVMSpec(c, subjectVM, func(spec *evacv1.VMSpec) { spec.FailoverTimeout = durationpb.New(timeout) })
+				time.Sleep(time.Second)
+				c.AllowRestart(subjectVM)
+				source.KillAgent()
+				<-result
+				time.Sleep(outage)
+				requireBootCount(c, subjectVM, bootCount)
+				restoreCluster(c)
+				requireBootCount(c, subjectVM, bootCount)
+			})
+		})
+	}
 }
