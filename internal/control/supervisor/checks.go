@@ -32,6 +32,14 @@ func (i *instance) areChecksSuspended() bool {
 	return i.state.Guest != lifecycle.GuestRunning || i.state.GetInterference() != "" || i.record.Intent != vmrecord.IntentRunning
 }
 
+// isProbeSuspended includes a guest that was warned of a restart, because a shutdown ends its services first.
+func (i *instance) isProbeSuspended() bool {
+	i.mu.Lock()
+	mayShutDown := !i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() || time.Now().Before(i.record.ExpectedShutdownEnd)
+	i.mu.Unlock()
+	return mayShutDown || i.areChecksSuspended()
+}
+
 // classifyFailure returns the cause for an error of CheckHealth, and how long that error must last.
 func classifyFailure(failure error) (vmrecord.Cause, time.Duration) {
 	if expiry, ok := errors.AsType[*driver.WatchdogError](failure); ok {
@@ -65,7 +73,7 @@ func (i *instance) superviseProcess(checker driver.HealthChecker) {
 // superviseProbe stops the instance when the probe of its spec fails. A changed probe starts like a new boot's.
 func (i *instance) superviseProbe() {
 	var startTime time.Time
-	if i.incoming != nil {
+	if i.incoming != nil && i.adoption.orphan == nil && !i.incoming.isProbeStarting {
 		startTime = i.getRecord().BootTime
 	}
 	for ; i.ctx.Err() == nil; startTime = (time.Time{}) {
@@ -74,8 +82,8 @@ func (i *instance) superviseProbe() {
 		probe := i.record.Spec.Probe
 		i.restartProbe = cancel
 		i.mu.Unlock()
-		if probe.Port != 0 {
-			// A migration target does not know whether the probe has passed, and grants the rest of the timeout.
+		if i.isProbeStarting.Store(probe.Port != 0 && startTime.IsZero()); probe.Port != 0 {
+			// Below cluster version 3, the source does not say whether the probe has passed since the boot.
 			if !startTime.IsZero() {
 				probe.StartTimeout -= time.Since(startTime)
 			}
@@ -90,13 +98,14 @@ func (i *instance) superviseProbe() {
 func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 	var hasPassed atomic.Bool
 	return guestcheck.Check{
-		PID: i.pid, Requests: &i.requests, IsSuspended: i.areChecksSuspended,
+		PID: i.pid, Requests: &i.requests, IsSuspended: i.isProbeSuspended,
 		Run: func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
 			defer cancel()
 			err := i.prober.ProbePort(ctx, i.guest.DeliverPackets, uint16(probe.Port), probe.HTTPPath)
 			if hasPassed.CompareAndSwap(false, err == nil); err == nil {
 				i.passedProbe.Store(&probe)
+				i.isProbeStarting.Store(false)
 			} else {
 				i.passedProbe.Store(nil)
 			}
@@ -109,4 +118,20 @@ func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
 			return max(probe.StartTimeout, probe.FailureTimeout)
 		},
 	}
+}
+
+// checkWaitingGuest returns nil at once unless the instance awaits a handoff. A monitor that receives its own stream
+// has shown by that that it runs.
+func (i *instance) checkWaitingGuest(ctx context.Context) error {
+	if i.getState().Incoming.Step != lifecycle.IncomingReceiving || i.isStreamed() {
+		return nil
+	}
+	checker, ok := i.guest.(driver.HealthChecker)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(i.ctx, cancel)()
+	return checker.CheckHealth(ctx)
 }

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/vm/driver"
 )
 
@@ -109,4 +110,32 @@ func TestChangedProbeGetsStartTimeoutAndCountsTowardBackoff(t *testing.T) {
 			t.Errorf("the failure count is %d, expected 1", count)
 		}
 	})
+}
+
+func TestChangedProbeKeepsItsStartTimeoutAcrossMigration(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
+		f.syncOwner()
+		time.Sleep(2 * time.Minute)
+		f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: time.Minute})
+		f.requireNoError(f.migrateVM())
+		f.source, f.target = f.target, f.source
+		f.requireFailureWithin(55*time.Second, 65*time.Second, vmrecord.CauseProbeFailure)
+	})
+}
+
+func TestProbeIsSuspendedWhileGuestMayShutDownForRestart(t *testing.T) {
+	for name, announce := range map[string]func(*Supervisor){
+		"power button": func(s *Supervisor) { s.ShutDownForRestart(sourceKey) },
+		"warning":      func(s *Supervisor) { s.WarnGuest(sourceKey, Warning{RestartTime: time.Now().Add(time.Minute)}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
+				f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: 10 * time.Second})
+				announce(f.source)
+				time.Sleep(30 * time.Second)
+				f.requireSoleOwner(f.source, f.target)
+			})
+		})
+	}
 }

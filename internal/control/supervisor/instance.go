@@ -53,7 +53,9 @@ type instance struct {
 	sentPacketCount atomic.Int64
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
-	throttles   throttles
+	// isProbeStarting is set while the probe has its start timeout.
+	isProbeStarting atomic.Bool
+	throttles       throttles
 
 	// createGuest sets these before the guest runs.
 	guestMemory *standby.GuestMemory
@@ -101,7 +103,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if arrival != nil {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)
-		i.incoming.canAdopt = arrival.CanAdopt
+		i.incoming.canAdopt, i.incoming.isProbeStarting = arrival.CanAdopt, arrival.IsProbeStarting
 	}
 	return i
 }

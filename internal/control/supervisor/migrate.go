@@ -59,6 +59,23 @@ func (s *Supervisor) Migrate(ctx context.Context, request MigrationRequest) (Mig
 	return outgoing.result, outgoing.err
 }
 
+// WaitForMigration returns the error of the instance's migration to epoch when that ends, and nil if it is not in progress.
+func (s *Supervisor) WaitForMigration(ctx context.Context, key migration.Key, epoch ids.Epoch) error {
+	var outgoing *outgoingMigration
+	if s.updateOutgoing(key, "migration", func(o *outgoingMigration) bool {
+		outgoing = o
+		return o.targetKey.Epoch == epoch
+	}) != nil {
+		return nil //nolint:nilerr // The migration has ended.
+	}
+	select {
+	case <-outgoing.done:
+		return outgoing.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 func (i *instance) requestMigration(request MigrationRequest) (*outgoingMigration, error) {
 	i.mu.Lock()
 	defer i.mu.Unlock()

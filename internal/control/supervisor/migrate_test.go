@@ -88,3 +88,19 @@ func TestStatusReportsInterferenceAndItsEnd(t *testing.T) {
 		requireInterference("", resumeTime)
 	})
 }
+
+func TestMigrationDoesNotCommitToFrozenTargetGuest(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.syncOwner()
+		f.setHook("CheckHealth", func(ctx context.Context, guest *fakeGuest) error {
+			if guest.isRunning.Load() {
+				return nil
+			}
+			return waitForCancellation(ctx, guest)
+		})
+		if err := f.migrateVM(); !errors.Is(err, ErrAborted) {
+			t.Fatalf("the migration returned %v, expected an abort", err)
+		}
+		f.requireSoleOwner(f.source, f.target)
+	})
+}

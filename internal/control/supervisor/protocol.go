@@ -17,6 +17,8 @@ type prepareRequest struct {
 	Voters []ids.HostID
 	// CanAdopt is set if the migration engine moves the memory, and thus verifies what the target has already.
 	CanAdopt bool `cbor:"1,keyasint,omitempty"`
+	// IsProbeStarting is set if the probe has not passed since the boot or its last change.
+	IsProbeStarting bool `cbor:"2,keyasint,omitempty" since:"3"`
 }
 
 type prepareReply struct {
@@ -66,8 +68,16 @@ func (s *Supervisor) handleAwaitCommit(ctx context.Context, _ ids.HostID, key mi
 	return struct{}{}, i.waitForSignal(ctx, i.incoming.committed)
 }
 
-// handleFindLeader returns when this host has reached a leader of the VM's group that has a quorum.
+// handleFindLeader returns when the guest that awaits the VM has answered, and this host has reached a leader of the
+// VM's group that has a quorum. The commit needs both, and no later step asks the guest before it.
 func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.VMID) (struct{}, error) {
+	for _, listed := range s.listInstances() {
+		if listed.key.VM == vm {
+			if err := listed.checkWaitingGuest(ctx); err != nil {
+				return struct{}{}, err
+			}
+		}
+	}
 	_, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
 	return struct{}{}, err
 }
