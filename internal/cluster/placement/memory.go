@@ -79,6 +79,12 @@ func (p *Placer) ReserveAlternative(ctx context.Context, demand Demand, current 
 	return p.searchHosts(ctx, demand, allowed, append(slices.Clip(excluded), current))
 }
 
+// ReserveRelocation is ReserveMemory for a VM that leaves a healthy host so that a displaced one fits. It gives up
+// what that VM would, but takes no reservation away and risks no unhealthy host.
+func (p *Placer) ReserveRelocation(ctx context.Context, demand Demand, excluded ...ids.HostID) (vmrecord.Owner, error) {
+	return p.searchHosts(ctx, demand, concedeLastResort|concedeCPUs|concedeBusyLink|concedeZone|concedeColocation, excluded)
+}
+
 func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concessions, excluded []ids.HostID) (vmrecord.Owner, error) {
 	search := memorySearch{placer: p, demand: demand, startTime: time.Now(), noticeZones: p.getNoticeZones(), zones: p.ListPreferredZones(demand)}
 	for pass := 1; pass <= maxReservationPasses; pass++ {

@@ -79,6 +79,16 @@ func TestDecideActions(t *testing.T) {
 	setNotice := func(seconds time.Duration) func(*Snapshot) {
 		return func(s *Snapshot) { *s = *newSnapshot(seconds*time.Second, s.VMs...) }
 	}
+	// The target is assumed to be full, and so to be a minute late.
+	setLeaving := func(seconds time.Duration) func(*VM) {
+		return func(vm *VM) {
+			vm.Target.IsLeaving, vm.Target.TimeToDeadline, vm.Target.Slack = true, seconds*time.Second, -time.Minute
+		}
+	}
+	setNearlyDone := func(vm *VM) { vm.Outgoing.SentBytes, vm.Outgoing.RemainingBytes = 18*testRate, 2*testRate }
+	setLoadDuration := func(seconds time.Duration) func(*VM) {
+		return func(vm *VM) { vm.Target.LoadDuration = seconds * time.Second }
+	}
 	running, next := newVM(1, 5, setStarted), newVM(2, 6)
 	for name, test := range map[string]struct {
 		vms      []*VM
@@ -114,37 +124,43 @@ func TestDecideActions(t *testing.T) {
 		"late in a lower priority":        {[]*VM{newVM(1, 5, setStarted, setImportant), newVM(2, 20, setTarget(2, 0.6))}, setNotice(40), "start 2 early"},
 		"no longer critical":              {[]*VM{newVM(1, 20, setStarted, setEarly), next}, nil, "start 2"},
 
-		"at risk on an idle link":       {[]*VM{next}, setNotice(3), "start 2 early"},
-		"at risk beside another":        {[]*VM{newVM(1, 1, setStarted), next}, setNotice(3), ""},
-		"at risk beside a slow one":     {[]*VM{newVM(1, 1, setStarted, setTarget(1, 0.6)), next}, setNotice(3), "start 2 early"},
-		"two at risk":                   {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, setNotice(3), ""},
-		"at risk and in the way":        {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
-		"at risk but only queued":       {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
-		"at risk behind a load":         {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
-		"at risk and alone":             {[]*VM{running}, setNotice(3), ""},
-		"past the cutover":              {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
-		"a leaving target":              {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
-		"an urgent copy":                {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
-		"a restart takes longer":        {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
-		"an operator's target":          {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
-		"a third urgent copy":           {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
-		"starved a third time":          {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
-		"degraded":                      {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
-		"degraded without time":         {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
-		"starved":                       {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
-		"starved on the holder":         {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
-		"starved while patching":        {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
-		"patching within the goal":      {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
-		"patching without time":         {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
-		"starved and short of CPU":      {[]*VM{newVM(1, 5, setStarted, setStarved)}, setShortOfCPU, ""},
-		"short of CPU and of time":      {[]*VM{newVM(1, 10, setStarted, setStarved)}, setShortOfCPU, "retarget 1"},
-		"as slow as the last target":    {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.08))}, nil, ""},
-		"faster than the last target":   {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.01))}, nil, "retarget 1"},
-		"an urgent copy on the holder":  {[]*VM{newVM(1, 5, addCopy(1, 0.1), setStarted, setDelayed)}, nil, ""},
-		"starved by other loads":        {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads)}, nil, ""},
-		"starved for longer than those": {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads, func(vm *VM) { vm.Target.StarvedCount = 20 })}, nil, "retarget 1"},
-		"starved briefly":               {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
-		"starved but not the last":      {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
+		"at risk on an idle link":           {[]*VM{next}, setNotice(3), "start 2 early"},
+		"at risk beside another":            {[]*VM{newVM(1, 1, setStarted), next}, setNotice(3), ""},
+		"at risk beside a slow one":         {[]*VM{newVM(1, 1, setStarted, setTarget(1, 0.6)), next}, setNotice(3), "start 2 early"},
+		"two at risk":                       {[]*VM{newVM(1, 5, setStarted, setTarget(1, 0.6)), next}, setNotice(3), ""},
+		"at risk and in the way":            {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
+		"at risk but only queued":           {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
+		"at risk behind a load":             {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
+		"at risk and alone":                 {[]*VM{running}, setNotice(3), ""},
+		"past the cutover":                  {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
+		"a leaving target":                  {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},
+		"a target that leaves later":        {[]*VM{newVM(1, 20, setStarted, setNearlyDone, setLeaving(120))}, setNotice(60), "retarget 1"},
+		"no time to start over":             {[]*VM{newVM(1, 20, setStarted, setNearlyDone, setLeaving(120))}, setNotice(12), ""},
+		"no time on either host":            {[]*VM{newVM(1, 20, setStarted, setNearlyDone, setLeaving(3))}, setNotice(12), "cancel 1"},
+		"a load that misses the goal":       {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(100))}, nil, "retarget 1"},
+		"a load that meets the goal":        {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(80))}, nil, ""},
+		"a load without time to start over": {[]*VM{newVM(1, 1, addCopy(9, 0.1), setStarted, setLoadDuration(100))}, setNotice(10), ""},
+		"an urgent copy":                    {[]*VM{newVM(1, 5, setStarted, setDelayed)}, nil, "retarget 1"},
+		"a restart takes longer":            {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.SentBytes = 5 * testRate })}, nil, ""},
+		"an operator's target":              {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.IsManaged = false })}, nil, ""},
+		"a third urgent copy":               {[]*VM{newVM(1, 5, setStarted, setDelayed, setRetargeted)}, nil, "retarget 1"},
+		"starved a third time":              {[]*VM{newVM(1, 5, setStarted, setStarved, setRetargeted)}, nil, ""},
+		"degraded":                          {[]*VM{newVM(1, 5, setStarted, setDegraded)}, nil, "retarget 1"},
+		"degraded without time":             {[]*VM{newVM(1, 5, setStarted, setDegraded)}, setNotice(7), ""},
+		"starved":                           {[]*VM{newVM(1, 5, setStarted, setStarved)}, nil, "retarget 1"},
+		"starved on the holder":             {[]*VM{newVM(1, 5, addCopy(1, 1), setStarted, setStarved)}, nil, ""},
+		"starved while patching":            {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, nil, ""},
+		"patching within the goal":          {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching, func(vm *VM) { vm.Target.Rate /= 4 })}, nil, ""},
+		"patching without time":             {[]*VM{newVM(1, 5, setStarted, setStarved, setPatching)}, setNotice(10), "retarget 1"},
+		"starved and short of CPU":          {[]*VM{newVM(1, 5, setStarted, setStarved)}, setShortOfCPU, ""},
+		"short of CPU and of time":          {[]*VM{newVM(1, 10, setStarted, setStarved)}, setShortOfCPU, "retarget 1"},
+		"as slow as the last target":        {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.08))}, nil, ""},
+		"faster than the last target":       {[]*VM{newVM(1, 5, setStarted, setStarved, setAbandoned(0.01))}, nil, "retarget 1"},
+		"an urgent copy on the holder":      {[]*VM{newVM(1, 5, addCopy(1, 0.1), setStarted, setDelayed)}, nil, ""},
+		"starved by other loads":            {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads)}, nil, ""},
+		"starved for longer than those":     {[]*VM{newVM(1, 5, setStarted, setStarved, setLoads, func(vm *VM) { vm.Target.StarvedCount = 20 })}, nil, "retarget 1"},
+		"starved briefly":                   {[]*VM{newVM(1, 5, setStarted, setStarved, func(vm *VM) { vm.Target.StarvedCount = 1 })}, nil, ""},
+		"starved but not the last":          {[]*VM{newVM(3, 0.2, setStarted, setStarved), running}, nil, ""},
 
 		"load on an idle link":         {[]*VM{newVM(2, 1, addCopy(2, 1))}, nil, "load 2"},
 		"resident on the target":       {[]*VM{newVM(2, 1, addCopy(2, 1), setResident)}, nil, "start 2"},

@@ -151,6 +151,11 @@ func getTransferDeadline(deadline time.Time) time.Time {
 }
 
 func (e *Evacuator) run() {
+	defer e.Liveness.Subscribe(func(host ids.HostID) {
+		if e.Liveness.GetStatus(host).Leaving {
+			e.Wake()
+		}
+	})()
 	for {
 		var tick <-chan time.Time
 		if e.advanceEvacuation() {
@@ -175,6 +180,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 		e.Liveness.SetMigrating(false)
 		e.reservations.setWaiting(nil, nil)
 		e.instancesChanged.Notify()
+		e.cancelMovesToLeavingHosts()
 		return e.cancelQueued()
 	}
 	timeToDeadline := noDeadline
@@ -188,7 +194,11 @@ func (e *Evacuator) advanceEvacuation() bool {
 		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, fmt.Sprintf("the deadline of host %s came before the migration ended", e.Supervisor.Local.Name))
 		return false
 	}
-	snapshot := e.takeSnapshot(e.Supervisor.ListInstances(), timeToDeadline)
+	instances := e.Supervisor.ListInstances()
+	if !deadline.IsZero() {
+		e.adoptMigrations(instances)
+	}
+	snapshot := e.takeSnapshot(instances, timeToDeadline)
 	e.measureLink(snapshot)
 	decision := Decide(snapshot)
 	e.warnGuests(snapshot, decision.Plan, deadline, noticeTime)

@@ -3,12 +3,15 @@ package evacuation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
+	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
 )
 
@@ -108,35 +111,81 @@ func (e *Evacuator) startMigration(action Action, assigned Assignment, deadline 
 	e.group.Go(func() {
 		request.Target = e.selectTarget(vm, assigned, action.BusyTargets)
 		if !assigned.Lease.HasLoad || vm.Standby.IsHolder(request.Target.Host) || e.admitLoad(vm, assigned, request.Target) {
-			ctx, releaseLease := context.WithCancel(e.ctx)
-			defer releaseLease()
-			e.group.Go(func() { e.holdLease(ctx, m, request.Target) })
+			defer e.startLease(m, request.Target)()
 			_ = e.migrateInstance(request) // After a failure the next plan includes the VM again.
 		}
-		e.mu.Lock()
-		delete(e.migrations, vm.Key)
-		e.endShortageLocked(vm.Key)
-		e.mu.Unlock()
-		e.Wake()
+		e.removeMigration(vm.Key)
 	})
+}
+
+func (e *Evacuator) startLease(m *managedMigration, target vmrecord.Owner) (release func()) {
+	ctx, release := context.WithCancel(e.ctx)
+	e.group.Go(func() { e.holdLease(ctx, m, target) })
+	return release
+}
+
+func (e *Evacuator) removeMigration(key migration.Key) {
+	e.mu.Lock()
+	delete(e.migrations, key)
+	e.endShortageLocked(key)
+	e.mu.Unlock()
+	e.Wake()
+}
+
+// adoptMigrations manages the migrations that an operator, a quiet move or an earlier agent has begun. Under
+// a deadline they would otherwise outrank the plan and keep their targets.
+func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, instance := range instances {
+		outgoing := instance.Outgoing
+		if outgoing == nil || e.migrations[instance.Key] != nil {
+			continue
+		}
+		m := &managedMigration{startTime: time.Now(), startPacketCount: instance.SentPacketCount}
+		e.migrations[instance.Key] = m
+		e.group.Go(func() {
+			defer e.startLease(m, outgoing.Target)()
+			if err := e.Supervisor.WaitForMigration(e.ctx, instance.Key, outgoing.Epoch); err != nil {
+				e.recordOutcome(outgoing.Target.Host, err)
+			}
+			e.removeMigration(instance.Key)
+		})
+	}
+}
+
+// cancelMovesToLeavingHosts keeps the guests of a host that stays. It cannot stop a move that has reached its cutover.
+func (e *Evacuator) cancelMovesToLeavingHosts() {
+	for _, instance := range e.Supervisor.ListInstances() {
+		if instance.Outgoing == nil {
+			continue
+		}
+		if target := e.describeTarget(instance); target.IsLeaving {
+			_ = e.Supervisor.CancelMigration(instance.Key, fmt.Errorf("host %s %w", target.Name, errTargetLeaving))
+		}
+	}
 }
 
 // migrateInstance runs a migration and records what its outcome shows about the target.
 func (e *Evacuator) migrateInstance(request supervisor.MigrationRequest) error {
 	request.FailureCount = e.reservations.getFailureCount(request.Target.Host)
 	_, err := e.Supervisor.Migrate(e.ctx, request)
-	switch {
-	case err == nil:
-		e.reservations.clearFailures(request.Target.Host)
-	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
-	default:
-		e.reservations.avoidTarget(request.Target.Host)
-	}
+	e.recordOutcome(request.Target.Host, err)
 	return err
 }
 
+func (e *Evacuator) recordOutcome(target ids.HostID, err error) {
+	switch {
+	case err == nil:
+		e.reservations.clearFailures(target)
+	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
+	default:
+		e.reservations.avoidTarget(target)
+	}
+}
+
 // replaceTarget aborts the pre-copy of vm, provided that another host has room for it and receives no urgent
-// disk copy. A degraded target is replaced only by a healthy one.
+// disk copy; a leaving target is worse than that copy. A degraded target is replaced only by a healthy one.
 func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	record := vm.Record
 	excluded := append(e.reservations.listExcluded(record, false), vm.Target.Host)
@@ -153,10 +202,10 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	_, err = e.Placer.ReserveMemoryUnlessBusy(e.ctx, replacement.Host, supervisor.GetDemand(record, true))
 	// The reservation loop takes over once the VM waits again.
 	e.Placer.CancelReservation(e.ctx, replacement.Host, record.ID)
-	if errors.Is(err, placement.ErrLinkBusy) {
+	if errors.Is(err, placement.ErrLinkBusy) && !errors.Is(reason, errTargetLeaving) {
 		return
 	}
-	if !errors.Is(reason, errUrgentCopy) {
+	if !errors.Is(reason, errUrgentCopy) && !errors.Is(reason, errTargetLeaving) {
 		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount, a.AbandonedRate = a.RetargetCount+1, vm.Target.Rate })
 	}
 	if status, err := e.Supervisor.GetInstanceStatus(vm.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == vm.Outgoing.Epoch {

@@ -75,3 +75,23 @@ func (m *linkMeter) addReading(current meterReading, minDuration time.Duration) 
 	}
 	*start = current
 }
+
+// loadMeter measures what a target receives of one VM, from the source and the standby holder together.
+type loadMeter struct {
+	startTime                      time.Time
+	startSentBytes, startLoadBytes int64
+	// rate is that of the last complete sample, or zero.
+	rate float64
+}
+
+// addReading takes the wire bytes that the source has sent, and those that are still delegated to the holder. A page
+// that the source reclaims changes both.
+func (m *loadMeter) addReading(now time.Time, sentBytes, loadBytes int64, minDuration time.Duration) {
+	if elapsed := now.Sub(m.startTime); !m.startTime.IsZero() {
+		if elapsed < minDuration {
+			return
+		}
+		m.rate = float64(max(sentBytes-m.startSentBytes, m.startLoadBytes-loadBytes, 1)) / elapsed.Seconds()
+	}
+	m.startTime, m.startSentBytes, m.startLoadBytes = now, sentBytes, loadBytes
+}

@@ -3,7 +3,10 @@ package evacuation
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"evac/internal/network/linksched"
 )
 
 func TestMeterAttributesOnlyAvailableCapacityToTheTarget(t *testing.T) {
@@ -56,5 +59,33 @@ func TestMeterNeedsTwoFullSamplesOfAStall(t *testing.T) {
 		if expected := index == 4; (meter.idleFraction > 0) != expected || (measure.limitedRate > 0) != expected {
 			t.Errorf("reading %d gave %.2f idle and the measure %+v", index, meter.idleFraction, measure)
 		}
+	}
+}
+
+func TestRemoteLoadIsJudgedByWhatItsTargetReceives(t *testing.T) {
+	for name, test := range map[string]struct {
+		idleFraction float64
+		others       linksched.Offer
+		expected     time.Duration
+	}{
+		"alone":                 {1, linksched.Offer{}, 96 * time.Second},
+		"beside a finished one": {1, linksched.Offer{LoadCount: 1}, 48 * time.Second},
+		"beside a larger one":   {1, linksched.Offer{LoadCount: 1, LoadBytes: 100 * testRate}, 96 * time.Second},
+		"on a busy local link":  {0, linksched.Offer{}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, vm := &managedMigration{reply: leaseReply{Offer: test.others}}, newVM(1, 0, addCopy(9, 0.1), setStarted)
+			snapshot := newSnapshot(time.Minute, vm)
+			snapshot.IdleFraction = test.idleFraction
+			for range 4 {
+				time.Sleep(time.Second)
+				vm.Outgoing.DelegatedBytes -= testRate / 10
+				vm.Outgoing.RemainingBytes, vm.Target.LoadDuration = vm.Outgoing.DelegatedBytes, 0
+				m.measureLoad(vm, snapshot)
+			}
+			if actual := vm.Target.LoadDuration.Round(time.Second); actual != test.expected {
+				t.Errorf("%s: the load takes %v, expected %v", name, actual, test.expected)
+			}
+		})
 	}
 }

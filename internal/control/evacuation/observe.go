@@ -24,6 +24,7 @@ type managedMigration struct {
 	// peakLoadBytes is the highest Offer.LoadBytes since starvedCount was zero.
 	peakLoadBytes int64
 	retargetTime  time.Time
+	load          loadMeter
 }
 
 func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {
@@ -75,10 +76,13 @@ func (e *Evacuator) describeTarget(instance supervisor.InstanceStatus) (target T
 	}
 	member, _ := e.Placer.Members.GetMember(target.Host)
 	status := e.Liveness.GetStatus(target.Host)
-	target.Rate, target.IsLeaving, target.Slack = linksched.ComputeCapacity(member.LinkBytesPerSecond), status.Leaving, noDeadline
+	target.Rate, target.TimeToDeadline, target.Slack = linksched.ComputeCapacity(member.LinkBytesPerSecond), noDeadline, noDeadline
+	// Placement admits a host with an advisory drain as a degraded one.
+	target.IsLeaving = status.Leaving && (!member.IsDrainAdvisory || !status.Deadline.IsZero())
 	if !status.Deadline.IsZero() {
+		target.TimeToDeadline = time.Until(status.Deadline)
 		// The target's own VMs are not known here, so assume that it is full of them.
-		target.Slack = time.Until(status.Deadline) - EstimateDuration(int64(linksched.EstimateWireBytes(int(member.MemoryBytes))), target.Rate)
+		target.Slack = target.TimeToDeadline - EstimateDuration(int64(linksched.EstimateWireBytes(int(member.MemoryBytes))), target.Rate)
 	}
 	return target
 }
@@ -119,4 +123,25 @@ func (e *Evacuator) measureLink(snapshot *Snapshot) {
 	}
 	e.meter.addReading(current, setupTime)
 	snapshot.IdleFraction, snapshot.TimeSinceLoad = e.meter.idleFraction, time.Since(e.lastLoadTime)
+	for _, vm := range snapshot.VMs {
+		if m := e.migrations[vm.Key]; m != nil {
+			m.measureLoad(vm, snapshot)
+		}
+	}
+}
+
+// measureLoad sets vm.Target.LoadDuration. A transfer sends what its holder does not supply, so with an underused
+// local link the two together show what the target receives.
+func (m *managedMigration) measureLoad(vm *VM, snapshot *Snapshot) {
+	loadBytes := vm.getRemoteLoadBytes()
+	if vm.Outgoing == nil || vm.Outgoing.Phase != supervisor.PhasePrecopy || vm.isQueued() || loadBytes == 0 || snapshot.IdleFraction < 1-sufficientFraction {
+		m.load = loadMeter{}
+		return
+	}
+	// A holder supplies its pages in bursts, so the sample is longer than all those that show a starved transfer.
+	if m.load.addReading(time.Now(), getSentWireBytes(vm.Outgoing), loadBytes, safetyFactor*safetyFactor*snapshot.getSetupTime()); m.load.rate > 0 {
+		// Loads share the link evenly, so this one gains the shares of those that end before it.
+		remainingBytes, others := vm.estimateReceivedBytes(snapshot.LinkRate), m.reply.Offer
+		vm.Target.LoadDuration = min(computeLinkTime(remainingBytes, m.load.rate), computeLinkTime(remainingBytes+others.LoadBytes, m.load.rate*float64(1+others.LoadCount)))
+	}
 }

@@ -33,7 +33,7 @@ func (e *Evacuator) handleMakeRoom(ctx context.Context, _ ids.HostID, demand pla
 		relocated := supervisor.GetDemand(record, true)
 		// An evacuee that outranks demand may take the reservation.
 		relocated.Priority = min(relocated.Priority, demand.Priority)
-		target, err := e.Placer.ReserveAlternative(ctx, relocated, record.Owner.Host, e.reservations.listExcluded(record, false)...)
+		target, err := e.Placer.ReserveRelocation(ctx, relocated, e.reservations.listExcluded(record, false)...)
 		if err == nil {
 			targets[movable[index].Key] = target
 		}

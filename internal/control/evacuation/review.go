@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	errPreempted  = errors.New("the link is needed for VMs that can still be saved")
-	errUrgentCopy = errors.New("an urgent disk copy")
+	errPreempted     = errors.New("the link is needed for VMs that can still be saved")
+	errUrgentCopy    = errors.New("an urgent disk copy")
+	errTargetLeaving = errors.New("is leaving")
 )
 
 // reviewTransfer ends a migration that should not go on. Before its cutover, that costs only what it has sent.
@@ -27,26 +28,28 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	// Another target would have to receive the standby pages too.
 	reloadTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Standby.GetAvoidedBytes()), rate)
 	fullCopyTime := computeLinkTime(transfer.Bytes, rate) + reloadTime
+	wholeTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), rate)
 	// A low rate may be this host's and would then follow the VM. Patches need more CPU time per wire byte.
 	wasAsSlow := target.Rate < safetyFactor*vm.AbandonedRate && vm.AbandonedRate < safetyFactor*target.Rate
 	if vm.Outgoing.SavedBytes > vm.Outgoing.SentBytes || d.IsShortOfCPU || wasAsSlow {
-		wholeTime := computeLinkTime(migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), rate)
 		// Under a deadline, a transfer that meets the goal is therefore never given up for a full copy.
 		if fullCopyTime = safetyFactor * wholeTime; d.TimeToDeadline != noDeadline {
 			fullCopyTime = max(wholeTime, d.TimeToGoal)
 		}
 	}
 	slack := d.TimeToDeadline - d.Plan.Duration
-	progress := float64(sentBytes) / float64(max(sentBytes+transfer.Bytes, 1))
 	// Loads have several streams each, so they can starve a transfer to a healthy target until they end.
 	isStarved := target.StarvedCount > safetyFactor+int(target.LoadTime/d.setupTime)
 	action := Action{Kind: ActionRetarget, VM: vm}
 	switch {
 	case isAtRisk && !vm.isQueued() && d.isSavedVMWaiting():
 		action.Kind, action.Reason = ActionCancel, errPreempted
-	case target.IsLeaving && shouldChangeTarget(progress, slack-EstimateDuration(sentBytes, rate), target.Slack-EstimateDuration(transfer.Bytes, rate)):
-		action.Kind, action.Reason = ActionCancel, fmt.Errorf("host %s is leaving", target.Name)
-	case !vm.IsManaged: // An operator has chosen the target.
+	case target.IsLeaving && d.shouldAbandonLeavingTarget(transfer, wholeTime):
+		// A target that outlasts this host is better than none.
+		if action.Reason = fmt.Errorf("host %s %w", target.Name, errTargetLeaving); target.TimeToDeadline <= d.TimeToDeadline {
+			action.Kind = ActionCancel
+		}
+	case !vm.IsManaged: // No deadline overrules whoever has chosen the target.
 		return
 	case target.Delay > restartCost+reloadTime+linksched.LeaseLifetime:
 		action.Reason = fmt.Errorf("host %s receives %w for %v", target.Name, errUrgentCopy, target.Delay.Round(time.Second))
@@ -57,10 +60,30 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 		action.Reason = errTargetDegraded
 	case isStarved && computeLinkTime(transfer.Bytes, target.Rate) > max(d.Plan.Duration, fullCopyTime)+restartCost:
 		action.Reason = fmt.Errorf("host %s receives only %.0f bytes per second", target.Name, target.Rate)
+	case target.LoadDuration > max(d.TimeToGoal, wholeTime+restartCost) && wholeTime+d.setupTime < d.TimeToDeadline-StopMargin:
+		action.Reason = fmt.Errorf("host %s would receive the VM in %v", target.Name, target.LoadDuration.Round(time.Second))
 	default:
 		return
 	}
 	d.Actions = append(d.Actions, action)
+}
+
+// shouldAbandonLeavingTarget takes the time that the target needs to move the VM on.
+func (d *decider) shouldAbandonLeavingTarget(transfer Transfer, onwardTime time.Duration) bool {
+	target, sentBytes, rate := transfer.state.Target, getSentWireBytes(transfer.state.Outgoing), d.getBestRate()
+	restartBytes := sentBytes + transfer.Bytes
+	for _, saved := range d.Plan.Saved {
+		if saved.state != transfer.state {
+			restartBytes += saved.Bytes
+		}
+	}
+	sourceSlack, targetSlack := d.TimeToDeadline-EstimateDuration(restartBytes, rate), target.Slack
+	if sourceSlack <= StopMargin {
+		// Starting over certainly loses a VM, which a guess about the target's own VMs cannot outweigh.
+		targetSlack = target.TimeToDeadline - onwardTime
+	}
+	progress := float64(sentBytes) / float64(max(sentBytes+transfer.Bytes, 1))
+	return shouldChangeTarget(progress, sourceSlack, targetSlack-EstimateDuration(transfer.Bytes, rate))
 }
 
 // shouldChangeTarget decides about a transfer whose target is leaving. sourceSlack is the time

@@ -32,7 +32,7 @@ type Snapshot struct {
 // VM is an instance and what has been measured about its way out.
 type VM struct {
 	supervisor.InstanceStatus
-	// IsManaged is set from an ActionLoad or ActionStart until that migration ends.
+	// IsManaged is set from an ActionLoad or ActionStart until that migration ends, and for every migration under a deadline.
 	IsManaged bool
 	// IsEarly repeats that of the ActionStart.
 	IsEarly bool
@@ -49,7 +49,7 @@ type VM struct {
 type Attempts struct {
 	// PreemptedBytes is the highest estimateTotalBytes with which a transfer of the VM was preempted, or zero.
 	PreemptedBytes int64
-	// RetargetCount omits the changes of target for an urgent disk copy, whose cause cannot be local.
+	// RetargetCount omits the changes of target for an urgent disk copy or a notice, whose cause cannot be local.
 	RetargetCount int
 	// AbandonedRate is the Target.Rate at the last of those changes.
 	AbandonedRate float64
@@ -70,8 +70,11 @@ type Target struct {
 	IsDegraded, IsLeaving bool
 	// IsRefusingLoads is set while the loads that the target has admitted need its link.
 	IsRefusingLoads bool
-	// Slack is the time that a leaving target has beyond moving its own VMs.
-	Slack time.Duration
+	// TimeToDeadline is that of a leaving target. Slack is what remains of it if the target is full of its own VMs.
+	TimeToDeadline, Slack time.Duration
+	// LoadDuration is how long a remote load and its transfer will take at the rate that they have had beside an
+	// underused local link, or zero.
+	LoadDuration time.Duration
 }
 
 func (vm *VM) isQueued() bool { return vm.Outgoing != nil && vm.Outgoing.Queued }

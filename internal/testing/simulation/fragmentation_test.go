@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/membership"
 )
 
 // Each of four hosts has room for one more small VM, and the large VM needs that of three.
@@ -31,4 +32,22 @@ func TestSmallVMsMoveToMakeRoomForALargeOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the host of the group member is large enough, and the other host of its zone has no room for the member.
+func TestGroupMemberLeavesItsZoneToMakeRoom(t *testing.T) {
+	sizes := []int64{8, 7, 4, 4, 1}
+	options := Options{GroupSize: 3, HostCount: len(sizes), ConfigureNode: disableStandby, ConfigureMember: func(member *membership.Member) {
+		member.MemoryBytes, sizes = sizes[0]*DefaultMemoryBytes, sizes[1:]
+	}}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		source := c.ListHosts()[0]
+		createVMsOn(c, source, &evacv1.VMSpec{Name: "large", MemoryBytes: 6 * DefaultMemoryBytes})
+		createVMsOn(c, c.ListHosts()[1], &evacv1.VMSpec{Name: "small", MemoryBytes: 2 * DefaultMemoryBytes, AntiAffinityGroup: "lobby"})
+		setCordoned(c, false, c.ListHosts()...)
+		c.RequireNoError(source.Revoke(testNotice))
+		waitUntilEmpty(c, testNotice/2, source)
+		requireBootCount(c, "large", 1)
+		requireBootCount(c, "small", 1)
+	})
 }

@@ -368,3 +368,23 @@ func TestOverloadedGatewaysDoNotEvacuateManyHostsAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestEvacuationUsesHostWithFullDataDirectoryAsLastResort(t *testing.T) {
+	var faults localFaults
+	options := slowMoveOptions
+	options.ConfigureNode = func(host *Host, config *agent.NodeConfig) {
+		faults.configureNode(host, config)
+		disableStandby(host, config)
+	}
+	runParallelCluster(t, options, func(_ *testing.T, c *Cluster) {
+		source, target := c.ListHosts()[0], c.ListHosts()[1]
+		createVMsOn(c, source, &evacv1.VMSpec{Name: subjectVM, MemoryBytes: 2 * DefaultMemoryBytes})
+		setCordoned(c, false, target)
+		faults.full.Store(target)
+		waitUntilCondition(c, source, target, health.KindStorageFull)
+		time.Sleep(10 * time.Second)
+		c.RequireNoError(source.Revoke(20 * time.Second))
+		time.Sleep(20*time.Second + restartLimit)
+		requireBootCount(c, subjectVM, 1)
+	})
+}
