@@ -90,6 +90,7 @@ func Start(config Config) *Evacuator {
 	placement.MakeRoomMethod.Handle(e.Transport, e.handleMakeRoom)
 	e.instancesChanged = workqueue.NewSignal()
 	e.group.Go(e.run)
+	e.group.Go(e.watchTargets)
 	e.group.Go(e.repairAntiAffinity)
 	e.group.Go(e.rebalanceVMs)
 	e.group.Go(func() { e.reservations.run(e.ctx) })
@@ -151,11 +152,6 @@ func getTransferDeadline(deadline time.Time) time.Time {
 }
 
 func (e *Evacuator) run() {
-	defer e.Liveness.Subscribe(func(host ids.HostID) {
-		if e.Liveness.GetStatus(host).Leaving {
-			e.Wake()
-		}
-	})()
 	for {
 		var tick <-chan time.Time
 		if e.advanceEvacuation() {
@@ -166,6 +162,21 @@ func (e *Evacuator) run() {
 		case <-e.WakeSignal:
 		case <-e.ctx.Done():
 			return
+		}
+	}
+}
+
+// watchTargets lets a host that stays, and therefore does not plan, react to the notices of its targets.
+func (e *Evacuator) watchTargets() {
+	noticeSeen := workqueue.NewSignal()
+	defer e.Liveness.Subscribe(func(host ids.HostID) {
+		if e.Liveness.GetStatus(host).Leaving {
+			noticeSeen.Notify()
+		}
+	})()
+	for noticeSeen.Wait(e.ctx, 0) {
+		if !e.Liveness.GetStatus(e.Transport.GetHost()).Leaving {
+			e.cancelMovesToLeavingHosts()
 		}
 	}
 }
