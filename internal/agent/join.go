@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,6 +35,10 @@ const (
 	joinLogInterval = 10 * time.Second
 	// maxCachedAddressCount bounds the former members that one attempt tries.
 	maxCachedAddressCount = 16
+	// sampledAddressCount bounds the seeds, and also the former members, that a connected node asks whether they refuse it.
+	sampledAddressCount = 4
+	// signerResumeTimeout leaves an agent most of the failover timeout in which to adopt its guests.
+	signerResumeTimeout = 500 * time.Millisecond
 )
 
 // JoinConfig tells an agent or a gateway how to find its cluster.
@@ -64,8 +71,11 @@ func JoinAsGateway(ctx context.Context, config JoinConfig) (*pki.Authority, erro
 		return nil, err
 	}
 	// A volume may have been mounted during the wait for a seed.
-	if _, err := datadir.LoadAuthority(vfs.Default, config.DataDirectory, authority.GetClusterID()); err != nil || isStored {
-		return authority, err
+	if _, err := datadir.LoadAuthority(vfs.Default, config.DataDirectory, authority.GetClusterID()); err != nil {
+		return nil, err
+	}
+	if isStored {
+		return authority, obtainSecrets(ctx, config, authority, ids.New[ids.HostID](), vfs.Default, path)
 	}
 	return authority, authority.SaveChanges(vfs.Default, path)
 }
@@ -99,17 +109,29 @@ func obtainAuthority(ctx context.Context, config JoinConfig, selectStored func(*
 	return authority, isStored, err
 }
 
-// obtainSecrets returns when a host that has no signing key has received what it needs to run.
-func obtainSecrets(ctx context.Context, config JoinConfig, authority *pki.Authority, host ids.HostID) error {
-	if authority.IsSigner() {
-		return nil
-	}
-	return config.retryJoin(ctx, func() (isFinal bool, err error) {
-		if err = config.resumeNode(ctx, authority, host); errors.Is(err, pki.ErrRejected) {
+// obtainSecrets returns when a host has received what it needs to run. A signing node needs nothing, and
+// may be the first to start. It only asks once whether the cluster refuses it, and stores such a refusal
+// in the file at path, so that its keys have no effect even if it next starts alone.
+func obtainSecrets(ctx context.Context, config JoinConfig, authority *pki.Authority, host ids.HostID, files vfs.FS, path string) error {
+	wasSigner := authority.IsSigner()
+	err := config.retryJoin(ctx, func() (isFinal bool, err error) {
+		ctx := ctx
+		if authority.IsSigner() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, signerResumeTimeout)
+			defer cancel()
+		}
+		if err = config.resumeNode(ctx, authority, host, nil); errors.Is(err, pki.ErrRejected) {
 			return true, fmt.Errorf("rejoin the cluster, for which a host without a valid identity needs a valid --token-file: %w", err)
+		} else if authority.IsSigner() {
+			return true, nil
 		}
 		return err == nil, err
 	})
+	if wasSigner && errors.Is(err, pki.ErrRejected) {
+		err = errors.Join(err, authority.SaveChanges(files, path))
+	}
+	return err
 }
 
 // retryJoin calls attempt until its result is final.
@@ -128,10 +150,30 @@ func (c JoinConfig) retryJoin(ctx context.Context, attempt func() (isFinal bool,
 	}
 }
 
-func (c JoinConfig) resumeNode(ctx context.Context, authority *pki.Authority, host ids.HostID) error {
+// resumeNode implements keysync.Config.Resume.
+func (c JoinConfig) resumeNode(ctx context.Context, authority *pki.Authority, host ids.HostID, skipped map[netip.AddrPort]bool) error {
 	cached := membership.ListCachedAddresses(vfs.Default, c.DataDirectory)
 	addresses := slices.Concat(cached[:min(len(cached), 2)], c.Seeds, cached[:min(len(cached), maxCachedAddressCount)])
+	if skipped != nil {
+		addresses = slices.Concat(sampleAddresses(ctx, c.Seeds, skipped), sampleAddresses(ctx, cached, skipped))
+	}
 	return authority.Resume(ctx, c.Source, pki.Node{Host: host, IsStable: c.IsStable, Token: c.readToken()}, addresses)
+}
+
+// sampleAddresses resolves each HOST:PORT in addresses, and returns up to sampledAddressCount random results that are not skipped.
+func sampleAddresses(ctx context.Context, addresses []string, skipped map[netip.AddrPort]bool) (sample []string) {
+	for _, address := range addresses {
+		name, portText, _ := net.SplitHostPort(address) // Gossip has validated the seeds.
+		port, _ := strconv.ParseUint(portText, 10, 16)
+		resolved, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", name) // A name that fails is tried again next time.
+		for _, ip := range resolved {
+			if node := netip.AddrPortFrom(ip.Unmap(), uint16(port)); !skipped[node] {
+				sample = append(sample, node.String())
+			}
+		}
+	}
+	rand.Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
+	return sample[:min(len(sample), sampledAddressCount)]
 }
 
 // NewKeysConfig returns the functions with which a running node stores authority in the file at path and recovers it.
@@ -145,7 +187,9 @@ func (c JoinConfig) NewKeysConfig(authority *pki.Authority, files vfs.FS, path s
 			return err
 		},
 		ReadToken: c.readToken, Logger: c.Logger,
-		Resume: func(ctx context.Context, host ids.HostID) error { return c.resumeNode(ctx, authority, host) },
+		Resume: func(ctx context.Context, host ids.HostID, skipped map[netip.AddrPort]bool) error {
+			return c.resumeNode(ctx, authority, host, skipped)
+		},
 	}
 }
 

@@ -150,7 +150,8 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	joinCtx, cancelJoin := newJoinContext(ctx, config)
 	defer cancelJoin()
-	if err := obtainSecrets(joinCtx, config.getJoinConfig(), authority, member.ID); joinCtx.Err() != nil {
+	authorityPath := files.PathJoin(config.DataDirectory, pki.AgentFile)
+	if err := obtainSecrets(joinCtx, config.getJoinConfig(), authority, member.ID, files, authorityPath); joinCtx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
@@ -196,7 +197,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		StandbyOptions:  config.StandbyOptions,
 		CPUCapacity:     int(math.Ceil(config.CPUOvercommit * float64(runtime.NumCPU()))),
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
-		Keys:    config.getJoinConfig().NewKeysConfig(authority, files, files.PathJoin(config.DataDirectory, pki.AgentFile)),
+		Keys:    config.getJoinConfig().NewKeysConfig(authority, files, authorityPath),
 		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger},
 	}
 	if config.EnableFailpoints {
@@ -213,7 +214,8 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 	}
 	cleanup.pushFallible(node.Close)
 	defer node.Liveness.Close() // The failover must not wait for cleanup.
-	cleanup.pushCloser(startTask(ctx, node.Keys.Run))
+	keysResult := make(chan error, 1)
+	cleanup.pushCloser(startTask(ctx, func(ctx context.Context) { keysResult <- node.Keys.Run(ctx) }))
 	cleanup.pushCloser(gossip.Subscribe(func(ids.HostID) { node.Reconciler.NoteFleetChange() }))
 	if config.Notices != nil {
 		notices := *config.Notices
@@ -259,6 +261,8 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 			err = errors.Join(err, drainHost(min(config.DrainTimeout, config.ExpectedNotice)))
 		}
 		gossip.Leave()
+		return err
+	case err := <-keysResult:
 		return err
 	case err := <-node.VersionRefusal:
 		return err

@@ -4,6 +4,8 @@
 // order that all nodes share and that begins with the stable signing nodes. An entry thus reaches every
 // node in two exchanges, without consensus and whether or not a signing node runs. A node that reaches no
 // hub, perhaps because it has missed the retirement of a key, or that no signing node renews, falls back to pki.JoinProtocol.
+// Nodes that the cluster refuses still answer each other, so every node also uses that protocol on some of the
+// nodes that do not answer it.
 //
 // Nothing else waits for this package: a connection uses the identity and the keys that the node has.
 package keysync
@@ -11,8 +13,10 @@ package keysync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +36,7 @@ const (
 	hubAttemptCount = 4
 	// failureRetention is how long a node that has not answered comes last in the order of hubs.
 	failureRetention = 15 * time.Second
-	// resumeInterval is the time without an exchange after which Config.Resume is called.
+	// resumeInterval is the time between two calls of Config.Resume.
 	resumeInterval = 10 * time.Second
 	// maxReferralCount bounds the signing nodes that a joining node is told of.
 	maxReferralCount = 8
@@ -48,8 +52,8 @@ type Config struct {
 	Save func() error
 	// ReadToken returns the node's join token, with which a stable node obtains the signing keys.
 	ReadToken func() string
-	// Resume calls pki.Authority.Resume.
-	Resume func(ctx context.Context, local ids.HostID) error
+	// Resume calls pki.Authority.Resume. Unless skipped is nil, it asks only a few nodes, and none at those addresses.
+	Resume func(ctx context.Context, local ids.HostID, skipped map[netip.AddrPort]bool) error
 	Logger *slog.Logger
 }
 
@@ -63,6 +67,8 @@ type Service struct {
 	mu           sync.Mutex
 	cursors      map[ids.HostID]pki.Cursor
 	failureTimes map[ids.HostID]time.Time
+	// exchangeTime is the end of the last round that has left the node current.
+	exchangeTime time.Time
 }
 
 // New returns a service that answers other nodes. It sends nothing by itself until Run.
@@ -80,22 +86,27 @@ func New(config Config) *Service {
 	return s
 }
 
-// Run returns when ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
-	saver.Go(func() { s.saveChanges(ctx) }) // A slow disk must not delay a revocation.
-	exchangeTime := time.Now()
+// Run returns nil when ctx ends, or an error once the node has learned that it was removed.
+func (s *Service) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	// Neither a slow disk nor a dead node must delay a revocation.
+	workers.Go(func() { s.saveChanges(ctx) })
+	if s.Resume != nil {
+		workers.Go(func() { s.resumePeriodically(ctx) })
+	}
 	for round := 0; ctx.Err() == nil; round++ {
+		if err := s.authority.CheckRemoval(s.local.Host); err != nil {
+			return errors.Join(err, s.saveAuthority())
+		}
 		s.authority.AdvanceTime()
 		// An old connection, or a hub that lags too, accepts an identity that every signing node refuses.
 		if s.syncWithHub(ctx) && (s.authority.IsCurrent(s.local) || len(s.listSigners()) == 0) {
-			exchangeTime = time.Now()
-		} else if time.Since(exchangeTime) >= resumeInterval && s.Resume != nil {
-			if err := s.Resume(ctx, s.local.Host); err != nil {
-				s.Logger.Debug("cannot exchange keys with any node", "error", err)
-			}
-			exchangeTime = time.Now()
+			s.mu.Lock()
+			s.exchangeTime = time.Now()
+			s.mu.Unlock()
 		}
 		// The hub may lack a signing key that another node has.
 		signers := s.listSigners()
@@ -106,6 +117,46 @@ func (s *Service) Run(ctx context.Context) {
 		s.saveSignal.Notify()
 		s.syncSignal.Wait(ctx, workqueue.AlignDelay(syncInterval))
 	}
+	return nil
+}
+
+func (s *Service) resumePeriodically(ctx context.Context) {
+	for workqueue.Sleep(ctx, resumeInterval) == nil {
+		skipped := s.listAnsweringAddresses()
+		if s.lacksTokenKey() {
+			skipped = nil
+		}
+		switch err := s.Resume(ctx, s.local.Host, skipped); {
+		case ctx.Err() != nil:
+		case errors.Is(err, pki.ErrRejected):
+			s.Logger.Error("the cluster refuses this node", "error", err)
+		case s.lacksTokenKey():
+			s.Logger.Error("this node has missed the key of its join token, and no node that has that key admits it")
+		case errors.Is(err, pki.ErrOtherKey) && skipped == nil:
+			s.Logger.Warn("no node accepts this node's key; if it is retired, the node needs a new join token", "error", err)
+		case err != nil:
+			s.Logger.Debug("no further node exchanges keys", "error", err)
+		}
+	}
+}
+
+func (s *Service) lacksTokenKey() bool {
+	return s.ReadToken != nil && s.authority.LacksTokenKey(s.ReadToken())
+}
+
+// listAnsweringAddresses returns the addresses of the alive nodes that have not failed an exchange, or nil
+// if no exchange has left the node current for half of resumeInterval.
+func (s *Service) listAnsweringAddresses() map[netip.AddrPort]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.exchangeTime) >= resumeInterval/2 {
+		return nil
+	}
+	addresses := map[netip.AddrPort]bool{}
+	for _, member := range s.Members.ListMembers() {
+		addresses[member.Address] = time.Since(s.failureTimes[member.ID]) >= failureRetention
+	}
+	return addresses
 }
 
 func (s *Service) saveChanges(ctx context.Context) {

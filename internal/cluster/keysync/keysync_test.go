@@ -85,8 +85,9 @@ func (c *testCluster) startNode(local pki.Node, authority *pki.Authority) error 
 	defer c.mu.Unlock()
 	service := New(Config{
 		Transport: peers, Members: c.members.Join(member), Save: func() error { return authority.SaveChanges(files, pki.AgentFile) },
-		Resume: func(ctx context.Context, _ ids.HostID) error {
-			return authority.Resume(ctx, netip.Addr{}, local, c.listAddresses(1))
+		Resume: func(ctx context.Context, _ ids.HostID, skipped map[netip.AddrPort]bool) error {
+			isSkipped := func(address string) bool { return skipped[netip.MustParseAddrPort(address)] }
+			return authority.Resume(ctx, netip.Addr{}, local, slices.DeleteFunc(c.listAddresses(1), isSkipped))
 		},
 	})
 	c.nodes[local.Host] = &testNode{Service: service}
@@ -101,7 +102,7 @@ func (c *testCluster) startNode(local pki.Node, authority *pki.Authority) error 
 func (n *testNode) startRounds() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
-	worker.Go(func() { n.Run(ctx) })
+	worker.Go(func() { _ = n.Run(ctx) })
 	n.stop = func() {
 		cancel()
 		worker.Wait()
@@ -185,10 +186,42 @@ func TestHostThatMissedRetirementRecovers(t *testing.T) {
 		_, _, err := node.authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0])
 		return errors.Is(err, pki.ErrInvalidIdentity)
 	}, 1, 2)
-	c.requireNoError(host.Resume(t.Context(), 3))
+	c.requireNoError(host.Resume(t.Context(), 3, nil))
 	if _, _, err := c.getNode(2).authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(3)[0]); err != nil {
 		t.Errorf("the host's identity is refused after Resume: %v", err)
 	}
+}
+
+func TestEveryNodeHasNewKeyWhenRotationReturns(t *testing.T) {
+	c := startCluster(t)
+	c.requireNoError(c.getNode(2).RotateKeys(t.Context(), c.issueAdminToken().Text))
+	for _, host := range []ids.HostID{1, 2, 3} {
+		if node := c.getNode(host); len(node.authority.ListKeys()) != 2 || !node.authority.IsCurrent(node.local) {
+			t.Errorf("host %s has the keys %+v, or lacks a certificate", host, node.authority.ListKeys())
+		}
+	}
+}
+
+// The two hosts exchange with each other throughout, and gossip shows them no other node.
+func TestHostsThatMissedRotationTogetherRefuseRetiredCredentials(t *testing.T) {
+	c := startCluster(t)
+	oldToken, joined := c.issueAdminToken(), map[pki.Node]*pki.Authority{}
+	for _, host := range []ids.HostID{4, 5} {
+		authority, err := pki.Join(t.Context(), netip.Addr{}, pki.Node{IsStable: true, Token: c.token}, c.listAddresses(1))
+		c.requireNoError(err)
+		joined[pki.Node{Host: host, IsStable: true}] = authority
+	}
+	signer := c.getNode(1)
+	c.requireNoError(signer.RotateKeys(t.Context(), oldToken.Text))
+	signer.authority.RetireKeys(signer.getNewestKey(), "caller")
+	c.members = membership.NewStatic()
+	for local, authority := range joined {
+		c.requireNoError(c.startNode(local, authority))
+	}
+	c.waitUntil("the retired credentials are refused", func(node *testNode) bool {
+		_, err := node.authority.VerifyBearerToken(oldToken.Text)
+		return errors.Is(err, pki.ErrRevokedToken)
+	}, 4, 5)
 }
 
 func TestSigningNodeDemandsAdminToken(t *testing.T) {

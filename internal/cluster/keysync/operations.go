@@ -19,7 +19,9 @@ import (
 const (
 	signingTimeout = 3 * time.Second
 	// readinessTimeout is how long a retirement waits for the nodes to obtain the newest key.
-	readinessTimeout      = 10 * time.Second
+	readinessTimeout = 10 * time.Second
+	// spreadTimeout is how long a rotation waits for the same.
+	spreadTimeout         = 5 * time.Second
 	readinessPollInterval = 250 * time.Millisecond
 )
 
@@ -72,10 +74,19 @@ func (s *Service) IssueToken(ctx context.Context, bearerToken string, request pk
 	return s.callSigner(ctx, signingRequest{bearerToken, &request})
 }
 
-// RotateKeys has a signing node add a key for the holder of bearerToken.
+// RotateKeys has a signing node add a key for the holder of bearerToken. It waits for the other nodes, at
+// which the credentials from that key would fail until they have it.
 func (s *Service) RotateKeys(ctx context.Context, bearerToken string) error {
-	_, err := s.callSigner(ctx, signingRequest{BearerToken: bearerToken})
-	return err
+	if _, err := s.callSigner(ctx, signingRequest{BearerToken: bearerToken}); err != nil {
+		return err
+	}
+	_ = s.waitUntilNodesHaveKey(ctx, s.getNewestKey(), spreadTimeout) // The key exists, whether or not every node answers.
+	return nil
+}
+
+func (s *Service) getNewestKey() pki.KeyID {
+	keys := s.authority.ListKeys()
+	return keys[len(keys)-1].ID
 }
 
 // callSigner tries the next node only if the previous one has certainly changed nothing. It begins
@@ -134,29 +145,32 @@ func (s *Service) commitChange(ctx context.Context) error {
 // RetireKeys ends the trust in all keys but the newest, once every running node has that one.
 func (s *Service) RetireKeys(ctx context.Context, caller pki.Token) error {
 	s.syncWithHub(ctx)
-	keys := s.authority.ListKeys()
-	newest := keys[len(keys)-1].ID
+	newest := s.getNewestKey()
 	if caller.Key != newest {
 		return fmt.Errorf("%w: these credentials would stop working; use new ones from evac credentials create", ErrNotReady)
 	}
-	err := workqueue.RunForEach(s.Members.ListMembers(), func(member membership.Member) error {
-		ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	if err := s.waitUntilNodesHaveKey(ctx, newest, readinessTimeout); err != nil {
+		return err
+	}
+	s.authority.RetireKeys(newest, caller.DescribeCaller())
+	return s.commitChange(ctx)
+}
+
+// waitUntilNodesHaveKey returns ErrNotReady if an alive node does not confirm key within timeout.
+func (s *Service) waitUntilNodesHaveKey(ctx context.Context, key pki.KeyID, timeout time.Duration) error {
+	return workqueue.RunForEach(s.Members.ListMembers(), func(member membership.Member) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		for {
-			if isReady, err := readinessMethod.Call(ctx, s.Transport, member.ID, newest); isReady && err == nil {
+			if isReady, err := readinessMethod.Call(ctx, s.Transport, member.ID, key); isReady && err == nil {
 				return nil
 			}
 			if current, _ := s.Members.GetMember(member.ID); !current.Alive {
 				return nil
 			}
 			if workqueue.Sleep(ctx, readinessPollInterval) != nil {
-				return fmt.Errorf("%w: host %s does not confirm that it has stored key %s", ErrNotReady, member.Name, newest)
+				return fmt.Errorf("%w: host %s does not confirm that it has stored key %s", ErrNotReady, member.Name, key)
 			}
 		}
 	})
-	if err != nil {
-		return err
-	}
-	s.authority.RetireKeys(newest, caller.DescribeCaller())
-	return s.commitChange(ctx)
 }

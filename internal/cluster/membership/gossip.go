@@ -118,6 +118,9 @@ func New(config Config) (*Gossip, error) {
 		table:        newTable(metadata{Member: local, Generation: time.Now().UnixNano()}),
 		localChanged: make(chan struct{}, 1),
 	}
+	if config.Authority != nil {
+		g.table.isRemoved = config.Authority.IsHostRemoved
+	}
 	if config.DataDirectory != "" {
 		if err := durable.CreateDirectory(config.FS, config.DataDirectory); err != nil {
 			return nil, err
@@ -283,6 +286,9 @@ func (g *Gossip) runMaintenance(seeds []seed) {
 	memberCount, remainingExchangeCount := 0, 0
 	for round := 0; ; round++ {
 		g.updateKeys()
+		for _, id := range g.table.applyRemovals() {
+			g.publishChange(id)
+		}
 		members := g.ListMembers()
 		if len(members) > memberCount {
 			remainingExchangeCount = exchangeRoundCount

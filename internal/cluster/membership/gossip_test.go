@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -66,6 +67,23 @@ func waitUntilConverged(t testing.TB, nodes ...*Gossip) {
 	t.Helper()
 	for _, node := range nodes {
 		waitUntil(t, "all members are known", func() bool { return len(node.ListMembers()) == len(nodes) })
+	}
+}
+
+func TestRemovedHostIsNoMemberAndSupersedesNone(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	observer, successor, running := c.startNode(1, 0, ""), c.startNode(2, 1, "", 0), c.startNode(3, 2, "", 0)
+	waitUntilConverged(t, observer, successor, running)
+	c.authority.RemoveHost(3, "caller")
+	waitUntilConverged(t, observer, successor)
+
+	c.authority.RemoveHost(4, "caller")
+	rebooted := successor.table.getLocal()
+	rebooted.Member.ID, rebooted.Member.Address, rebooted.Generation = 4, c.getAddress(3), rebooted.Generation+1
+	observer.table.applyEvent(rebooted, true)
+	if agents := ListAgents(observer); !slices.Equal(agents, []ids.HostID{1, 2}) {
+		t.Errorf("the agents are %v after a removed host has started with the name of host 2, expected 1 and 2", agents)
 	}
 }
 

@@ -68,6 +68,8 @@ type table struct {
 	hostsByAddress map[netip.AddrPort]ids.HostID
 	// duplicates holds the reachable processes with the local ID or name, by node address.
 	duplicates map[netip.AddrPort]metadata
+	// isRemoved reports the hosts that count as unreachable although they may still have the gossip key.
+	isRemoved func(ids.HostID) bool
 }
 
 func newTable(local metadata) *table {
@@ -75,6 +77,7 @@ func newTable(local metadata) *table {
 	localEntry := &entry{metadata: local, reachable: true}
 	return &table{
 		local:          localEntry,
+		isRemoved:      func(ids.HostID) bool { return false },
 		duplicates:     map[netip.AddrPort]metadata{},
 		entries:        map[ids.HostID]*entry{local.Member.ID: localEntry},
 		hostsByAddress: map[netip.AddrPort]ids.HostID{local.Member.Address: local.Member.ID},
@@ -85,7 +88,24 @@ func newTable(local metadata) *table {
 func (t *table) applyEvent(reported metadata, reachable bool) (changed []ids.HostID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.applyEventLocked(reported, reachable)
+}
+
+// applyRemovals marks the removed hosts unreachable and returns the changed members.
+func (t *table) applyRemovals() (changed []ids.HostID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, e := range t.entries {
+		if e != t.local && e.reachable && t.isRemoved(id) {
+			changed = append(changed, t.applyEventLocked(e.metadata, false)...)
+		}
+	}
+	return changed
+}
+
+func (t *table) applyEventLocked(reported metadata, reachable bool) (changed []ids.HostID) {
 	id, local := reported.Member.ID, t.local
+	reachable = reachable && !t.isRemoved(id)
 	// The local process has bound its address, which proves that it is the newer one.
 	// So does the death of another process with the local ID, which peers would otherwise keep
 	// resolving the ID to.

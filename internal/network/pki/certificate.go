@@ -3,6 +3,7 @@ package pki
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,23 +83,44 @@ func (a *Authority) GetListenerTLSConfig(host ids.HostID) *tls.Config {
 	}
 }
 
-// VerifyPeer returns the host in the certificate of the peer. Its errors wrap ErrInvalidIdentity.
-func (a *Authority) VerifyPeer(state tls.ConnectionState) (ids.HostID, error) {
-	chain := state.PeerCertificates
+// parseNodeChain returns the host that a leaf and a CA certificate name. It verifies no signature.
+func parseNodeChain(chain []*x509.Certificate) (ids.HostID, error) {
 	if len(chain) != 2 || len(chain[0].DNSNames) != 1 {
 		return 0, fmt.Errorf("%w: the peer presented no node certificate", ErrInvalidIdentity)
 	}
-	leaf := chain[0]
-	text, isNode := strings.CutSuffix(leaf.DNSNames[0], nodeNameSuffix)
+	text, isNode := strings.CutSuffix(chain[0].DNSNames[0], nodeNameSuffix)
 	host, err := ids.Parse[ids.HostID](text)
+	if !isNode || err != nil || host == 0 {
+		return 0, fmt.Errorf("%w: certificate name %q is not that of a node", ErrInvalidIdentity, chain[0].DNSNames[0])
+	}
+	return host, nil
+}
+
+// verifyAPIChain returns nil if chain is an API certificate and the CA that has signed it.
+func verifyAPIChain(chain []*x509.Certificate) error {
+	if len(chain) != 2 {
+		return fmt.Errorf("the node presented %d certificates, expected 2", len(chain))
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(chain[1])
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: client.ServerName})
+	return err
+}
+
+// VerifyPeer returns the host in the certificate of the peer. Its errors wrap ErrInvalidIdentity.
+func (a *Authority) VerifyPeer(state tls.ConnectionState) (ids.HostID, error) {
+	chain := state.PeerCertificates
+	host, err := parseNodeChain(chain)
+	if err != nil {
+		return 0, err
+	}
+	leaf := chain[0]
 	a.mu.Lock()
 	issuer := a.findKeyLocked(KeyID(computeID(chain[1].Raw)))
 	isAccepted, isExpired := issuer != nil && issuer.isAccepted(), leaf.NotAfter.Unix() < a.clock
 	isRevoked := a.hasEntry(kindIdentityRevoked, computeID(leaf.RawSubjectPublicKeyInfo))
 	a.mu.Unlock()
 	switch {
-	case !isNode || err != nil || host == 0:
-		return 0, fmt.Errorf("%w: certificate name %q is not that of a node", ErrInvalidIdentity, leaf.DNSNames[0])
 	case !isAccepted || leaf.CheckSignatureFrom(issuer.certificate) != nil:
 		return 0, fmt.Errorf("%w: no trusted key of cluster %s has signed the certificate of host %s", ErrInvalidIdentity, a.cluster, host)
 	case isExpired:

@@ -156,8 +156,11 @@ func (a *Authority) ServeRequest(local Node, peer ids.HostID, request Message) (
 	default:
 		peer = request.Host
 	}
-	if a.IsHostRemoved(peer) {
-		return Message{}, fmt.Errorf("%w: host %s was removed; to join again, choose an empty data directory", ErrInvalidIdentity, peer)
+	if request.Host != 0 && request.Host != peer {
+		return Message{}, fmt.Errorf("%w: the certificate names host %s, but the request host %s", ErrInvalidIdentity, peer, request.Host)
+	}
+	if err := a.CheckRemoval(peer); err != nil {
+		return Message{}, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -194,6 +197,10 @@ func (a *Authority) ApplyResponse(local Node, request, response Message) Cursor 
 func (a *Authority) applyResponse(local Node, request, response Message, isTrusted bool) Cursor {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.applyResponseLocked(local, request, response, isTrusted)
+}
+
+func (a *Authority) applyResponseLocked(local Node, request, response Message, isTrusted bool) Cursor {
 	a.mergeMessageLocked(response, isTrusted)
 	for _, certificates := range response.Certificates {
 		a.getRunningLocked(local.Host).addCertificates(certificates)

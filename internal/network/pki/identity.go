@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/api/client"
@@ -86,6 +87,16 @@ func (i *identity) addCertificates(certificates map[KeyID][]byte) {
 			i.leaves[id] = leaf
 		}
 	}
+}
+
+// belongsTo reports whether every certificate names host.
+func (i *identity) belongsTo(host ids.HostID) bool {
+	for _, leaf := range i.leaves {
+		if !slices.Contains(leaf.DNSNames, GetNodeName(host)) {
+			return false
+		}
+	}
+	return true
 }
 
 // getExpiryTime returns the earliest end of the certificates from keys in Unix seconds, or zero if one is missing.

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"evac/api/client"
+	"evac/internal/base/ids"
 	"evac/internal/format/wire"
 	"evac/internal/network/dialer"
 )
@@ -36,7 +36,7 @@ const (
 )
 
 type joinResponse struct {
-	// Rejection is final for this token and identity.
+	// Rejection is final for this token and identity. Message then has at most the result of listRefusalEntries.
 	Rejection string `cbor:"1,keyasint"`
 	// Signers is set, perhaps to no address, if IsReferral is: only a signing node can serve the request.
 	IsReferral bool     `cbor:"3,keyasint,omitempty"`
@@ -44,12 +44,16 @@ type joinResponse struct {
 	Settings   Settings `cbor:"5,keyasint,omitzero"`
 	Message    Message  `cbor:"6,keyasint,omitzero"`
 
-	// address is the node that has answered.
+	// address is the node that has answered, and chain its certificates.
 	address string
+	chain   []*x509.Certificate
 }
 
 // ErrRejected reports that a node of the cluster has refused the token or the identity. A retry cannot succeed.
 var ErrRejected = errors.New("refused")
+
+// ErrOtherKey reports a node that does not have the expected key. Nothing proves that it belongs to the cluster.
+var ErrOtherKey = errors.New("the node is not a member of the cluster")
 
 // Join connects from source to each HOST:PORT in addresses until a signing node accepts local.Token.
 // Unless the result is a signing node, it needs Resume before it can run a host.
@@ -59,7 +63,7 @@ func Join(ctx context.Context, source netip.Addr, local Node, addresses []string
 		return nil, err
 	}
 	request := Message{Token: local.Token, IsStable: local.IsStable}
-	response, err := sendJoinRequest(ctx, source, addresses, newPinnedTLSConfig(token.claims.CAHash), request)
+	response, err := sendJoinRequest(ctx, addresses, newExchange(source, newPinnedTLSConfig(token.claims.CAHash), request))
 	if err != nil {
 		return nil, err
 	}
@@ -67,52 +71,126 @@ func Join(ctx context.Context, source netip.Addr, local Node, addresses []string
 		Version: authorityVersion, Settings: response.Settings, Cluster: token.claims.Cluster, Entries: response.Message.Entries, Clock: response.Message.Clock,
 	})
 	if err == nil {
-		authority.joinAddresses = []string{response.address}
 		authority.applyResponse(local, request, response.Message, true)
+		if !authority.IsSigner() {
+			authority.joinAddresses = []string{response.address}
+		}
 	}
 	return authority, err
 }
 
 // Resume exchanges everything with a node at one of addresses. It presents the node's identity, and
-// local.Token if that fails. Afterwards the node has what it needs to run.
+// local.Token if that is refused. Afterwards the node has what it needs to run.
+//
+// A token from a key that the node does not know goes first: other nodes that have missed that key would
+// accept the identity, and have nothing to add.
 func (a *Authority) Resume(ctx context.Context, source netip.Addr, local Node, addresses []string) error {
-	var identityErr error
+	a.mu.Lock()
 	addresses = slices.Concat(a.joinAddresses, addresses)
-	if certificate, caHash := a.selectResumeCertificate(local); certificate != nil {
-		config, anonymous := newPinnedTLSConfig(caHash), Node{Host: local.Host, IsStable: local.IsStable}
-		config.Certificates = []tls.Certificate{*certificate}
-		request := a.BuildRequest(anonymous, Cursor{})
-		response, err := sendJoinRequest(ctx, source, addresses, config, request)
-		if identityErr = err; err == nil {
-			a.applyResponse(local, request, response.Message, false)
-			return nil
-		}
-	} else {
-		identityErr = fmt.Errorf("%w: the data directory has no identity, as after the release of its host", ErrRejected)
+	if !a.stored.belongsTo(local.Host) {
+		a.stored = newIdentity() // The host has lost its Raft state, and with it its former ID.
 	}
-	if local.Token == "" {
+	a.mu.Unlock()
+	if a.LacksTokenKey(local.Token) && a.resumeWithToken(ctx, source, local, addresses) == nil {
+		return nil
+	}
+	identityErr := a.resumeWithIdentity(ctx, source, local, addresses)
+	if err := a.CheckRemoval(local.Host); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	isRejected := errors.Is(identityErr, ErrRejected)
+	if local.Token == "" || !isRejected && !errors.Is(identityErr, ErrOtherKey) {
 		return identityErr
 	}
-	token, err := joinTokenType.parseToken(local.Token)
-	if err != nil {
-		return errors.Join(identityErr, err)
-	}
-	if errors.Is(identityErr, ErrRejected) {
-		a.mu.Lock()
-		a.stored = newIdentity() // Its key may be revoked.
-		a.mu.Unlock()
-	}
-	request := a.BuildRequest(local, Cursor{})
-	request.Entries, request.Secrets = nil, nil
-	response, err := sendJoinRequest(ctx, source, addresses, newPinnedTLSConfig(token.claims.CAHash), request)
+	err := a.resumeWithToken(ctx, source, local, addresses)
 	switch {
 	case err == nil:
-		// The operator's token vouches for the CA, also for one that this node has never heard of.
-		a.applyResponse(local, request, response.Message, true)
-	case !errors.Is(identityErr, ErrRejected):
+		return nil
+	case !isRejected:
 		return identityErr // The identity may still be accepted.
 	}
+	// Only the result for the token says whether a retry can succeed.
+	return fmt.Errorf("identity: %s; token: %w", identityErr.Error(), err)
+}
+
+// LacksTokenKey reports whether token is a join token of this cluster from a key that the node does not know.
+func (a *Authority) LacksTokenKey(token string) bool {
+	parsed, err := joinTokenType.parseToken(token)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return err == nil && parsed.claims.Cluster == a.cluster && a.findKeyLocked(getKeyID(parsed.claims.CAHash)) == nil
+}
+
+var errNoIdentity = fmt.Errorf("%w: the data directory has no identity, as after the release of its host, a missed key rotation or the loss of its Raft state", ErrRejected)
+
+func (a *Authority) resumeWithIdentity(ctx context.Context, source netip.Addr, local Node, addresses []string) error {
+	certificate, caHash := a.selectResumeCertificate(local)
+	if certificate == nil {
+		return errNoIdentity
+	}
+	config := newPinnedTLSConfig(caHash)
+	config.Certificates = []tls.Certificate{*certificate}
+	request := a.BuildRequest(Node{Host: local.Host, IsStable: local.IsStable}, Cursor{})
+	exchange := newExchange(source, config, request)
+	response, err := sendJoinRequest(ctx, addresses, func(ctx context.Context, address string) (joinResponse, error) {
+		response, err := exchange(ctx, address)
+		if errors.Is(err, ErrRejected) {
+			a.applyRefusal(response.Message.Entries, response.chain)
+		} else if errors.Is(err, ErrOtherKey) && a.fetchRefusal(ctx, source, local.Host, address) {
+			err = fmt.Errorf("%w: key %s is retired; a host that has missed a rotation needs a new join token", ErrRejected, getKeyID(caHash))
+		}
+		return response, err
+	})
+	if err == nil {
+		a.applyResponse(local, request, response.Message, false)
+	}
+	// The answer of a node within the grace period, or a refusal that came second, may have retired the identity's key.
+	if certificate, _ = a.selectResumeCertificate(local); certificate == nil && !errors.Is(err, ErrRejected) {
+		return errNoIdentity
+	}
 	return err
+}
+
+// fetchRefusal reports whether the node at address, whose key is unknown, proves that the cluster refuses host.
+// The request is empty, because the node is verified only by its response.
+func (a *Authority) fetchRefusal(ctx context.Context, source netip.Addr, host ids.HostID, address string) bool {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13, NextProtos: []string{JoinProtocol}, InsecureSkipVerify: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return a.getNodeCertificate(host) },
+	}
+	response, err := newExchange(source, config, Message{})(ctx, address)
+	return errors.Is(err, ErrRejected) && a.applyRefusal(response.Message.Entries, response.chain)
+}
+
+func (a *Authority) resumeWithToken(ctx context.Context, source netip.Addr, local Node, addresses []string) error {
+	token, err := joinTokenType.parseToken(local.Token)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	key, stored := getKeyID(token.claims.CAHash), newIdentity() // The key of the present identity may be revoked.
+	a.mu.Lock()
+	isRetired := a.hasEntry(kindKeyRetired, uint64(key))
+	request := Message{
+		Host: local.Host, Token: local.Token, IsStable: local.IsStable,
+		PublicKeys: [][]byte{a.getRunningLocked(local.Host).getPublicKey(), stored.getPublicKey()}, HasRunningKey: true,
+	}
+	a.mu.Unlock()
+	if isRetired {
+		// Only a node that has missed the retirement would accept it.
+		return fmt.Errorf("%w: %w by the retirement of key %s", ErrRejected, ErrRevokedToken, key)
+	}
+	response, err := sendJoinRequest(ctx, addresses, newExchange(source, newPinnedTLSConfig(token.claims.CAHash), request))
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stored, a.joinAddresses = stored, nil
+	// The operator's token vouches for the CA, also for one that this node has never heard of.
+	a.applyResponseLocked(local, request, response.Message, true)
+	a.dropForkedKeysLocked(response.Message.Entries)
+	a.refreshKeyringsLocked()
+	return nil
 }
 
 // selectResumeCertificate prefers the newest key, which is the last to be retired.
@@ -137,18 +215,26 @@ func newPinnedTLSConfig(caHash []byte) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			chain := state.PeerCertificates
 			if len(chain) != 2 || sha256.Sum256(chain[1].Raw) != [sha256.Size]byte(caHash) {
-				return fmt.Errorf("the node is not a member of the cluster with key %s, or that key is retired", getKeyID(caHash))
+				return fmt.Errorf("%w with key %s, or that key is retired", ErrOtherKey, getKeyID(caHash))
 			}
-			roots := x509.NewCertPool()
-			roots.AddCert(chain[1])
-			_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: client.ServerName})
-			return err
+			return verifyAPIChain(chain)
 		},
 	}
 }
 
+// exchangeFunc sends one request to the node at address.
+type exchangeFunc func(ctx context.Context, address string) (joinResponse, error)
+
+func newExchange(source netip.Addr, config *tls.Config, request Message) exchangeFunc {
+	joinDialer, payload := &tls.Dialer{NetDialer: dialer.New(source), Config: config}, wire.Encode(request)
+	joinDialer.NetDialer.Timeout = joinConnectTimeout
+	return func(ctx context.Context, address string) (joinResponse, error) {
+		return exchangeWithNode(ctx, joinDialer, address, payload)
+	}
+}
+
 // sendJoinRequest returns the first answer. It tries addresses in order, and a referral before the rest.
-func sendJoinRequest(ctx context.Context, source netip.Addr, addresses []string, config *tls.Config, request Message) (joinResponse, error) {
+func sendJoinRequest(ctx context.Context, addresses []string, exchange exchangeFunc) (joinResponse, error) {
 	type result struct {
 		response joinResponse
 		err      error
@@ -157,8 +243,6 @@ func sendJoinRequest(ctx context.Context, source netip.Addr, addresses []string,
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	joinDialer, payload := &tls.Dialer{NetDialer: dialer.New(source), Config: config}, wire.Encode(request)
-	joinDialer.NetDialer.Timeout = joinConnectTimeout
 	results, tried, failures := make(chan result), map[string]bool{}, []error{}
 	for queue, runningCount := slices.Clone(addresses), 0; len(queue) > 0 || runningCount > 0; {
 		var stagger <-chan time.Time
@@ -169,7 +253,7 @@ func sendJoinRequest(ctx context.Context, source netip.Addr, addresses []string,
 			}
 			tried[address], runningCount, stagger = true, runningCount+1, time.After(joinStagger)
 			attempts.Go(func() {
-				response, err := exchangeWithNode(ctx, joinDialer, address, payload)
+				response, err := exchange(ctx, address)
 				if response.address = address; err != nil {
 					err = fmt.Errorf("join through %s: %w", address, err)
 				}
@@ -213,6 +297,7 @@ func exchangeWithNode(ctx context.Context, joinDialer *tls.Dialer, address strin
 	if err == nil {
 		response, err = wire.Decode[joinResponse](data)
 	}
+	response.chain = conn.(*tls.Conn).ConnectionState().PeerCertificates
 	switch {
 	case err == nil && response.Rejection != "":
 		err = fmt.Errorf("%w: %s", ErrRejected, response.Rejection)
@@ -252,7 +337,7 @@ func (a *Authority) ServeJoin(conn *tls.Conn) error {
 	case errors.Is(err, ErrNoSigningKey):
 		response.IsReferral = true
 	default:
-		response = joinResponse{Rejection: err.Error()}
+		response = joinResponse{Rejection: err.Error(), Message: Message{Entries: a.listRefusalEntries(conn.ConnectionState())}}
 	}
 	_, writeErr := conn.Write(wire.Encode(response))
 	return errors.Join(err, writeErr)

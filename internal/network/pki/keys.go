@@ -117,11 +117,14 @@ func (e Entry) encodeForSignature() []byte {
 	return append([]byte("evac-key-1."), wire.Encode(e)...)
 }
 
+func (e Entry) isSignedBy(key *clusterKey) bool {
+	return key.verifySignature(e.encodeForSignature(), e.Signature)
+}
+
 // addKeyLocked reports whether entry is valid. Unless it isTrusted, a trusted key must have signed it.
 func (a *Authority) addKeyLocked(entry Entry, isTrusted bool) bool {
 	certificate, err := x509.ParseCertificate(entry.Certificate)
-	hasSigned := func(key *clusterKey) bool { return key.verifySignature(entry.encodeForSignature(), entry.Signature) }
-	if err != nil || entry.ID != computeID(entry.Certificate) || !isTrusted && !slices.ContainsFunc(a.listTrustedKeysLocked(), hasSigned) {
+	if err != nil || entry.ID != computeID(entry.Certificate) || !isTrusted && !slices.ContainsFunc(a.listTrustedKeysLocked(), entry.isSignedBy) {
 		return false
 	}
 	a.keys = append(a.keys, &clusterKey{id: KeyID(entry.ID), entry: entry, certificate: certificate})

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -86,6 +87,14 @@ func (r *registry) appendEntry(entry Entry) {
 	r.entries = append(r.entries, sequencedEntry{entry, r.lastSequence})
 }
 
+func (r *registry) deleteEntries(isDeleted func(Entry) bool) {
+	r.entries = slices.DeleteFunc(r.entries, func(entry sequencedEntry) bool { return isDeleted(entry.Entry) })
+	clear(r.indexes)
+	for index, entry := range r.entries {
+		r.indexes[entryKey{entry.Kind, entry.ID}] = index
+	}
+}
+
 // listEntries returns the entries that follow sequence.
 func (r *registry) listEntries(sequence uint64) (entries []Entry) {
 	for _, entry := range r.entries[sort.Search(len(r.entries), func(index int) bool { return r.entries[index].sequence > sequence }):] {
@@ -121,11 +130,7 @@ func (a *Authority) setClockLocked(clock int64) {
 		return
 	}
 	a.clock, a.clockAdvanceTime = clock, time.Now()
-	a.entries = slices.DeleteFunc(a.entries, func(entry sequencedEntry) bool { return entry.isObsolete(clock) })
-	clear(a.indexes)
-	for index, entry := range a.entries {
-		a.indexes[entryKey{entry.Kind, entry.ID}] = index
-	}
+	a.deleteEntries(func(entry Entry) bool { return entry.isObsolete(clock) })
 }
 
 // AdvanceTime moves the signing clock and ends grace periods. A running node calls it every second.
@@ -155,6 +160,14 @@ func (a *Authority) RemoveHost(host ids.HostID, caller string) {
 
 // IsHostRemoved takes no lock.
 func (a *Authority) IsHostRemoved(host ids.HostID) bool { return (*a.removedHosts.Load())[host] }
+
+// CheckRemoval returns an ErrInvalidIdentity if host was removed.
+func (a *Authority) CheckRemoval(host ids.HostID) error {
+	if a.IsHostRemoved(host) {
+		return fmt.Errorf("%w: host %s was removed; to join again, choose an empty data directory", ErrInvalidIdentity, host)
+	}
+	return nil
+}
 
 // SetDiscarded says whether the data directory of host is about to be abandoned. If so, the stored
 // identity leaves the file, and is revoked as soon as the process has a running identity. Otherwise the

@@ -17,10 +17,7 @@ import (
 func startAccessServices(ctx context.Context, workers *errgroup.Group, config Config, peers *transport.Transport, members *membership.Gossip, filter *guestfilter.Filter) {
 	config.Keys.Transport, config.Keys.Members = peers, members
 	keys := keysync.New(config.Keys)
-	workers.Go(func() error {
-		keys.Run(ctx)
-		return nil
-	})
+	workers.Go(func() error { return keys.Run(ctx) })
 	workers.Go(func() error { return apiproxy.Serve(ctx, config.Address, members) })
 	workers.Go(func() error {
 		defer members.Subscribe(func(ids.HostID) { filter.NoteMemberChange() })()
