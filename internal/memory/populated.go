@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,8 +10,12 @@ import (
 	"evac/internal/vm/driver"
 )
 
-// statBlockBytes is the unit of st_blocks.
-const statBlockBytes = 512
+const (
+	// statBlockBytes is the unit of st_blocks.
+	statBlockBytes = 512
+	// zeroSamplePages gives SampleNonZeroFraction a standard error of at most 0.016.
+	zeroSamplePages = 1024
+)
 
 // AttachPopulated is Attach for a guest that has already written its memory, and may be running.
 // Every page that has storage counts as populated.
@@ -55,4 +60,33 @@ func (k *kernelBackend) addStoredPages(stored *Bitmap) error {
 		}
 		stored.setRange(uint32(start/PageSize), uint32(end/PageSize))
 	}
+}
+
+// SampleNonZeroFraction estimates the part of the populated pages that is not zero.
+func (r *Region) SampleNonZeroFraction() (float64, error) {
+	r.mu.Lock()
+	pages := r.samplePopulatedLocked(zeroSamplePages)
+	r.mu.Unlock()
+	data, zeroPage, zeroCount := make([]byte, PageSize), make([]byte, PageSize), 0
+	for _, page := range pages {
+		if err := r.backend.readRun(page, data); err != nil {
+			return 0, fmt.Errorf("read page %d: %w", page, err)
+		}
+		if bytes.Equal(data, zeroPage) {
+			zeroCount++
+		}
+	}
+	return 1 - float64(zeroCount)/float64(max(len(pages), 1)), nil
+}
+
+// samplePopulatedLocked returns about count populated pages.
+func (r *Region) samplePopulatedLocked(count int) (pages []uint32) {
+	// The stride is odd so that it does not coincide with a power-of-two data layout.
+	stride, index := r.populated.GetCount()/count|1, 0
+	for page := range r.populated.IterateAll() {
+		if index++; index%stride == 0 {
+			pages = append(pages, page)
+		}
+	}
+	return pages
 }

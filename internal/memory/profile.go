@@ -52,13 +52,7 @@ func (r *Region) updateProfile() {
 	populatedCount := r.populated.GetCount()
 	var pages []uint32
 	if populatedCount*10 > r.history.compression.populatedCount*11 {
-		// The stride is odd so that it does not coincide with a power-of-two data layout.
-		stride, index := populatedCount/compressionSamplePages|1, 0
-		for page := range r.populated.IterateAll() {
-			if index++; index%stride == 0 {
-				pages = append(pages, page)
-			}
-		}
+		pages = r.samplePopulatedLocked(compressionSamplePages)
 	}
 	r.mu.Unlock()
 	if len(pages) == 0 {

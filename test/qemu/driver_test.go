@@ -267,7 +267,12 @@ func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
 		var deviceState []byte
 		if step == "converged" || step == "switching" {
 			reader.Go(func() { _, _ = io.Copy(io.Discard, stream) })
-			requireNoError(t, stream.WaitUntilConverged(t.Context()))
+			waitUntil(t, "the passes have become short", func() error {
+				progress, err := stream.GetProgress(t.Context())
+				return errors.Join(err, expect(progress.PassCount > 10, "the progress is %+v", progress))
+			})
+			// QEMU leaves the pause to the agent.
+			m.requireShellAnswers(step + "-running")
 		}
 		if step != "precopy" {
 			deviceState, err = m.guest.Pause(t.Context())
@@ -298,10 +303,14 @@ func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
 		if deviceState != nil {
 			requireNoError(t, m.guest.Resume(t.Context(), deviceState))
 		}
-		output, _, err := m.guest.(driver.Console).ReadConsole(t.Context(), 0)
-		requireNoError(t, err)
-		marker := fmt.Sprint(step, len(output))
-		m.typeLine("echo " + marker + "-$?")
-		m.waitForConsole(marker + "-0")
+		m.requireShellAnswers(step)
 	}
+}
+
+func (m *machine) requireShellAnswers(step string) {
+	output, _, err := m.guest.(driver.Console).ReadConsole(m.t.Context(), 0)
+	requireNoError(m.t, err)
+	marker := fmt.Sprint(step, len(output))
+	m.typeLine("echo " + marker + "-$?")
+	m.waitForConsole(marker + "-0")
 }

@@ -234,3 +234,33 @@ func TestFrozenInstanceCanNeitherWriteNorSend(t *testing.T) {
 		}
 	})
 }
+
+func TestGuestThatPowersOffDuringItsMigrationStaysStopped(t *testing.T) {
+	runForEachMover(t, func(t *testing.T, flag string) {
+		f := startFixture(t, gigabit/8, false)
+		vm := f.createGuest("db", "guest_disk=none", flag)
+		startWorkload(t, vm.Address, workload{filled: 64, workingSet: 64, perSecond: 200})
+		// QEMU's own stream fails in the pre-copy, and the agent's page installs in the post-copy.
+		state := "grep moved | grep -qv " + sourceHost
+		if strings.HasSuffix(flag, "=qemu") {
+			state = "grep -q move_coming && sleep 1"
+		}
+		f.typeLine("db", "echo typed-$((1+1)); until wget -q -O - http://169.254.0.1/v1/state | "+state+"; do sleep 0.2; done; poweroff -f")
+		f.waitForConsole("db", `(typed-2)`)
+		f.runEvac(6, "vm", "migrate", "db")
+		f.waitForVM("db", "is stopped", func(vm *evacv1.VM) bool { return vm.State == evacv1.VMState_VM_STATE_STOPPED })
+	})
+}
+
+func TestStreamedGuestIsNoLargerAfterItsMigration(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		f := startFixture(t, gigabit, false)
+		connectRedis(t, f.createGuest("db", "", "--option=migration=qemu", "--memory", "1GiB").Address)
+		f.runEvac(0, "vm", "migrate", "db")
+		plan, err := f.api.PlanEvacuation(t.Context(), &evacv1.PlanEvacuationRequest{Hosts: []string{f.waitForVM("db", "runs", isRunning).Host}, Notice: durationpb.New(time.Minute)})
+		requireNoError(t, err)
+		if byteCount := plan.Hosts[0].TransferBytes; byteCount < 32<<20 || byteCount > 512<<20 {
+			t.Fatalf("the plan sends %d bytes of a guest that uses about 150 MiB", byteCount)
+		}
+	})
+}

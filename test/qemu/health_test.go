@@ -5,6 +5,7 @@ package qemu
 import (
 	"errors"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -95,4 +96,27 @@ func TestLateWatchdogReloadAndPrintedPanicAreNoFailures(t *testing.T) {
 	typeLine(`outw 0x668 0x800; echo "---[ end Kernel panic - not syncing: log $((6 * 7)) ]---"; sleep 1000`)
 	m.waitForConsole("log 42 ]---")
 	requireNoError(t, checker.CheckHealth(t.Context()))
+}
+
+func TestFailureThatPrecedesAnAgentRestartIsDetected(t *testing.T) {
+	for pattern, test := range map[string]struct {
+		line  string
+		delay time.Duration
+	}{
+		// The watchdog expires after 9.6 s, and the agent acts after another 9.6 s.
+		"guest_watchdog":               {strings.Replace(startWatchdog, "0x672 3", "0x672 8", 1), 13 * time.Second},
+		"guest_panic.*sysrq triggered": {"rmmod pvpanic_mmio && echo c >/proc/sysrq-trigger", time.Second},
+	} {
+		t.Run(pattern[:11], func(t *testing.T) {
+			sandboxtest.RunTest(t, func() {
+				f := startFixture(t, gigabit, false)
+				vm := f.createGuest("db", "panic=0", "--failover-timeout", "1m")
+				f.requireRestart(pattern, func() {
+					f.typeLine("db", test.line)
+					time.Sleep(test.delay)
+					f.restartAgents(vm.Host)
+				})
+			})
+		})
+	}
 }

@@ -282,7 +282,9 @@ func (i *instance) continueGuest(record vmrecord.Record, role orphanRole) (err e
 	}
 	i.region.Activate()
 	if i.incoming != nil {
-		close(i.incoming.committed)
+		if close(i.incoming.committed); i.isStreamed() {
+			i.trackZeroPages()
+		}
 		err = i.guest.Resume(i.ctx, nil)
 	} else {
 		err = i.guest.Boot(i.ctx, record.BootID)

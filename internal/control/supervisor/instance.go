@@ -51,6 +51,8 @@ type instance struct {
 	ingressChanged  workqueue.Signal
 	requests        guestcheck.RequestTracker
 	sentPacketCount atomic.Int64
+	// zeroByteCount estimates the populated memory that is zero, for a streamed guest that has arrived.
+	zeroByteCount atomic.Int64
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
 	// isProbeStarting is set while the probe has its start timeout.

@@ -106,10 +106,7 @@ func (i *instance) getStatus() InstanceStatus {
 		status.LastInterferenceTime = time.Now()
 	}
 	if i.pid != 0 && i.state.Guest != lifecycle.GuestEnded {
-		status.PID, status.Profile = i.pid, i.region.GetProfile()
-		if i.isStreamed() {
-			status.Profile.CompressionRatio = 1
-		}
+		status.PID, status.Profile = i.pid, i.getProfile()
 	}
 	if i.standbyCopy != nil {
 		status.Standby = i.standbyCopy.GetStatus()

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
 	"evac/internal/vm/driver"
@@ -42,7 +44,7 @@ func (i *instance) isStreamed() bool {
 func (i *instance) openSender(key migration.Key, target ids.HostID, isAdopted bool) (memorySender, func()) {
 	options := migration.SenderOptions{Throttle: i.setThrottle}
 	if migrator, ok := i.guest.(driver.StreamMigrator); ok {
-		sender := i.streams.NewSender(key, target, migrator, i.region.GetProfile().NonZeroBytes, options)
+		sender := i.streams.NewSender(key, target, migrator, i.getProfile().NonZeroBytes, options)
 		return sender, sender.Close
 	}
 	delegation := i.standbyCopy.DelegatePages(target, isAdopted)
@@ -89,5 +91,30 @@ func (i *instance) attachStreamedMemory(receiver memoryReceiver) error {
 	if err != nil {
 		return i.preferExitReason(&stopReason{cause: vmrecord.CauseGuestExit, message: err.Error()})
 	}
+	i.trackZeroPages()
 	return nil
+}
+
+// trackZeroPages keeps zeroByteCount current. The monitor's stream gives storage to every page, also to the zero ones.
+func (i *instance) trackZeroPages() {
+	sample := func() {
+		if fraction, err := i.region.SampleNonZeroFraction(); err == nil {
+			i.zeroByteCount.Store(int64((1 - fraction) * float64(i.region.GetProfile().NonZeroBytes)))
+		}
+	}
+	sample()
+	i.watchers.Go(func() {
+		for workqueue.Sleep(i.ctx, workqueue.AlignDelay(auditInterval)) == nil {
+			sample()
+		}
+	})
+}
+
+// getProfile describes the memory as a migration would send it.
+func (i *instance) getProfile() memory.Profile {
+	profile := i.region.GetProfile()
+	if i.isStreamed() {
+		profile.NonZeroBytes, profile.CompressionRatio = profile.NonZeroBytes-i.zeroByteCount.Load(), 1
+	}
+	return profile
 }

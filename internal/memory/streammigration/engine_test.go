@@ -89,7 +89,7 @@ func runFixture(t *testing.T, test func(*testing.T, fixture)) {
 		f.receiver = NewEngine(target).Receive(key, f.target)
 		defer f.target.Close()
 		defer f.receiver.Close()
-		f.sender = NewEngine(source).NewSender(key, 2, f.source, 0, migration.SenderOptions{})
+		f.sender = NewEngine(source).NewSender(key, 2, f.source, 2*testLinkRate, migration.SenderOptions{})
 		defer f.sender.Close()
 		test(t, f)
 	})
@@ -165,4 +165,27 @@ func TestPrecopyEndsWhenOnlyPostcopyMeetsDeadline(t *testing.T) {
 			t.Fatalf("the pre-copy ended with %v left for a transfer of 2 s, expected 3 to 5 s", timeLeft)
 		}
 	})
+}
+
+func TestNoPostcopyBeginsThatWouldBlockOrLoseTheGuest(t *testing.T) {
+	for name, test := range map[string]struct {
+		rank         int
+		nonZeroBytes int64
+		timeLeft     time.Duration
+	}{
+		"behind another migration": {2, 2 * testLinkRate, 3 * time.Second},
+		"beyond the deadline":      {1, 2 * testLinkRate, 1900 * time.Millisecond},
+		"mostly zero pages":        {1, testLinkRate / 10, 3 * time.Second},
+	} {
+		runFixture(t, func(t *testing.T, f fixture) {
+			f.sender.nonZeroBytes = test.nonZeroBytes
+			f.sender.SetRank(test.rank)
+			f.sender.SetDeadline(time.Now().Add(test.timeLeft))
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			if f.sender.Precopy(ctx) == nil {
+				t.Errorf("%s: Precopy asked for the pause", name)
+			}
+		})
+	}
 }

@@ -17,7 +17,11 @@ import (
 )
 
 const (
-	pollInterval = 50 * time.Millisecond
+	// pollInterval is also the link time of a pass over memory that ends the pre-copy.
+	pollInterval    = 10 * time.Millisecond
+	progressTimeout = 50 * time.Millisecond
+	// pausedRank precedes every rank that a planner uses.
+	pausedRank = -1
 	// deadlineMargin is the time that a cutover needs before a deadline.
 	deadlineMargin = time.Second
 	// copyBufferBytes is small, because a requested page waits behind what has been read.
@@ -34,6 +38,8 @@ type Sender struct {
 	key      migration.Key
 	target   ids.HostID
 	migrator driver.StreamMigrator
+	// nonZeroBytes estimates what the first pass sends.
+	nonZeroBytes int64
 	// guest is nil before Precopy and after Close.
 	guest driver.OutgoingStream
 	// ctx ends when the connection has failed, and at Close.
@@ -44,12 +50,13 @@ type Sender struct {
 	optionsMu sync.Mutex
 	options   migration.SenderOptions
 	stream    *transport.Stream
+	// isGuestWaiting is set from the pause on. The device state and the requested pages share the one stream.
+	isGuestWaiting bool
 }
 
-// NewSender uses the Deadline and the Rank of options. remainingBytes is an estimate for the time
-// before the monitor reports its own.
+// NewSender uses the Deadline and the Rank of options. remainingBytes is an estimate of the non-zero memory.
 func (e *Engine) NewSender(key migration.Key, target ids.HostID, migrator driver.StreamMigrator, remainingBytes int64, options migration.SenderOptions) *Sender {
-	s := &Sender{engine: e, key: key, target: target, migrator: migrator, options: options}
+	s := &Sender{engine: e, key: key, target: target, migrator: migrator, nonZeroBytes: remainingBytes, options: options}
 	s.progress = migration.Progress{RemainingBytes: remainingBytes, LastProgress: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -66,7 +73,7 @@ func (s *Sender) SetDeadline(deadline time.Time) {
 func (s *Sender) SetRank(rank int) {
 	s.optionsMu.Lock()
 	defer s.optionsMu.Unlock()
-	if s.options.Rank = rank; s.stream != nil {
+	if s.options.Rank = rank; s.stream != nil && !s.isGuestWaiting {
 		s.stream.SetRank(rank)
 	}
 }
@@ -137,7 +144,11 @@ func (s *Sender) Precopy(ctx context.Context) error {
 			return err
 		}
 		progress, ok := s.refreshProgress(ctx)
-		if ok && (passes.recordProgress(progress) || s.isLate(progress.RemainingBytes)) {
+		if !ok {
+			continue
+		}
+		isNewPass := progress.PassCount > max(passes.start.PassCount, 1)
+		if isDiverging := passes.recordProgress(progress); s.shouldPause(isNewPass, isDiverging) {
 			return nil
 		}
 	}
@@ -145,26 +156,41 @@ func (s *Sender) Precopy(ctx context.Context) error {
 
 // refreshProgress returns false if the monitor is busy or has not started its first pass.
 func (s *Sender) refreshProgress(ctx context.Context) (driver.StreamProgress, bool) {
-	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	reported, err := s.guest.GetProgress(ctx)
 	if err != nil || reported.PassCount == 0 {
 		return reported, false
 	}
-	s.updateProgress(func(progress *migration.Progress) { progress.RemainingBytes = reported.RemainingBytes })
+	s.updateProgress(func(progress *migration.Progress) {
+		// The monitor counts each zero page as a whole one until the first pass has reached it.
+		if progress.RemainingBytes = reported.RemainingBytes; reported.PassCount == 1 {
+			progress.RemainingBytes = min(reported.RemainingBytes, max(s.nonZeroBytes-progress.SentBytes, 0))
+		}
+	})
 	return reported, true
 }
 
-// isLate reports whether only a post-copy, which sends each page once, still meets the deadline.
-func (s *Sender) isLate(remainingBytes int64) bool {
+// shouldPause reports whether the pre-copy has converged, or a post-copy should take over. A post-copy blocks the guest
+// while it waits for the link, and loses the VM without a shutdown if the deadline cuts it off.
+func (s *Sender) shouldPause(isNewPass, isDiverging bool) bool {
+	var transferTime time.Duration
+	if linkRate := s.engine.transport.GetScheduler().GetRate(); linkRate > 0 {
+		transferTime = time.Duration(float64(s.GetProgress().RemainingBytes) / float64(linkRate) * float64(time.Second))
+	}
 	s.optionsMu.Lock()
 	defer s.optionsMu.Unlock()
-	linkRate := s.engine.transport.GetScheduler().GetRate()
-	if s.options.Deadline.IsZero() || linkRate <= 0 {
+	switch timeLeft := time.Until(s.options.Deadline); {
+	case isNewPass && transferTime <= pollInterval:
+		return true
+	case s.options.Rank > 1:
 		return false
+	case s.options.Deadline.IsZero():
+		return isDiverging
+	default:
+		// A post-copy sends each page once, so it meets a deadline that further passes would miss.
+		return transferTime < timeLeft && (isDiverging || timeLeft < transferTime*3/2+deadlineMargin)
 	}
-	transferTime := time.Duration(float64(remainingBytes) / float64(linkRate) * float64(time.Second))
-	return time.Until(s.options.Deadline) < transferTime*3/2+deadlineMargin
 }
 
 // passHistory remembers the size of the latest pass over memory.
@@ -182,6 +208,10 @@ func (h *passHistory) recordProgress(progress driver.StreamProgress) (isDivergin
 
 // Finalize switches over and sends the handoff. The guest must be paused.
 func (s *Sender) Finalize(ctx context.Context, deviceState []byte) error {
+	s.optionsMu.Lock()
+	s.isGuestWaiting = true
+	s.stream.SetRank(pausedRank)
+	s.optionsMu.Unlock()
 	return s.runUntilFailure(ctx, func(ctx context.Context) error {
 		isPostcopy, err := s.guest.SwitchOver(ctx)
 		if err != nil {

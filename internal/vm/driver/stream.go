@@ -26,8 +26,8 @@ type StreamProgress struct {
 type OutgoingStream interface {
 	io.ReadWriter
 	GetProgress(ctx context.Context) (StreamProgress, error)
-	// WaitUntilConverged returns when the monitor has stopped the guest because little remains.
-	// The caller must then call Pause or Close.
+	// WaitUntilConverged returns the stream's failure, or nil if the monitor has stopped the guest because little
+	// remains, although it is asked to leave that to Pause. The caller must then call Pause or Close.
 	WaitUntilConverged(ctx context.Context) error
 	// SwitchOver follows Pause. After it has returned nil, the guest does not run before Resume.
 	SwitchOver(ctx context.Context) (isPostcopy bool, err error)

@@ -180,7 +180,8 @@ func (s *Server) isValidRequest(r request) bool {
 	default:
 		return false
 	}
-	isAligned := r.Offset%driver.BlockSize == 0 && length%driver.BlockSize == 0
+	// QEMU aligns every request but a discard.
+	isAligned := r.Command == commandTrim || r.Offset%driver.BlockSize == 0 && length%driver.BlockSize == 0
 	return r.Flags&^validFlags == 0 && isAligned && length > 0 && length <= maxLength && r.Offset <= s.sizeBytes-length
 }
 
@@ -205,7 +206,11 @@ func (s *Server) executeRequest(ctx context.Context, r request, data *bufferpool
 	case commandWrite:
 		err = s.device.WriteAt(ctx, data.Bytes, int64(r.Offset))
 	case commandTrim, commandWriteZeroes:
-		err = s.device.DiscardRange(ctx, int64(r.Offset), int64(r.Length))
+		// A partial block keeps its data, which the NBD protocol permits for a trim.
+		start := (int64(r.Offset) + driver.BlockSize - 1) / driver.BlockSize * driver.BlockSize
+		if end := (int64(r.Offset) + int64(r.Length)) / driver.BlockSize * driver.BlockSize; start < end {
+			err = s.device.DiscardRange(ctx, start, end-start)
+		}
 	default:
 		payload = make([]byte, r.Length)
 		err = s.device.ReadAt(ctx, payload, int64(r.Offset))

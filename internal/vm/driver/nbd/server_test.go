@@ -133,6 +133,21 @@ func TestTrimAndWriteZeroesDiscardExactlyTheirRange(t *testing.T) {
 	}
 }
 
+func TestUnalignedTrimDiscardsOnlyWholeBlocks(t *testing.T) {
+	for _, test := range []struct{ offset, length, expectedStart, expectedEnd uint32 }{
+		{1024, 3 * 4096, 4096, 3 * 4096}, {1024, 3072, 0, 0}, {4096, 512, 0, 0}, {512, 512, 0, 0}, {0, 4608, 0, 4096},
+	} {
+		device := &memoryDevice{data: bytes.Repeat([]byte{1}, 4*4096)}
+		expected := bytes.Clone(device.data)
+		clear(expected[test.expectedStart:test.expectedEnd])
+		client := connectClient(t, NewServer(device, int64(len(expected))))
+		client.writeBytes(appendFields(nil, request{Magic: requestMagic, Command: commandTrim, Offset: uint64(test.offset), Length: test.length}))
+		if client.expectReply(0); !bytes.Equal(device.data, expected) {
+			t.Errorf("the trim %+v left %d zero bytes", test, bytes.Count(device.data, []byte{0}))
+		}
+	}
+}
+
 func TestSuspendInterruptsStalledRequests(t *testing.T) {
 	outcomes, entered := make(chan error, 1), make(chan struct{}, 3)
 	server := NewServer(&memoryDevice{data: make([]byte, 4096), intercept: func(ctx context.Context) error {

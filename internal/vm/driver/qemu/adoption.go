@@ -22,6 +22,8 @@ const (
 	diskListenerName = "disk-listener"
 	linkRemoteName   = "link-remote"
 	userfaultfdName  = "userfaultfd"
+	// The handle of a guest that format version 2 has started lacks this file.
+	lastLineName = "console-last-line"
 )
 
 // socketNames names the agent's ends of the sockets in a handle, by the descriptor numbers of QEMU's ends.
@@ -39,7 +41,7 @@ type handleState struct {
 func (i *instance) GetHandle() ([]byte, map[string]syscall.Conn) {
 	state := handleState{Version: handleVersion, PID: i.mapping.PID, MemoryAddress: uint64(i.mapping.Address), IsStreamed: i.isStreamed}
 	return wire.Encode(state), i.process.AddFiles(map[string]syscall.Conn{
-		diskListenerName: i.diskListener, linkRemoteName: i.linkRemote, userfaultfdName: i.mapping.Userfaultfd,
+		diskListenerName: i.diskListener, linkRemoteName: i.linkRemote, userfaultfdName: i.mapping.Userfaultfd, lastLineName: i.lastLine,
 		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.connection, socketNames[consoleDescriptor]: i.connection,
 	})
 }
@@ -83,7 +85,7 @@ func (i *instance) adoptDevices(files driver.Files) error {
 		}
 		i.resources = append(i.resources, connections[descriptor])
 	}
-	return i.openDevices(connections)
+	return i.openDevices(connections, files.TakeFile(lastLineName))
 }
 
 // skipEarlierReplies must precede readMessages. The stream may start within a line, and QEMU may still have commands
@@ -109,7 +111,7 @@ func (i *instance) recoverMachine() error {
 		if (migration.Status == "" || machineState{migrationStatus: migration.Status}.isMigrationOver()) && !slices.Contains([]string{"finish-migrate", "inmigrate"}, machine.Status) {
 			// No event reports a machine that has kept running.
 			i.monitor.dispatchMessage(message{Event: "RESUME"})
-			return nil
+			return i.recoverWatchdogExpiry(i.ctx)
 		}
 		if err := workqueue.Sleep(i.ctx, time.Millisecond); err != nil {
 			return err

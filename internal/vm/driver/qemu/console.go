@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -17,7 +20,9 @@ const (
 	maxConsoleBytes = 256 << 10
 	// migratedConsoleBytes is the part of the output that is worth its time in a pause.
 	migratedConsoleBytes = 16 << 10
-	consoleWriteTimeout  = 5 * time.Second
+	// lastLineBytes holds the line with which Linux halts.
+	lastLineBytes       = 512
+	consoleWriteTimeout = 5 * time.Second
 )
 
 // consoleLog is the end of the serial output of one boot.
@@ -37,6 +42,9 @@ type console struct {
 	connection *net.UnixConn
 	socket     syscall.RawConn
 	closed     chan struct{}
+	// lastLine holds the last lastLineBytes of the output for the next agent, and earlierOutput what the previous one left there.
+	lastLine      *os.File
+	earlierOutput []byte
 
 	mu     sync.Mutex
 	log    consoleLog
@@ -45,9 +53,12 @@ type console struct {
 	grown chan struct{}
 }
 
-func newConsole(connection *net.UnixConn) (*console, error) {
-	socket, err := connection.SyscallConn()
-	return &console{connection: connection, socket: socket, closed: make(chan struct{}), grown: make(chan struct{})}, err
+func newConsole(connection *net.UnixConn, lastLine *os.File) (c *console, err error) {
+	c = &console{connection: connection, closed: make(chan struct{}), lastLine: lastLine, grown: make(chan struct{})}
+	if c.earlierOutput, err = io.ReadAll(io.NewSectionReader(lastLine, 0, lastLineBytes)); err == nil {
+		c.socket, err = connection.SyscallConn()
+	}
+	return c, err
 }
 
 // readAvailable moves the socket's content to the log. It returns true at the end of the output.
@@ -67,6 +78,7 @@ func (c *console) readAvailable(descriptor uintptr) bool {
 
 func (c *console) setLogLocked(log consoleLog) {
 	c.log = log.getSuffix(maxConsoleBytes)
+	_, _ = c.lastLine.WriteAt(c.getOutputSuffixLocked(lastLineBytes), 0) // It fails only after the instance has ended.
 	close(c.grown)
 	c.grown = make(chan struct{})
 }
@@ -87,7 +99,11 @@ func (c *console) saveLog() consoleLog {
 func (c *console) getOutputSuffix(length int) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return string(c.log.getSuffix(length).Data)
+	return string(c.getOutputSuffixLocked(length))
+}
+
+func (c *console) getOutputSuffixLocked(length int) []byte {
+	return consoleLog{Data: slices.Concat(c.earlierOutput, c.log.getSuffix(length).Data)}.getSuffix(length).Data
 }
 
 func (c *console) restoreLog(log consoleLog) {

@@ -3,6 +3,7 @@ package qemu
 import (
 	"context"
 	"fmt"
+	"math"
 	"regexp"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 // the counter stays zero until the guest reloads it.
 const (
 	watchdogCounterPort = 0x660
+	watchdogStatusPort  = 0x666
 	watchdogControlPort = 0x668
 	watchdogTimerPort   = 0x672
 	watchdogCountMask   = 0x3ff
+	watchdogExpiredBit  = 1 << 1
 	watchdogHaltBit     = 1 << 11
 	// watchdogUnit is two ticks, because the counter runs down twice before the watchdog expires.
 	watchdogUnit = 1200 * time.Millisecond
@@ -50,7 +53,6 @@ func (i *instance) CheckHealth(ctx context.Context) error {
 // checkConsole finds the panic of a guest without a pvpanic driver. A guest can also print an old log, so it
 // must be silent on the network too.
 func (i *instance) checkConsole(ctx context.Context) error {
-	const lastLineBytes = 512
 	isHalted := func() bool { return haltPattern.MatchString(i.getOutputSuffix(lastLineBytes)) }
 	if !isHalted() {
 		return nil
@@ -69,20 +71,15 @@ func (i *instance) describePanic() error {
 	return driver.ErrPanicked
 }
 
-func (i *instance) checkWatchdog(ctx context.Context) error {
+func (i *instance) checkWatchdog(ctx context.Context) (err error) {
 	expiryCount := i.monitor.watchdogExpiryCount.Load()
 	if expiryCount == 0 {
 		return nil
 	}
 	var values [3]uint16
 	for index, port := range []int{watchdogCounterPort, watchdogControlPort, watchdogTimerPort} {
-		var output string
-		read := command{Name: "human-monitor-command", Arguments: arguments{"command-line": fmt.Sprintf("i /h %#x", port)}, result: &output}
-		if err := i.monitor.executeCommands(ctx, read); err != nil {
+		if values[index], err = i.readWatchdogRegister(ctx, port); err != nil {
 			return err
-		}
-		if _, err := fmt.Sscanf(output, "portw[%v] = %v", &port, &values[index]); err != nil {
-			return fmt.Errorf("the watchdog has expired, and its register reads as %q: %w", output, err)
 		}
 	}
 	if counter, control, timer := values[0], values[1], values[2]; counter&watchdogCountMask == 0 && control&watchdogHaltBit == 0 {
@@ -90,4 +87,26 @@ func (i *instance) checkWatchdog(ctx context.Context) error {
 	}
 	i.monitor.watchdogExpiryCount.Add(-expiryCount)
 	return nil
+}
+
+// recoverWatchdogExpiry finds an expiry whose event an earlier agent has read. checkWatchdog forgets it after a reload.
+func (i *instance) recoverWatchdogExpiry(ctx context.Context) error {
+	status, err := i.readWatchdogRegister(ctx, watchdogStatusPort)
+	// A port without a device reads as all ones.
+	if status&watchdogExpiredBit != 0 && status != math.MaxUint16 {
+		i.monitor.watchdogExpiryCount.Add(1)
+	}
+	return err
+}
+
+func (i *instance) readWatchdogRegister(ctx context.Context, port int) (value uint16, err error) {
+	var output string
+	read := command{Name: "human-monitor-command", Arguments: arguments{"command-line": fmt.Sprintf("i /h %#x", port)}, result: &output}
+	if err := i.monitor.executeCommands(ctx, read); err != nil {
+		return 0, err
+	}
+	if _, err := fmt.Sscanf(output, "portw[%v] = %v", &port, &value); err != nil {
+		return 0, fmt.Errorf("the watchdog's register %#x reads as %q: %w", port, output, err)
+	}
+	return value, nil
 }

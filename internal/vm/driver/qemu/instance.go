@@ -161,17 +161,26 @@ func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 			qemu.ExtraFiles = append(qemu.ExtraFiles, image)
 		}
 	}
-	if err = i.openDevices(connections); err == nil {
+	if err = i.openDevices(connections, nil); err == nil {
 		i.process, i.mapping.Userfaultfd, err = d.startProcess(qemu, i.isStreamed && i.config.IsMigrationTarget)
 	}
 	return err
 }
 
-// openDevices takes the agent's ends of the sockets, by the descriptor numbers of QEMU's ends.
-func (i *instance) openDevices(connections map[int]*net.UnixConn) (err error) {
+// openDevices takes the agent's ends of the sockets, by the descriptor numbers of QEMU's ends. lastLine is
+// that of an earlier agent's console, or nil.
+func (i *instance) openDevices(connections map[int]*net.UnixConn, lastLine *os.File) (err error) {
+	if lastLine == nil {
+		descriptor, err := unix.MemfdCreate(lastLineName, unix.MFD_CLOEXEC)
+		if err != nil {
+			return os.NewSyscallError("memfd_create", err)
+		}
+		lastLine = os.NewFile(uintptr(descriptor), lastLineName)
+	}
+	i.resources = append(i.resources, lastLine)
 	i.monitor = newMonitor(connections[monitorDescriptor])
 	if i.link, err = newLink(i.config, connections[networkDescriptor], i.linkRemote); err == nil {
-		i.console, err = newConsole(connections[consoleDescriptor])
+		i.console, err = newConsole(connections[consoleDescriptor], lastLine)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// downtimeLimitMilliseconds is the remaining transfer time at which QEMU stops the guest.
+	// downtimeLimitMilliseconds is the remaining transfer time below which QEMU finishes a pre-copy without a post-copy.
 	downtimeLimitMilliseconds = 10
 	// returnHeaderBytes are the type and the length of a message from the target.
 	returnHeaderBytes   = 4
@@ -32,8 +32,9 @@ func (i streamInstance) OpenOutgoingStream(ctx context.Context) (driver.Outgoing
 		return nil, i.wrapError("migrate", err)
 	}
 	defer i.releaseTurn()
-	// A call that ended early would leave a migration that nobody cancels.
-	connection, err := i.monitor.openStream(i.ctx, "migrate")
+	// With switchover-ack, QEMU stops a running guest only after a message that a target without that capability never
+	// sends. The guest therefore runs until Pause. A call that ended early would leave a migration that nobody cancels.
+	connection, err := i.monitor.openStream(i.ctx, "migrate", newCapabilitiesCommand("return-path", "switchover-ack"))
 	if err != nil {
 		return nil, i.wrapError("migrate", err)
 	}
@@ -151,7 +152,7 @@ func (s *outgoingStream) Close() {
 	ctx, cancel := context.WithTimeout(i.ctx, finalizationTimeout)
 	defer cancel()
 	if _, err := i.monitor.waitForRunStateChange(ctx, "finish-migrate"); err != nil {
-		i.cancel(fmt.Errorf("wait for QEMU to end its migration: %w", err))
+		i.failInstance(fmt.Errorf("wait for QEMU to end its migration: %w", err))
 	}
 }
 
