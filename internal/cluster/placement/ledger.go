@@ -32,7 +32,7 @@ type Demand struct {
 	AntiAffinityGroup string
 	// Displaced is true for a VM that is leaving or has lost a host. It may use the evacuation reserve.
 	Displaced bool
-	// ReplacedVM, if set, is deleted before VM starts. A reservation may count on its allocation.
+	// ReplacedVM, if set, ends before VM starts, and may be VM itself. A reservation may count on its allocation.
 	ReplacedVM ids.VMID  `cbor:",omitempty"`
 	CPU        CPUDemand `cbor:"200,keyasint,omitzero"`
 	// AllowsColocation admits the VM beside another one of its anti-affinity group.
@@ -263,8 +263,9 @@ func (l *Ledger) getMemoryLoadLocked() MemoryLoad {
 			delete(l.reservations, vm)
 			continue
 		}
-		load.addDemand(l.subtractReplacedLocked(reservation.demand))
-		load.Reservations = append(load.Reservations, reservation.demand)
+		counted := l.subtractReplacedLocked(reservation.demand)
+		load.addDemand(counted)
+		load.Reservations = append(load.Reservations, counted)
 	}
 	for _, cache := range l.listEvictableLocked() {
 		load.CachedBytes += cache.sizeBytes

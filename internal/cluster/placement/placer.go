@@ -38,7 +38,7 @@ type Load struct {
 	DiskBytes          int64
 	DiskUsedBytes      int64
 	LinkBytesPerSecond int64
-	// UnplacedBytes is the memory of VMs that must leave the host and have no reservation.
+	// UnplacedBytes is the memory of VMs that must leave the host by a deadline and have no reservation.
 	UnplacedBytes int64 `cbor:",omitempty"`
 	// UrgentCopyTime is how long disk copies that outrank migrations will take the downlink.
 	UrgentCopyTime time.Duration `cbor:",omitempty"`

@@ -141,8 +141,17 @@ func (e *Evacuator) SetNotice(leaving bool, deadline time.Time) {
 // Wake makes the evacuator plan again at once.
 func (e *Evacuator) Wake() { workqueue.Notify(e.WakeSignal) }
 
-// GetUnplacedBytes returns the memory of the VMs that have to leave and have no reservation yet.
-func (e *Evacuator) GetUnplacedBytes() int64 { return e.reservations.getUnplacedBytes() }
+// GetUnplacedBytes returns the memory of the VMs that have to leave and have no reservation yet. It is zero
+// without a deadline: such a VM keeps running here, and would hold up every new VM for an unlimited time.
+func (e *Evacuator) GetUnplacedBytes() int64 {
+	e.mu.Lock()
+	hasDeadline := !e.deadline.IsZero()
+	e.mu.Unlock()
+	if !hasDeadline {
+		return 0
+	}
+	return e.reservations.getUnplacedBytes()
+}
 
 func getTransferDeadline(deadline time.Time) time.Time {
 	if deadline.IsZero() {

@@ -31,13 +31,10 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	}
 	// A caller that disconnects must not leave the name without a VM.
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replacementTimeout)
-	var renewals sync.WaitGroup
-	renewalCtx, cancelRenewals := context.WithCancel(ctx)
 	defer cancel()
-	renewals.Go(func() { p.renewReservation(renewalCtx, c) })
+	stopRenewals := p.startRenewals(ctx, c.owner.Host, c.getDemand())
 	err := p.deleteReplacedVM(ctx, c, precondition)
-	cancelRenewals()
-	renewals.Wait()
+	stopRenewals()
 	if err != nil {
 		p.cancelCreation(ctx, c, false)
 		return catalog.Entry{}, err
@@ -68,8 +65,17 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 	return p.completeDeletion(ctx, c.replaced, err)
 }
 
-func (p *Provisioner) renewReservation(ctx context.Context, c *creation) {
-	for c.owner.Host != 0 && workqueue.Sleep(ctx, placement.ReservationTTL/4) == nil {
-		_, _ = p.Placer.ReserveMemoryOn(ctx, c.owner.Host, c.getDemand()) // A VM whose owner declines it is placed again.
+// startRenewals renews the reservation on host, unless that is zero, until ctx ends or stop has returned.
+func (p *Provisioner) startRenewals(ctx context.Context, host ids.HostID, demand placement.Demand) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	renewals.Go(func() {
+		for host != 0 && workqueue.Sleep(ctx, placement.ReservationTTL/4) == nil {
+			_, _ = p.Placer.ReserveMemoryOn(ctx, host, demand) // A VM that has lost its reservation is placed again.
+		}
+	})
+	return func() {
+		cancel()
+		renewals.Wait()
 	}
 }

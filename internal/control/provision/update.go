@@ -7,7 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
@@ -28,32 +27,42 @@ func (p *Provisioner) UpdateSpec(ctx context.Context, entry catalog.Entry, spec 
 	})
 }
 
-// BeginRestart restarts the guest of observed, if precondition accepts the VM's record and the next guest fits on some host.
-func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record, shutdownTimeout time.Duration, precondition Precondition) (vmrecord.Record, error) {
-	if err := p.validateNextGuest(ctx, observed); err != nil {
-		return observed, fmt.Errorf("VM %s keeps running, because its pending change fits on no host: %w", observed.Spec.Name, err)
+// BeginRestart restarts the guest of observed, if precondition accepts the VM's record and the next guest fits on some
+// host. That room is held until ctx ends or, after a success, until the caller calls releaseRoom.
+func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record, shutdownTimeout time.Duration, precondition Precondition) (_ vmrecord.Record, releaseRoom func(), err error) {
+	if releaseRoom, err = p.reserveNextGuest(ctx, observed); err != nil {
+		return observed, nil, fmt.Errorf("VM %s keeps running, because its pending change fits on no host: %w", observed.Spec.Name, err)
 	}
-	return p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 		return vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout), precondition(record)
 	})
+	if err != nil {
+		releaseRoom()
+	}
+	return record, releaseRoom, err
 }
 
-// validateNextGuest keeps growth out of the evacuation reserve. It reserves under another ID, which leaves
-// the reservation of a migration alone.
-func (p *Provisioner) validateNextGuest(ctx context.Context, record vmrecord.Record) error {
+// reserveNextGuest keeps growth out of the evacuation reserve. It reserves under the VM's own ID, so that the
+// placement after the shutdown finds the room, and no other VM does.
+func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Record) (releaseRoom func(), err error) {
 	current, desired := record.Spec, record.GetDesiredSpec()
 	if !record.Booted || desired.MemoryBytes <= current.MemoryBytes && maps.Equal(desired.DriverOptions, current.DriverOptions) {
-		return nil
+		return func() {}, nil
 	}
-	demand := supervisor.GetDemand(vmrecord.Record{ID: ids.New[ids.VMID](), Spec: desired}, desired.MemoryBytes <= current.MemoryBytes)
+	demand := supervisor.GetDemand(vmrecord.Record{ID: record.ID, Spec: desired}, desired.MemoryBytes <= current.MemoryBytes)
 	demand.ReplacedVM, demand.AntiAffinityGroup = record.ID, ""
 	owner, err := p.Placer.ReserveMemoryOn(ctx, record.Owner.Host, demand)
 	if err != nil {
 		demand.Displaced = false // It must not preempt.
-		owner, err = p.Placer.ReserveMemory(ctx, demand)
+		if owner, err = p.Placer.ReserveMemory(ctx, demand); err != nil {
+			return nil, err
+		}
 	}
-	if err == nil {
-		p.Placer.CancelReservation(ctx, owner.Host, demand.VM)
-	}
-	return err
+	stopRenewals := p.startRenewals(ctx, owner.Host, demand)
+	return func() {
+		// After a disconnect the restart goes on, and may still use the reservation before it expires.
+		if stopRenewals(); ctx.Err() == nil {
+			p.Placer.CancelReservation(ctx, owner.Host, demand.VM)
+		}
+	}, nil
 }

@@ -154,6 +154,9 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
 	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
 	owner, err := r.Placer.ReserveMemory(ctx, demand)
+	if errors.Is(err, placement.ErrNoCapacity) && record.CanDeferResources() {
+		return r.proposeCommand(ctx, record.ID, vmrecord.DeferResources(record.Epoch, err.Error()))
+	}
 	if errors.Is(err, placement.ErrNoCapacity) {
 		return errors.Join(err, r.reportWait(ctx, record, vmrecord.EventCapacityNeeded, err.Error()))
 	}

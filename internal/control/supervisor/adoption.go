@@ -10,9 +10,9 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/memory/migration"
-	"evac/internal/route/firewall"
 )
 
 // An agent that finds guests of an earlier one continues as the same vmrecord.Owner, so an adoption needs no new epoch.
@@ -84,7 +84,11 @@ func (i *instance) keepGuest() (err error) {
 		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},
 	}
-	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), getFlowsOffset(record)+firewall.FlowTableWordCount, i.guest, i.region)
+	wordCount := getWarningOffset(record)
+	if i.Transport.GetVersions().IsEnabled(version.V3) {
+		wordCount++
+	}
+	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), wordCount, i.guest, i.region)
 	return err
 }
 
@@ -195,6 +199,7 @@ func (i *instance) adoptGuest() error {
 	i.kept = i.adoption.orphan
 	adoptionCount := &i.kept.GetWords()[wordAdoptionCount]
 	*adoptionCount++
+	i.restoreExpectedShutdown()
 	if err := i.openOrphan(); err != nil {
 		return err
 	}

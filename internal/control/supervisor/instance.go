@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
+	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/memory/standby"
@@ -85,6 +86,8 @@ type instance struct {
 	powerButton      driver.PowerButton
 	shutdownDeadline time.Time
 	warning          Warning
+	// expectedShutdownEnd is the latest end time of expectShutdownLocked, also under earlier agents.
+	expectedShutdownEnd time.Time
 	// restartPressTime is the time of ShutDownForRestart.
 	restartPressTime time.Time
 	// restartProbe makes superviseProbe read the spec again.
@@ -160,16 +163,28 @@ func (i *instance) run(releaseMemory func()) {
 		releaseMemory()
 	})
 	if reason, ok := errors.AsType[*stopReason](cause); ok && !i.hasMigrated {
+		if i.isMemoryNeededNext(reason) {
+			freeing.Wait()
+		}
 		i.releaseEpoch(reason)
 	}
 	i.removeInstance(i.key)
 	freeing.Wait()
 }
 
+// isMemoryNeededNext reports whether the placement that follows the end of the epoch may need the guest's memory, and
+// would be refused while that is being freed. A requested stop can be followed by any start or create.
+func (i *instance) isMemoryNeededNext(reason *stopReason) bool {
+	load, record := i.Ledger.GetMemoryLoad(), i.getRecord()
+	return load.ClosedReason == "" &&
+		(reason.cause == "" || reason.cause.IsGuestFailure() && load.GetAvailableBytes(true) < record.GetDesiredSpec().MemoryBytes)
+}
+
 // releaseEpoch gives up an epoch whose guest has ended. A rejection means that it is over already.
 func (i *instance) releaseEpoch(reason *stopReason) {
 	command := vmrecord.Release(i.key.Epoch, reason.cause, reason.message)
 	command.FailedHost, command.Shutdown = reason.failedHost, reason.shutdown
+	command.KeepsFormerSpec = i.Transport.GetVersions().IsEnabled(version.V3)
 	_, _ = i.proposeUntilDecided(i.Supervisor.ctx, i.key.VM, command)
 }
 

@@ -52,8 +52,8 @@ func (i *instance) getMissingWords() []uint64 {
 
 // startFirewall precedes the guest's first packet, and follows the assignment of i.kept.
 func (i *instance) startFirewall() {
-	if offset := getFlowsOffset(i.getRecord()); i.kept != nil && len(i.kept.GetWords()) == offset+firewall.FlowTableWordCount {
-		i.firewall.Flows = i.kept.GetWords()[offset:]
+	if offset := getFlowsOffset(i.getRecord()); i.kept != nil && len(i.kept.GetWords()) >= offset+firewall.FlowTableWordCount {
+		i.firewall.Flows = i.kept.GetWords()[offset:][:firewall.FlowTableWordCount]
 	}
 	current := &ingress{}
 	i.applyIngress(current)

@@ -71,7 +71,7 @@ func (i *instance) getExitReason(err error) *stopReason {
 	if time.Now().Before(i.shutdownDeadline) {
 		return &stopReason{shutdown: vmrecord.ShutdownOnRequest, message: "the guest shut down on request"}
 	}
-	if i.record.Intent == vmrecord.IntentRunning && (!i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked()) {
+	if i.record.Intent == vmrecord.IntentRunning && (!i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() || time.Now().Before(i.expectedShutdownEnd)) {
 		return &stopReason{cause: vmrecord.CauseMissedDeadline, message: "the guest shut down before the deadline of host " + i.Local.Name}
 	}
 	return &stopReason{shutdown: vmrecord.ShutdownByGuest, message: driver.ErrPoweredOff.Error()}

@@ -8,6 +8,7 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
+	"evac/internal/route/firewall"
 	"evac/internal/vm/guestcheck"
 )
 
@@ -37,10 +38,18 @@ func (s *Supervisor) WarnGuest(key migration.Key, warning Warning) {
 }
 
 // expectShutdownLocked tells the VM's group, in the background, because the guest's shutdown can outlast the
-// warning, the instance and the agent. Until the commit, getExitReason covers a power-off on this host.
+// warning, the instance and the agent. Until the commit, getExitReason covers a power-off on this host,
+// also under the next agent.
 func (i *instance) expectShutdownLocked(endTime time.Time) {
 	if i.state.Guest == lifecycle.GuestEnded {
 		return
+	}
+	if endTime.After(i.expectedShutdownEnd) {
+		i.expectedShutdownEnd = endTime
+	}
+	// The guest reads the warning under the same mutex, so the word is stored first.
+	if word := i.getWarningWordLocked(); word != nil {
+		*word = uint64(i.expectedShutdownEnd.UnixNano())
 	}
 	// The supervisor's counter is positive, because run has not returned.
 	command := vmrecord.ExpectShutdown(i.record.BootID, endTime)
@@ -51,6 +60,29 @@ func (i *instance) expectShutdownLocked(endTime time.Time) {
 			i.logger.Warn("recording the warning of a restart failed", "error", err)
 		}
 	})
+}
+
+// getWarningOffset returns the index in KeptGuest.GetWords, after the flow table, of expectedShutdownEnd in Unix nanoseconds.
+func getWarningOffset(record vmrecord.Record) int {
+	return getFlowsOffset(record) + firewall.FlowTableWordCount
+}
+
+// getWarningWordLocked returns nil for a guest that is not kept yet, or that was started before cluster version 3.
+func (i *instance) getWarningWordLocked() *uint64 {
+	// createGuest sets kept without the mutex, before it sets pid with it.
+	if offset := getWarningOffset(i.record); (i.pid != 0 || i.adoption.orphan != nil) && i.kept != nil && len(i.kept.GetWords()) > offset {
+		return &i.kept.GetWords()[offset]
+	}
+	return nil
+}
+
+// restoreExpectedShutdown reads the warning that an earlier agent has given to an adopted guest.
+func (i *instance) restoreExpectedShutdown() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if word := i.getWarningWordLocked(); word != nil && *word != 0 {
+		i.expectedShutdownEnd = time.Unix(0, int64(*word))
+	}
 }
 
 func (i *instance) serveWarnings() {

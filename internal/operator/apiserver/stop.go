@@ -62,15 +62,20 @@ func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 		return nil, err
 	}
 	observed := entry.Record
-	record, err := s.Provisioner.BeginRestart(ctx, observed, timeout, requireRevision(ctx, request.Revision))
-	if err == nil {
-		record, err = s.waitForRecord(ctx, record, hasStartEnded)
+	record, releaseRoom, err := s.Provisioner.BeginRestart(ctx, observed, timeout, requireRevision(ctx, request.Revision))
+	if err != nil {
+		return nil, err
 	}
+	defer releaseRoom()
+	record, err = s.waitForRecord(ctx, record, hasStartEnded)
 	if entry.Record = record; err != nil {
 		return nil, err
 	}
 	if observed.Booted && record.Booted && record.BootID == observed.BootID {
 		return nil, newError(connect.CodeAborted, "a stop or a deletion has canceled the restart of VM %s", request.Name)
+	}
+	if observed.NextSpec != nil && observed.Booted && record.NextSpec != nil && record.GetDesiredSpec().HasEqualResources(observed.GetDesiredSpec()) {
+		return nil, newError(connect.CodeResourceExhausted, "VM %s has restarted with its former resources, because the room for its pending change was gone after the shutdown", request.Name)
 	}
 	return &evacv1.RestartVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut}, nil
 }

@@ -84,6 +84,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.finishPostcopy(command)
 	case operationReportWait:
 		return r.reportWait(command)
+	case operationDeferResources:
+		return r.deferResources(command)
 	case operationEndWait:
 		r.WaitReason = ""
 		return nil
@@ -132,7 +134,7 @@ func (r *Record) bootGuest(command Command) error {
 	}
 	r.Booted, r.BootID, r.BootTime, r.Unfenced = true, command.BootID, command.Time, false
 	r.RestartCause, r.PreviousHost, r.Platform = "", "", command.Platform
-	r.ExpectedShutdownEnd, r.CanceledStopEnd = time.Time{}, time.Time{}
+	r.ExpectedShutdownEnd, r.CanceledStopEnd, r.FormerSpec = time.Time{}, time.Time{}, nil
 	r.appendEvent(command.Time, event)
 	return nil
 }

@@ -42,6 +42,7 @@ const (
 	operationSetSilenceTime operation = 46
 	operationRestart        operation = 200
 	operationExpectShutdown operation = 201
+	operationDeferResources operation = 202
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -69,6 +70,7 @@ var operationVersions = map[operation]version.Number{
 	operationExpectShutdown:   version.V2,
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
+	operationDeferResources:   version.V3,
 }
 
 // GetVersion implements wire.Enum.
@@ -111,6 +113,8 @@ type Command struct {
 	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor to one with IntentDeleted. See Record.
 	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
 	Successor       ids.VMID  `cbor:"301,keyasint,omitempty" since:"3"`
+	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
+	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty" since:"3"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

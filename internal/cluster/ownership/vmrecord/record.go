@@ -121,6 +121,9 @@ type Record struct {
 
 	// NextSpec, unless it is nil, has only the resources that replace those of Spec after the current guest.
 	NextSpec *Spec `cbor:"200,keyasint,omitempty"`
+	// FormerSpec, unless it is nil, has only the resources of the previous guest. It is set from the restart that has
+	// applied NextSpec until the next boot. See DeferResources.
+	FormerSpec *Spec `cbor:"302,keyasint,omitempty" since:"3"`
 	// IsRestarting limits IntentStopped to the current guest.
 	IsRestarting bool `cbor:"201,keyasint,omitempty"`
 	// Platform is that of the current guest.

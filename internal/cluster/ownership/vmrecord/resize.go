@@ -2,6 +2,7 @@ package vmrecord
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,10 +81,40 @@ func (r *Record) prepareNextGuest(command Command) {
 	}
 	if r.Intent != IntentRunning || command.Cause.IsGuestFailure() ||
 		command.Cause == CauseStartFailure && (!r.isFailingOver() || r.FailureCount >= maxFailoverStartFailures) {
+		if command.KeepsFormerSpec && r.NextSpec != nil {
+			r.FormerSpec = new(Spec{}.WithResources(r.Spec))
+		}
 		r.Spec, r.NextSpec = r.GetDesiredSpec(), nil
 	}
 	if r.IsRestarting {
 		r.Intent, r.IsRestarting, r.RestartCause = IntentRunning, false, CauseRequested
 	}
+	if r.Intent != IntentRunning {
+		r.FormerSpec = nil
+	}
 	r.Platform = Platform{}
+}
+
+// DeferResources gives a VM that has no owner at epoch the resources of its previous guest. Those that a restart
+// had applied are pending again. reason says why they fit on no host.
+func DeferResources(epoch ids.Epoch, reason string) Command {
+	return Command{Operation: operationDeferResources, Time: time.Now(), Epoch: epoch, Message: reason}
+}
+
+// CanDeferResources reports whether the resources of the previous guest may fit where those of Spec do not.
+func (r *Record) CanDeferResources() bool {
+	former := r.FormerSpec
+	return former != nil && !r.HasOwner() && (former.MemoryBytes < r.Spec.MemoryBytes ||
+		former.MemoryBytes == r.Spec.MemoryBytes && !maps.Equal(former.DriverOptions, r.Spec.DriverOptions))
+}
+
+// deferResources keeps the size of the disk, with which a failed start may have attached it.
+func (r *Record) deferResources(command Command) error {
+	if !r.CanDeferResources() {
+		return errNoChange
+	}
+	r.NextSpec = new(Spec{}.WithResources(r.GetDesiredSpec()))
+	r.Spec.MemoryBytes, r.Spec.DriverOptions, r.FormerSpec = r.FormerSpec.MemoryBytes, r.FormerSpec.DriverOptions, nil
+	r.appendEvent(command.Time, Event{Type: EventCapacityNeeded, Message: "it restarts with its former resources, and the new ones stay pending: " + command.Message})
+	return nil
 }

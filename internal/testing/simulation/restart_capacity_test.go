@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/placement"
+	"evac/internal/operator/apiserver"
+)
+
+func updateMemory(c *Cluster, name string, memoryBytes int64) {
+	c.t.Helper()
+	vm, err := getAPIHost(c).GetVM(name)
+	c.RequireNoError(err)
+	vm.Spec.MemoryBytes = memoryBytes
+	c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: vm.Spec})))
+}
+
+func TestCrashedGuestKeepsItsResourcesIfThePendingOnesFitNowhere(t *testing.T) {
+	runParallelCluster(t, singleVMHosts, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		updateMemory(c, subjectVM, 8*DefaultMemoryBytes)
+		for bootCount := 2; bootCount <= 3; bootCount++ {
+			c.KillGuests(subjectVM, nil)
+			waitUntilBootCount(c, subjectVM, bootCount, 10*time.Second)
+			if vm, err := getAPIHost(c).GetVM(subjectVM); err != nil || vm.ActiveSpec.GetMemoryBytes() != DefaultMemoryBytes || vm.Spec.MemoryBytes != 8*DefaultMemoryBytes {
+				t.Fatalf("the VM is %v with error %v, expected its former memory and the pending change", vm, err)
+			}
+		}
+	})
+}
+
+// Each of three hosts has room for one grown VM, and every shutdown outlasts a reservation that is not renewed.
+func TestConcurrentRestartsDoNotCountOnTheSameRoom(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 3, MemoryBytes: 8 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		const vmCount = 5
+		host := getAPIHost(c)
+		for index := range vmCount {
+			c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: fmt.Sprint("vm-", index), DriverOptions: slowShutdownOptions}))
+		}
+		c.WaitUntilConverged()
+		var results []<-chan error
+		for index := range vmCount {
+			name := fmt.Sprint("vm-", index)
+			updateMemory(c, name, 5*DefaultMemoryBytes)
+			c.AllowRestart(name)
+			results = append(results, startCall(host, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: name}))
+			time.Sleep(placement.ReservationTTL / 2)
+		}
+		restartCount := 0
+		for index, result := range results {
+			if err := <-result; err == nil {
+				restartCount++
+			} else if requireBootCount(c, fmt.Sprint("vm-", index), 1); !errors.Is(err, placement.ErrNoCapacity) {
+				t.Errorf("the restart of vm-%d failed with %v, expected a refusal", index, err)
+			}
+		}
+		if c.WaitUntilConverged(); restartCount != 3 {
+			t.Errorf("%d restarts succeeded, expected 3", restartCount)
+		}
+	})
+}
+
+func TestDrainedVMWithoutRoomBlocksNoOtherVM(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
+		host := getAPIHost(c)
+		for index := range 4 {
+			c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: fmt.Sprint("vm-", index), MemoryBytes: 5 * DefaultMemoryBytes}))
+		}
+		c.WaitUntilConverged()
+		c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).DrainHost, &evacv1.DrainHostRequest{Name: getVMHosts(c, subjectVM).owner.Name})))
+		time.Sleep(5 * time.Second)
+		c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: "small"}))
+	})
+}
