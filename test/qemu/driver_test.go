@@ -92,24 +92,36 @@ func buildEchoRequest(sequence uint16) []byte {
 	return binary.BigEndian.AppendUint16(append(header, portHigh, portLow, portHigh, portLow, 0, 10, 0, 0), sequence)
 }
 
+func newDriver() driver.Driver {
+	return qemu.New(qemu.Settings{BinaryPath: "qemu-system-x86_64", ImageDirectory: imageDirectory, Accelerator: qemu.AcceleratorTCG})
+}
+
+func (m *machine) getConfig() driver.Config {
+	return driver.Config{
+		Name: "test", Address: machineAddress, MemoryBytes: machineMemoryBytes, Disk: m, DiskBytes: int64(len(m.disk)), SendPackets: m.receivePackets,
+		Options: map[string]string{"kernel": "vmlinuz", "initramfs": "initramfs", "append": "console=ttyS0 quiet guest_disk=none", "migration": m.mover},
+	}
+}
+
 func (m *machine) startInstance(isMigrationTarget bool) {
 	region, err := memory.NewRegion("test", machineMemoryBytes)
 	requireNoError(m.t, err)
-	guestDriver := qemu.New(qemu.Settings{BinaryPath: "qemu-system-x86_64", ImageDirectory: imageDirectory, Accelerator: qemu.AcceleratorTCG})
-	guest, err := guestDriver.Start(m.t.Context(), driver.Config{
-		Name: "test", Address: machineAddress, Memory: region.GetFile(), MemoryBytes: machineMemoryBytes,
-		Disk: m, DiskBytes: int64(len(m.disk)), SendPackets: m.receivePackets, IsMigrationTarget: isMigrationTarget,
-		Options: map[string]string{"kernel": "vmlinuz", "initramfs": "initramfs", "append": "console=ttyS0 quiet guest_disk=none", "migration": m.mover},
-	})
+	config := m.getConfig()
+	config.Memory, config.IsMigrationTarget = region.GetFile(), isMigrationTarget
+	guest, err := newDriver().Start(m.t.Context(), config)
 	requireNoError(m.t, err)
 	m.t.Cleanup(func() { _, _ = guest.Close(), region.Close() })
 	requireNoError(m.t, region.Attach(guest.GetMapping()))
 	m.guest, m.region = guest, region
 }
 
+func newMachine(t *testing.T, mover string) *machine {
+	return &machine{t: t, mover: mover, disk: make([]byte, 1<<20), replyCounts: map[uint16]int{}}
+}
+
 func bootMachine(t *testing.T, mover string) *machine {
 	t.Parallel()
-	m := &machine{t: t, mover: mover, disk: make([]byte, 1<<20), replyCounts: map[uint16]int{}}
+	m := newMachine(t, mover)
 	m.startInstance(false)
 	requireNoError(t, m.guest.Boot(t.Context(), 1))
 	m.waitForConsole("/ # ")
@@ -279,12 +291,7 @@ func TestStreamCanBeAbortedAtEveryStep(t *testing.T) {
 			requireNoError(t, err)
 		}
 		if step == "postcopy" {
-			// The slow reader keeps the pre-copy from finishing first.
-			reader.Go(func() {
-				for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
-					_, err = io.CopyN(io.Discard, stream, 64<<10)
-				}
-			})
+			reader.Go(func() { discardSlowly(stream) })
 			if isPostcopy, err := stream.SwitchOver(t.Context()); !isPostcopy || err != nil {
 				t.Fatalf("SwitchOver returned %v and %v, expected a post-copy", isPostcopy, err)
 			}
@@ -313,4 +320,11 @@ func (m *machine) requireShellAnswers(step string) {
 	marker := fmt.Sprint(step, len(output))
 	m.typeLine("echo " + marker + "-$?")
 	m.waitForConsole(marker + "-0")
+}
+
+// discardSlowly keeps a pre-copy from finishing before its switchover.
+func discardSlowly(stream io.Reader) {
+	for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+		_, err = io.CopyN(io.Discard, stream, 64<<10)
+	}
 }

@@ -247,7 +247,9 @@ func TestGuestThatPowersOffDuringItsMigrationStaysStopped(t *testing.T) {
 		}
 		f.typeLine("db", "echo typed-$((1+1)); until wget -q -O - http://169.254.0.1/v1/state | "+state+"; do sleep 0.2; done; poweroff -f")
 		f.waitForConsole("db", `(typed-2)`)
-		f.runEvac(6, "vm", "migrate", "db")
+		if output, err := f.newCommand("vm", "migrate", "db").CombinedOutput(); err == nil {
+			t.Fatalf("the migration ended before the power-off:\n%s", output)
+		}
 		f.waitForVM("db", "is stopped", func(vm *evacv1.VM) bool { return vm.State == evacv1.VMState_VM_STATE_STOPPED })
 	})
 }
@@ -257,10 +259,14 @@ func TestStreamedGuestIsNoLargerAfterItsMigration(t *testing.T) {
 		f := startFixture(t, gigabit, false)
 		connectRedis(t, f.createGuest("db", "", "--option=migration=qemu", "--memory", "1GiB").Address)
 		f.runEvac(0, "vm", "migrate", "db")
-		plan, err := f.api.PlanEvacuation(t.Context(), &evacv1.PlanEvacuationRequest{Hosts: []string{f.waitForVM("db", "runs", isRunning).Host}, Notice: durationpb.New(time.Minute)})
-		requireNoError(t, err)
-		if byteCount := plan.Hosts[0].TransferBytes; byteCount < 32<<20 || byteCount > 512<<20 {
-			t.Fatalf("the plan sends %d bytes of a guest that uses about 150 MiB", byteCount)
+		request := &evacv1.PlanEvacuationRequest{Hosts: []string{f.waitForVM("db", "runs", isRunning).Host}, Notice: durationpb.New(time.Minute)}
+		// The target counts its pages only after the command has returned.
+		for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+			plan, err := f.api.PlanEvacuation(t.Context(), request)
+			requireNoError(t, err)
+			if byteCount := plan.Hosts[0].TransferBytes; byteCount < 32<<20 || byteCount > 512<<20 {
+				t.Fatalf("the plan sends %d bytes of a guest that uses about 150 MiB", byteCount)
+			}
 		}
 	})
 }

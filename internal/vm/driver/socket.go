@@ -55,3 +55,11 @@ func GetPeerCredentials(connection *net.UnixConn) (peer *unix.Ucred, err error) 
 	})
 	return peer, errors.Join(controlErr, err)
 }
+
+// ParseDescriptors returns the descriptors of control, or nil unless that is one SCM_RIGHTS message.
+func ParseDescriptors(control []byte) (descriptors []int) {
+	if messages, err := unix.ParseSocketControlMessage(control); err == nil && len(messages) == 1 {
+		descriptors, _ = unix.ParseUnixRights(&messages[0])
+	}
+	return descriptors
+}

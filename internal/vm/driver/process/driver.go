@@ -139,10 +139,7 @@ func receiveHello(socket *net.UnixConn) (driver.Mapping, error) {
 	if err != nil {
 		return driver.Mapping{}, fmt.Errorf("receive hello: %w", err)
 	}
-	var descriptors []int
-	if messages, err := unix.ParseSocketControlMessage(control[:controlSize]); err == nil && len(messages) == 1 {
-		descriptors, _ = unix.ParseUnixRights(&messages[0]) // control has room for one descriptor.
-	}
+	descriptors := driver.ParseDescriptors(control[:controlSize]) // control has room for one descriptor.
 	if len(descriptors) != 1 {
 		return driver.Mapping{}, errors.New("hello has no userfaultfd")
 	}

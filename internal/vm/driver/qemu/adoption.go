@@ -22,8 +22,10 @@ const (
 	diskListenerName = "disk-listener"
 	linkRemoteName   = "link-remote"
 	userfaultfdName  = "userfaultfd"
-	// The handle of a guest that format version 2 has started lacks this file.
-	lastLineName = "console-last-line"
+	// The handle of a guest that format version 2 has started lacks these files.
+	lastLineName     = "console-last-line"
+	slotSenderName   = "stream-slot-sender"
+	slotReceiverName = "stream-slot-receiver"
 )
 
 // socketNames names the agent's ends of the sockets in a handle, by the descriptor numbers of QEMU's ends.
@@ -42,6 +44,7 @@ func (i *instance) GetHandle() ([]byte, map[string]syscall.Conn) {
 	state := handleState{Version: handleVersion, PID: i.mapping.PID, MemoryAddress: uint64(i.mapping.Address), IsStreamed: i.isStreamed}
 	return wire.Encode(state), i.process.AddFiles(map[string]syscall.Conn{
 		diskListenerName: i.diskListener, linkRemoteName: i.linkRemote, userfaultfdName: i.mapping.Userfaultfd, lastLineName: i.lastLine,
+		slotSenderName: i.slot.sender, slotReceiverName: i.slot.receiver,
 		socketNames[monitorDescriptor]: i.monitor.connection, socketNames[networkDescriptor]: i.link.connection, socketNames[consoleDescriptor]: i.connection,
 	})
 }
@@ -85,7 +88,7 @@ func (i *instance) adoptDevices(files driver.Files) error {
 		}
 		i.resources = append(i.resources, connections[descriptor])
 	}
-	return i.openDevices(connections, files.TakeFile(lastLineName))
+	return i.openDevices(connections, files)
 }
 
 // skipEarlierReplies must precede readMessages. The stream may start within a line, and QEMU may still have commands
@@ -100,7 +103,7 @@ func (m *monitor) skipEarlierReplies() {
 func (i *instance) recoverMachine() error {
 	i.process.SendSignal(syscall.SIGCONT)
 	i.connectDevices()
-	if err := i.monitor.executeCommands(i.ctx, command{Name: "migrate_cancel"}); err != nil {
+	if err := i.endEarlierMigration(); err != nil {
 		return err
 	}
 	for {
@@ -117,4 +120,22 @@ func (i *instance) recoverMachine() error {
 			return err
 		}
 	}
+}
+
+// endEarlierMigration cancels the migration, unless that may have become a post-copy; see outgoingStream.Close.
+func (i *instance) endEarlierMigration() error {
+	stream, err := i.slot.getStream()
+	if err != nil {
+		return err
+	} else if stream == nil {
+		return i.monitor.executeCommands(i.ctx, command{Name: "migrate_cancel"})
+	}
+	defer stream.Close()
+	defer i.slot.removeStream()
+	drained := drainStream(stream)
+	// Each step fails only if the migration is past it.
+	_ = i.monitor.executeCommands(i.ctx, continueCommand)
+	_, _ = stream.Write(returnSuccess)
+	<-drained
+	return nil
 }

@@ -43,6 +43,7 @@ type instance struct {
 	throttle     *throttle
 	// incoming is the migration stream of a target.
 	incoming *net.UnixConn
+	slot     streamSlot
 
 	// ctx ends, with the first cause, when the instance starts to terminate.
 	ctx     context.Context
@@ -167,9 +168,14 @@ func (i *instance) launchProcess(d *qemuDriver, parsed options) (err error) {
 	return err
 }
 
-// openDevices takes the agent's ends of the sockets, by the descriptor numbers of QEMU's ends. lastLine is
-// that of an earlier agent's console, or nil.
-func (i *instance) openDevices(connections map[int]*net.UnixConn, lastLine *os.File) (err error) {
+// openDevices takes the agent's ends of the sockets, by the descriptor numbers of QEMU's ends. files are
+// those of an earlier agent's handle, or nil.
+func (i *instance) openDevices(connections map[int]*net.UnixConn, files driver.Files) (err error) {
+	if i.slot, err = openStreamSlot(files); err != nil {
+		return err
+	}
+	i.resources = append(i.resources, i.slot.sender, i.slot.receiver)
+	lastLine := files.TakeFile(lastLineName)
 	if lastLine == nil {
 		descriptor, err := unix.MemfdCreate(lastLineName, unix.MFD_CLOEXEC)
 		if err != nil {

@@ -24,6 +24,8 @@ const (
 // returnSuccess is MIG_RP_MSG_SHUT without an error, with which a target ends a migration.
 var returnSuccess = []byte{0, 1, 0, 4, 0, 0, 0, 0}
 
+var continueCommand = command{Name: "migrate-continue", Arguments: arguments{"state": "pre-switchover"}}
+
 // streamInstance is an instance with the option migration=qemu. It implements driver.StreamMigrator.
 type streamInstance struct{ *instance }
 
@@ -114,8 +116,11 @@ func (s *outgoingStream) SwitchOver(ctx context.Context) (bool, error) {
 	if _, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "pre-switchover" }); err != nil {
 		return false, err
 	}
+	if err := s.instance.slot.storeStream(s.connection); err != nil {
+		return false, err
+	}
 	s.isSwitchingOver = true
-	if err := monitor.executeCommands(ctx, command{Name: "migrate-continue", Arguments: arguments{"state": "pre-switchover"}}); err != nil {
+	if err := monitor.executeCommands(ctx, continueCommand); err != nil {
 		return false, err
 	}
 	state, err := s.waitForStep(ctx, func(state machineState) bool { return state.migrationStatus == "postcopy-active" })
@@ -132,11 +137,8 @@ func (s *outgoingStream) WaitUntilComplete(ctx context.Context) error {
 func (s *outgoingStream) Close() {
 	defer s.connection.Close()
 	i := s.instance
-	drained := make(chan struct{})
-	go func() {
-		defer close(drained)
-		_, _ = io.Copy(io.Discard, s.connection)
-	}()
+	defer i.slot.removeStream()
+	drained := drainStream(s.connection)
 	s.mu.Lock()
 	s.isClosed = true
 	s.mu.Unlock()
@@ -154,6 +156,16 @@ func (s *outgoingStream) Close() {
 	if _, err := i.monitor.waitForRunStateChange(ctx, "finish-migrate"); err != nil {
 		i.failInstance(fmt.Errorf("wait for QEMU to end its migration: %w", err))
 	}
+}
+
+// drainStream discards what QEMU sends, and closes the result at the end of the stream.
+func drainStream(stream io.Reader) <-chan struct{} {
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		_, _ = io.Copy(io.Discard, stream)
+	}()
+	return drained
 }
 
 type incomingStream struct {
