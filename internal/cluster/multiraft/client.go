@@ -133,6 +133,10 @@ func (r *router) findResponse(ctx context.Context) (response, error) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	defer time.AfterFunc(hedgeDelay, func() { r.relayUntilAnswered(ctx) }).Stop()
+	route := r.node.hints.getRelay(r.request.Group)
+	if time.Since(route.answerTime) < relayValidity {
+		defer time.AfterFunc(knownRelayDelay, func() { r.callRelay(ctx, route) }).Stop()
+	}
 	for {
 		r.addCandidates(r.node.GetHints(r.request.Group))
 		timer.Reset(r.startAttempt(ctx))
@@ -151,6 +155,9 @@ func (r *router) findResponse(ctx context.Context) (response, error) {
 		case result := <-r.results:
 			r.recordResult(result)
 			if result.err == nil && result.response.Done {
+				if slices.Contains(route.targets, result.candidate.host) {
+					r.node.hints.setRelay(r.request.Group, relayRoute{})
+				}
 				return result.response, nil
 			}
 			if r.isGroupUnknown() {

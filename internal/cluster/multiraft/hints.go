@@ -17,6 +17,7 @@ type hintEntry struct {
 	// hosts is ordered from the newest hint to the oldest.
 	hosts   []ids.HostID
 	leaders [ids.KindCatalog + 1]ids.HostID
+	relay   relayRoute
 }
 
 // hintCache remembers where groups were seen. It approximates LRU eviction with two generations.
@@ -65,6 +66,16 @@ func (c *hintCache) setLeader(group ids.GroupID, leader ids.HostID) {
 	if group.Kind <= ids.KindCatalog {
 		c.updateEntry(group, func(entry *hintEntry) { entry.leaders[group.Kind] = leader })
 	}
+}
+
+func (c *hintCache) setRelay(group ids.GroupID, route relayRoute) {
+	c.updateEntry(group, func(entry *hintEntry) { entry.relay = route })
+}
+
+func (c *hintCache) getRelay(group ids.GroupID) relayRoute {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.getEntryLocked(group).relay
 }
 
 // listHosts returns the hints, starting with the last known leader.

@@ -40,6 +40,19 @@ type leadership struct {
 	transferStart    time.Time
 	transferee       uint64
 	transferFailures map[uint64]time.Time
+	// suggestedHost is the argument of SuggestLeader. It applies until suggestionExpiry.
+	suggestedHost    ids.HostID
+	suggestionExpiry time.Time
+}
+
+// SuggestLeader makes a local leader of group try once to transfer its leadership to the voter on host. It does not block.
+func (n *Node) SuggestLeader(group ids.GroupID, host ids.HostID) {
+	n.postTask(func() {
+		if r := n.replicas[group]; r != nil && r.isLeader() {
+			r.leadership.suggestedHost, r.leadership.suggestionExpiry = host, time.Now().Add(transferRetryDelay)
+			r.wakeReplica()
+		}
+	})
 }
 
 func newLeadership(term uint64) *leadership {
@@ -88,8 +101,11 @@ func (r *replica) chooseTransferee() (member, bool) {
 	self, _ := r.storage.Config.findMember(r.id)
 	mustTransfer := self.isOutgoing() || r.node.isWriteStalled()
 	var requiredHost ids.HostID
+	isSuggested := time.Now().Before(l.suggestionExpiry)
 	if !mustTransfer && !r.node.leaving {
-		if requiredHost = r.getColocationHost(); requiredHost == 0 {
+		if isSuggested {
+			requiredHost = l.suggestedHost
+		} else if requiredHost = r.getColocationHost(); requiredHost == 0 {
 			return member{}, false
 		}
 	}
@@ -99,7 +115,7 @@ func (r *replica) chooseTransferee() (member, bool) {
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
 		case !mustTransfer && r.node.getHostStatus(m.Host).Leaving:
-		case requiredHost != 0 && (m.Host != requiredHost || hasFailed):
+		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true
 		}
@@ -108,12 +124,15 @@ func (r *replica) chooseTransferee() (member, bool) {
 }
 
 // getColocationHost returns the leader of the VM group if r is an idle disk or address group of
-// the same VM with another leader. A group that waits for a stalled host counts as idle: that leader
+// the same VM with another leader. A group that waits for a stalled host goes to the sender of its target, which
 // chose the host, and either reaches it or finds it stalled too.
 func (r *replica) getColocationHost() ids.HostID {
 	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive()
 	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
 		return 0
+	}
+	if sender := r.leadership.target.sender; r.leadership.hasStalledHost && sender != r.node.host {
+		return sender
 	}
 	sibling := r.node.replicas[ids.VMID(r.group.Key).GetGroup(ids.KindVM)]
 	if sibling == nil || sibling.isLeader() {

@@ -8,15 +8,21 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/liveness"
 	"evac/internal/format/wire"
 )
 
 // targetTimeout is the time for which a leader pursues a target that no caller waits for.
 const targetTimeout = time.Second
 
+// knownSilence covers the failure detection of a caller of SetMembers, and the time from its choice to the call.
+const knownSilence = 2 * liveness.FailureTimeout
+
 // membershipTarget is the latest SetMembers call that a leader has seen.
 type membershipTarget struct {
 	hosts []ids.HostID
+	// sender is the caller, or its relay.
+	sender ids.HostID
 	// callTime orders competing calls. adoptionTime is when the leader learned of hosts.
 	callTime, adoptionTime time.Time
 	expiryTime             time.Time
@@ -44,7 +50,7 @@ func (r *replica) processSetMembers(q *request) bool {
 	if q.callTime.After(target.callTime) {
 		target.callTime = q.callTime
 	}
-	q.adoptedTerm = r.leadership.term
+	q.adoptedTerm, target.sender = r.leadership.term, q.sender
 	target.expiryTime = now.Add(targetTimeout)
 	if !r.isTargetReached() {
 		return false
@@ -97,6 +103,12 @@ func (r *replica) advanceMembership() {
 		r.proposeConfiguration(next)
 	} else if len(absentHosts) == 0 {
 		r.enterJoint(selected)
+	} else if l.hasStalledHost && slices.Contains(config.listHosts(member.isLearner), l.target.sender) {
+		// The sender may reach the absent hosts, and needs a vote in order to take the leadership.
+		for _, m := range config.Members {
+			selected[m.ID] = selected[m.ID] || !slices.Contains(l.target.hosts, m.Host)
+		}
+		r.enterJoint(selected)
 	}
 }
 
@@ -138,7 +150,7 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 		}
 	}
 	// A target that trades a working voter for a suspect one was chosen before their roles were reversed.
-	isOutdated := slices.ContainsFunc(next.Members, func(m member) bool { return m.isNewVoter() && r.node.getHostStatus(m.Host).Suspect }) &&
+	isOutdated := slices.ContainsFunc(next.Members, func(m member) bool { return m.isNewVoter() && r.isNewlySuspect(m.Host) }) &&
 		slices.ContainsFunc(next.Members, func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.getHostStatus(m.Host).Leaving })
 	switch l := r.leadership; {
 	case isOutdated || !next.hasQuorum(isCurrent):
@@ -155,6 +167,11 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 		}
 		r.wakeReplica()
 	}
+}
+
+// isNewlySuspect reports whether host is suspect, and the caller of SetMembers may not have known that.
+func (r *replica) isNewlySuspect(host ids.HostID) bool {
+	return r.node.getHostStatus(host).Suspect && r.node.config.Liveness.GetStatus(host).Silence < time.Since(r.leadership.target.callTime)+knownSilence
 }
 
 // proposeConfiguration may do nothing, in which case the next tick retries.

@@ -18,29 +18,50 @@ const (
 	pathProbeValidity = time.Second
 	// relayInterval is the time between two attempts to relay one request.
 	relayInterval = 500 * time.Millisecond
+	// relayValidity is the time for which a relayRoute that has answered is tried without a probe.
+	relayValidity = 15 * time.Second
+	// knownRelayDelay lets a direct path that works again answer before such a route gets a copy of the request.
+	knownRelayDelay = 20 * time.Millisecond
 )
+
+// relayRoute is a member that forwards requests to a leader among targets.
+type relayRoute struct {
+	host       ids.HostID
+	targets    []ids.HostID
+	answerTime time.Time
+}
 
 // relayUntilAnswered asks other members to forward the request if their leader is a host that this one
 // cannot reach. It runs beside the direct attempts. A leader that is only slow to commit answers the
 // probe, and so gets no second copy of the request.
 func (r *router) relayUntilAnswered(ctx context.Context) {
-	n, request := r.node, r.request
+	n := r.node
 	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = relayInterval {
-		hosts := slices.DeleteFunc(n.GetHints(request.Group), func(host ids.HostID) bool { return host == n.host })
-		if request.RelayTargets = n.listUnreachableHosts(ctx, hosts); len(request.RelayTargets) == 0 {
-			continue
-		}
+		hosts := slices.DeleteFunc(n.GetHints(r.request.Group), func(host ids.HostID) bool { return host == n.host })
+		targets := n.listUnreachableHosts(ctx, hosts)
 		for _, relay := range hosts {
-			if slices.Contains(request.RelayTargets, relay) {
-				continue
-			}
-			request.Age = time.Since(r.startTime)
-			if result, err := n.callHost(ctx, relay, request); err == nil && result.Done {
-				r.relayed <- result
+			if len(targets) > 0 && !slices.Contains(targets, relay) && r.callRelay(ctx, relayRoute{host: relay, targets: targets}) {
 				return
 			}
 		}
 	}
+}
+
+// callRelay reports whether the request was answered over route, which later requests then try at once.
+func (r *router) callRelay(ctx context.Context, route relayRoute) bool {
+	request := r.request
+	request.RelayTargets, request.Age = route.targets, time.Since(r.startTime)
+	result, err := r.node.callHost(ctx, route.host, request)
+	if err != nil || !result.Done {
+		return false
+	}
+	route.answerTime = time.Now()
+	r.node.hints.setRelay(request.Group, route)
+	select {
+	case r.relayed <- result:
+	case <-ctx.Done():
+	}
+	return true
 }
 
 // listUnreachableHosts does not use liveness, whose datagrams can pass where connections do not.

@@ -87,6 +87,7 @@ type response struct {
 type request struct {
 	groupRequest
 	ctx                   context.Context
+	sender                ids.HostID
 	respond               func(response)
 	callTime, arrivalTime time.Time
 
@@ -124,7 +125,7 @@ func (n *Node) serveRequest(ctx context.Context, from ids.HostID, received group
 		}
 		r.requestInquiryReport(from) // Gossip may not list the caller yet.
 		r.requests = append(r.requests, &request{
-			groupRequest: received, ctx: ctx, respond: respond, callTime: now.Add(-received.Age), arrivalTime: now,
+			groupRequest: received, ctx: ctx, sender: from, respond: respond, callTime: now.Add(-received.Age), arrivalTime: now,
 		})
 		r.markDirty()
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -168,6 +169,19 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 // chooseVoters returns errShortOfVoters, together with the best choice, if an unhealthy voter
 // could not be replaced.
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
+	disputed := r.listDisputedVoters(ctx, info)
+	if len(disputed) == 0 {
+		return r.replaceUnhealthyVoters(ctx, request, info)
+	}
+	// A leader with a partial view only fills vacancies. The error makes it ask the other voters again.
+	request.Current = slices.Concat(request.Current, disputed)
+	request.Excluded = slices.DeleteFunc(slices.Clone(request.Excluded), func(host ids.HostID) bool { return slices.Contains(disputed, host) })
+	request.Required = slices.DeleteFunc(slices.Clone(request.Current), func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })
+	voters, err := r.replaceUnhealthyVoters(ctx, request, info)
+	return voters, errors.Join(err, fmt.Errorf("voters %v have contact with other voters, but not with the leader", disputed))
+}
+
+func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	stalled := r.listStalledHosts(info)
 	isStalled := func(host ids.HostID) bool { return slices.Contains(stalled, host) }
 	request.Required, request.Excluded = slices.DeleteFunc(slices.Clone(request.Required), isStalled), slices.Concat(request.Excluded, stalled)

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +17,13 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
+	"evac/internal/format/version"
 )
 
 const (
 	syncTimeout = time.Second
+	// deadlineTolerance is the smallest correction of vmrecord.Record.OwnerDeadline that is committed.
+	deadlineTolerance = time.Second
 	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
 	restartBackoff    = 250 * time.Millisecond
 	maxRestartBackoff = 30 * time.Second
@@ -76,7 +80,10 @@ func (r *Reconciler) proposeCommand(ctx context.Context, vm ids.VMID, command vm
 func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	status := r.Liveness.GetStatus(record.Owner.Host)
 	if status.Failed {
-		return r.superviseFailedOwner(ctx, record, info, status.Deadline)
+		return r.superviseFailedOwner(ctx, record, info, cmp.Or(status.Deadline, record.OwnerDeadline))
+	}
+	if r.isOwnerDeadlineOutdated(record, status) {
+		return r.proposeCommand(ctx, record.ID, vmrecord.SetOwnerDeadline(record.Epoch, status.Deadline))
 	}
 	// A host that has just begun to watch the owner has no contact, and no failure yet.
 	if !record.SilenceTime.IsZero() && !status.Suspect && (status.HasContact || record.Owner.Host == r.Transport.GetHost()) {
@@ -90,13 +97,25 @@ func (r *Reconciler) superviseOwner(ctx context.Context, record vmrecord.Record,
 	if isSynced && (status.Incarnation == 0 || status.Incarnation == record.Owner.Incarnation) {
 		return nil
 	}
+	return r.syncOwner(ctx, record, info)
+}
+
+// isOwnerDeadlineOutdated is false for a VM with the default failover timeout, whose restart a deadline does not advance.
+func (r *Reconciler) isOwnerDeadlineOutdated(record vmrecord.Record, status liveness.Status) bool {
+	isRelevant := record.Spec.GetFailoverTimeout() > liveness.FailureTimeout || !record.OwnerDeadline.IsZero()
+	return isRelevant && status.Incarnation != 0 && !status.Suspect && status.Deadline.Sub(record.OwnerDeadline).Abs() > deadlineTolerance &&
+		r.Transport.GetVersions().IsEnabled(version.V3)
+}
+
+// syncOwner sends record to its owner, and evicts an owner whose agent has restarted without the guest.
+func (r *Reconciler) syncOwner(ctx context.Context, record vmrecord.Record, info multiraft.GroupInfo) error {
 	syncCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	err := supervisor.SyncHost(syncCtx, r.Transport, record.Owner.Host, record, info.Voters)
 	if errors.Is(err, supervisor.ErrOtherIncarnation) {
 		return r.proposeCommand(ctx, record.ID, vmrecord.Evict(record.Epoch, vmrecord.CauseAgentRestart))
 	}
-	if err == nil {
+	if err == nil && info.IsLeader {
 		r.withState(record.ID, func(state *vmState) { state.syncedRecord, state.syncedVoters = record, info.Voters })
 	}
 	return err

@@ -83,6 +83,7 @@ type Reconciler struct {
 	fenceQueue                                                             *workqueue.Queue[struct{}]
 	addressQueue, separationQueue                                          *workqueue.Queue[ids.VMID]
 	rebuildQueue, hostQueue                                                *workqueue.Queue[catalog.Shard]
+	contactQueue                                                           *workqueue.Queue[ids.GroupID]
 	// mergedFenceDigests is accessed only by the handler of fenceQueue.
 	mergedFenceDigests map[uint64]bool
 
@@ -112,6 +113,7 @@ func Start(config Config) *Reconciler {
 	r.rebuildQueue = workqueue.New(r.Logger.With("queue", "rebuild"), r.rebuildShard)
 	r.hostQueue = workqueue.New(r.Logger.With("queue", "hosts"), r.reconcileHosts)
 	r.cleanupQueue = newQueue(r, "cleanup", r.removeAbandonedEntries)
+	r.contactQueue = newQueue(r, "contacts", r.reconcileContacts)
 	r.fenceQueue = newQueue(r, "fences", r.exchangeFences)
 	for _, kind := range []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress, ids.KindCatalog} {
 		r.unsubscribers = append(r.unsubscribers, r.Groups.OnChange(kind, r.enqueueGroup))
@@ -119,6 +121,7 @@ func Start(config Config) *Reconciler {
 	r.unsubscribers = append(r.unsubscribers, r.Liveness.Subscribe(r.enqueueHost))
 	r.Catalog.OnSettingsChange(r.NoteFleetChange)
 	republishMethod.Handle(r.Transport, r.handleRepublish)
+	syncOwnerMethod.Handle(r.Transport, r.handleSyncOwner)
 	separationMethod.Handle(r.Transport, r.handleSeparation)
 	r.group.Go(func() { r.runTimers(ctx) })
 	return r
@@ -139,7 +142,7 @@ func (r *Reconciler) Close() {
 	}
 	r.cancel()
 	r.group.Wait()
-	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue} {
+	for _, queue := range []interface{ Close() }{r.watchQueue, r.ownershipQueue, r.suspensionQueue, r.memberQueue, r.publishQueue, r.shardQueue, r.cleanupQueue, r.addressQueue, r.rebuildQueue, r.hostQueue, r.fenceQueue, r.separationQueue, r.contactQueue} {
 		queue.Close()
 	}
 }
@@ -243,6 +246,9 @@ func (r *Reconciler) updateWatches(_ context.Context, vm ids.VMID) error {
 		r.ownershipQueue.Add(vm)
 		r.memberQueue.Add(vm)
 		r.publishQueue.Add(vm)
+		if len(r.listFailedHosts(hosts...)) > 0 {
+			r.contactQueue.Add(info.Group)
+		}
 		if hasAddress && isAddressOutdated(address, record) {
 			r.addressQueue.Add(vm)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
@@ -78,7 +79,15 @@ func (s *Supervisor) handleFindLeader(ctx context.Context, _ ids.HostID, vm ids.
 			}
 		}
 	}
-	_, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
+	info, err := s.Groups.GetGroupInfo(ctx, vm.GetGroup(ids.KindVM))
+	if err != nil {
+		return struct{}{}, err
+	}
+	// The commit could pass through a relay, but the voters would then evict this host.
+	isCut, err := quorumcheck.IsCutFromMajority(ctx, s.Transport, s.Liveness, info.Voters)
+	if isCut {
+		err = fmt.Errorf("host %s: %w", s.Local.Name, errCutFromVoters)
+	}
 	return struct{}{}, err
 }
 

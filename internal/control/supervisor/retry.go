@@ -20,7 +20,7 @@ func retryUntilDecided[Record any](ctx context.Context, propose func(context.Con
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		record, err := propose(attemptCtx)
 		cancel()
-		if err == nil || multiraft.IsRejected(err) || errors.Is(err, multiraft.ErrGroupNotFound) {
+		if err == nil || multiraft.IsRejected(err) || errors.Is(err, multiraft.ErrGroupNotFound) || errors.Is(err, errCutFromVoters) {
 			return record, err
 		}
 		if err := workqueue.Sleep(ctx, retryDelay); err != nil {

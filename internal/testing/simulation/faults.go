@@ -58,6 +58,17 @@ func (c *Cluster) BlockLink(first, second *Host) {
 	c.blockTraffic(pair[1:], pair[:1])
 }
 
+// BlockZonePair blocks every link between two zones until Heal. It permits no restart.
+func (c *Cluster) BlockZonePair(firstZone, secondZone string) {
+	for _, first := range c.ListHosts() {
+		for _, second := range c.ListHosts() {
+			if first.Zone == firstZone && second.Zone == secondZone {
+				c.BlockLink(first, second)
+			}
+		}
+	}
+}
+
 // Partition separates hosts and the first gateway from all others until Heal.
 func (c *Cluster) Partition(hosts ...*Host) {
 	side := []ids.HostID{c.gateways[0].id}

@@ -92,6 +92,9 @@ func (r *Record) dispatchCommand(command Command) error {
 	case operationSetSilenceTime:
 		r.SilenceTime = command.Time
 		return nil
+	case operationSetOwnerDeadline:
+		r.OwnerDeadline = command.Time
+		return nil
 	case operationSetStandbyHolder:
 		r.StandbyHolder = command.Owner.Host
 		return nil
@@ -107,6 +110,7 @@ func (r *Record) newConflict(format string, arguments ...any) error {
 func (r *Record) startEpoch(epoch ids.Epoch, owner Owner) {
 	r.Epoch, r.LastEpoch, r.Owner = epoch, max(r.LastEpoch, epoch), owner
 	r.Migration, r.PageSource, r.WaitReason, r.FenceAge, r.SilenceTime = nil, Owner{}, "", 0, time.Time{}
+	r.OwnerDeadline = time.Time{}
 }
 
 func (r *Record) assignOwner(command Command) error {

@@ -38,11 +38,12 @@ const (
 
 // The values are part of the disk format.
 const (
-	operationEndWait        operation = 45
-	operationSetSilenceTime operation = 46
-	operationRestart        operation = 200
-	operationExpectShutdown operation = 201
-	operationDeferResources operation = 202
+	operationEndWait          operation = 45
+	operationSetSilenceTime   operation = 46
+	operationSetOwnerDeadline operation = 47
+	operationRestart          operation = 200
+	operationExpectShutdown   operation = 201
+	operationDeferResources   operation = 202
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -65,6 +66,7 @@ var operationVersions = map[operation]version.Number{
 	operationTrimEvents:       version.V2,
 	operationSetIdentity:      version.V2,
 	operationSetSilenceTime:   version.V2,
+	operationSetOwnerDeadline: version.V3,
 	operationEndWait:          version.V2,
 	operationRestart:          version.V2,
 	operationExpectShutdown:   version.V2,
@@ -174,6 +176,11 @@ func ReportWait(epoch ids.Epoch, eventType EventType, reason string) Command {
 // EndWait withdraws the reason of a ReportWait.
 func EndWait(epoch ids.Epoch) Command {
 	return Command{Operation: operationEndWait, Time: time.Now(), Epoch: epoch}
+}
+
+// SetOwnerDeadline replaces Record.OwnerDeadline.
+func SetOwnerDeadline(epoch ids.Epoch, deadline time.Time) Command {
+	return Command{Operation: operationSetOwnerDeadline, Time: deadline, Epoch: epoch}
 }
 
 // SetSilenceTime replaces Record.SilenceTime.

@@ -94,6 +94,8 @@ type Record struct {
 
 	// SilenceTime is when Owner fell silent, or zero. It carries a long Spec.FailoverTimeout over changes of the voters.
 	SilenceTime time.Time `cbor:"260,keyasint,omitzero"`
+	// OwnerDeadline is the end of Owner's notice, or zero. It ends a long Spec.FailoverTimeout under a leader that has never heard Owner.
+	OwnerDeadline time.Time `cbor:"261,keyasint,omitzero" since:"3"`
 
 	// ShutdownTimeout is how long the guest gets to shut down under IntentStopped. Zero kills it at once.
 	ShutdownTimeout time.Duration `cbor:"60,keyasint,omitempty"`

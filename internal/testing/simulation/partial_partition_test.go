@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/operator/apiserver"
+)
+
+func TestPartitionBetweenTwoZonesRestartsNoVM(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
+		names, hosts := createVMs(c, 12), c.ListHosts()
+		for index, name := range names {
+			moveVM(c, name, hosts[index%3])
+		}
+		c.BlockZonePair(hosts[1].Zone, hosts[2].Zone)
+		time.Sleep(15 * time.Second)
+		c.RequireNoError(hosts[0].Revoke(2 * time.Minute))
+		waitUntilNoVote(c, time.Minute, hosts[0])
+		time.Sleep(15 * time.Second)
+		for _, name := range names {
+			requireBootCount(c, name, 1)
+		}
+		restoreCluster(c)
+	})
+}
+
+func TestVMRestartsAfterRebootOfOwnerThatIsCutFromLeader(t *testing.T) {
+	runParallelCluster(t, Options{}, func(_ *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := getVMHosts(c, subjectVM)
+		owner := getAPIHost(c, hosts.voters...)
+		moveVM(c, subjectVM, owner)
+		c.BlockLink(owner, hosts.leader)
+		time.Sleep(10 * time.Second)
+		owner.Crash()
+		owner.Start()
+		waitUntilBootCount(c, subjectVM, 2, restartLimit)
+		restoreCluster(c)
+	})
+}
+
+func TestCutLinkBetweenTargetAndLeaderDoesNotProlongPause(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := getVMHosts(c, subjectVM)
+		target := getAPIHost(c, hosts.voters...)
+		source := getAPIHost(c, target, hosts.leader)
+		moveVM(c, subjectVM, source)
+		c.BlockLink(target, hosts.leader)
+		result, err := CallAPI(source, (*apiserver.Server).MigrateVM, &evacv1.MigrateVMRequest{Name: subjectVM, TargetHost: target.Name})
+		if c.RequireNoError(err); result.GetPause().AsDuration() >= 200*time.Millisecond {
+			t.Errorf("the pause took %v, expected less than 200 ms", result.GetPause().AsDuration())
+		}
+		restoreCluster(c)
+	})
+}
+
+func TestMigrationRefusesTargetThatMostVotersCannotReach(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := getVMHosts(c, subjectVM)
+		target := getAPIHost(c, hosts.voters...)
+		source := hosts.voters[slices.IndexFunc(hosts.voters, func(host *Host) bool { return host != hosts.leader })]
+		moveVM(c, subjectVM, source)
+		for _, voter := range hosts.voters {
+			if voter != source {
+				c.BlockLink(target, voter)
+			}
+		}
+		if err := source.MigrateVM(subjectVM, target); err == nil || !strings.Contains(err.Error(), "no contact") {
+			t.Errorf("the migration returned %v, expected a refusal for lack of contact", err)
+		}
+		time.Sleep(restartLimit)
+		requireBootCount(c, subjectVM, 1)
+		restoreCluster(c)
+	})
+}
+
+func TestDeadlineEndsFailoverTimeoutUnderLeaderThatNeverHeardOwner(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		const notice = 30 * time.Second
+		c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: subjectVM, FailoverTimeout: durationpb.New(time.Hour)}))
+		c.WaitUntilConverged()
+		owner := getVMHosts(c, subjectVM).owner
+		others := listOtherHosts(c, owner)
+		setCordoned(c, true, others...)
+		c.RequireNoError(owner.Revoke(notice))
+		time.Sleep(2 * time.Second)
+		owner.Crash()
+		setCordoned(c, false, others...)
+		time.Sleep(10 * time.Second)
+		for _, host := range others {
+			host.Crash()
+			host.Start()
+		}
+		time.Sleep(10 * time.Second)
+		requireBootCount(c, subjectVM, 1)
+		waitUntilBootCount(c, subjectVM, 2, notice)
+		restoreCluster(c)
+	})
+}
