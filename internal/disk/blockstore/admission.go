@@ -161,7 +161,7 @@ func (s *Store) handleDiskLoad(_ context.Context, _ ids.HostID, request placemen
 		HasStorageFailed: s.engine.GetWriteError() != nil || s.admission.hasStorageFailed(),
 	}
 	for _, worker := range s.listWorkers() {
-		if plan := s.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
+		if plan := worker.planRebuild(worker.getRecord()); plan.joinVersion != 0 && plan.rank <= len(request.Keep) {
 			load.PrecedingCopyCount++
 		}
 	}

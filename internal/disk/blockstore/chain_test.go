@@ -27,7 +27,7 @@ func TestPromotionRequiresSourceOnLocalChain(t *testing.T) {
 			c.waitUntil("host 3 is in the set", func() bool { return c.readRecord().HasReplica(3) })
 			record, err := store.readRecord(t.Context(), testDisk)
 			requireNoError(t, err)
-			attempt := &rebuildAttempt{worker: store.getWorker(testDisk), replica: c.getTestReplica(3), plan: store.planRebuild(record)}
+			attempt := &rebuildAttempt{worker: store.getWorker(testDisk), replica: c.getTestReplica(3), plan: store.planRebuildOn(record, store.host, false)}
 			attempt.selectSources(t.Context(), record)
 			generation, err := attempt.runPass(t.Context())
 			requireNoError(t, err)

@@ -34,6 +34,7 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport/simnet"
 )
@@ -68,6 +69,8 @@ type clusterOptions struct {
 	// bucket, if set, receives a checkpoint every second.
 	bucket        *objectstoretest.Bucket
 	scrubInterval time.Duration
+	// clusterVersion is the latest one if it is zero.
+	clusterVersion version.Number
 }
 
 type testCluster struct {
@@ -178,6 +181,7 @@ func (c *testCluster) startHost(number hostNumber) {
 	scheduler := linksched.New(c.options.linkRate)
 	endpoint, err := c.network.NewPacedTransport(id, scheduler)
 	requireNoError(t, err)
+	endpoint.GetVersions().SetClusterVersion(cmp.Or(c.options.clusterVersion, version.Supported.Max))
 	directory := c.members.Join(membership.Member{
 		ID: id, Name: number.String(), Zone: fmt.Sprint(uint64(number % 3)), Cordoned: number >= controlHosts[0],
 	})

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -28,26 +29,48 @@ type rebuildPlan struct {
 	// rank is the number of copies that precede this one.
 	rank            int
 	hasStableSource bool
+	// needsMerge reports that no complete replica is left. The earlier a replica joined, the more copies it can merge with.
+	needsMerge bool
 }
 
 // isDeferred reports whether the copy waits for an earlier one, because it would be a third copy
 // that takes the uplinks of leaving hosts.
-func (p rebuildPlan) isDeferred() bool { return p.rank >= minStableReplicaCount && !p.hasStableSource }
-
-// planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
-func (s *Store) planRebuild(record diskrecord.Record) rebuildPlan {
-	return s.planRebuildOn(record, s.host)
+func (p rebuildPlan) isDeferred() bool {
+	return p.rank >= minStableReplicaCount && !p.hasStableSource && !p.needsMerge
 }
 
-func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID) rebuildPlan {
+// planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
+// A copy that has begun keeps its turn after a notice if it delays the others by less than the time that it gains them.
+func (w *replicaWorker) planRebuild(record diskrecord.Record) rebuildPlan {
+	s := w.store
+	keepsTurn := w.copiedBytes.Load() > 0 && s.estimateLinkTime(max(w.remainingBytes.Load(), 0)) < s.getExtraLifetime(record, s.host)
+	return s.planRebuildOn(record, s.host, keepsTurn)
+}
+
+// getExtraLifetime returns the time by which host outlasts every complete replica. It is zero if one of those has no deadline.
+func (s *Store) getExtraLifetime(record diskrecord.Record, host ids.HostID) time.Duration {
+	getDeadline := func(host ids.HostID) time.Time { return s.config.Liveness.GetStatus(host).Deadline }
+	if s.isFailed(host) || slices.ContainsFunc(record.ListCompleteHosts(), func(source ids.HostID) bool { return getDeadline(source).IsZero() && !s.isFailed(source) }) {
+		return 0
+	}
+	if getDeadline(host).IsZero() {
+		return math.MaxInt64
+	}
+	return time.Until(getDeadline(host)) - s.getTimeToDeadline(record)
+}
+
+// planRebuildOn puts a leaving host behind all staying ones, unless keepsTurn is set.
+func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID, keepsTurn bool) rebuildPlan {
 	local, ok := record.GetReplica(host)
 	if !ok || local.Complete || record.Deleted {
 		return rebuildPlan{}
 	}
 	plan := rebuildPlan{joinVersion: local.JoinVersion}
+	plan.needsMerge = record.Lost || !slices.ContainsFunc(record.ListCompleteHosts(), func(source ids.HostID) bool { return !s.isFailed(source) })
 	localIndex := slices.Index(record.Replicas, local)
+	goesLast := s.isLeaving(host) && !plan.needsMerge && !keepsTurn
 	for index, replica := range record.Replicas {
-		if (replica.Complete || index < localIndex || s.isLeaving(host)) && s.isStable(replica.Host) {
+		if (replica.Complete || index < localIndex || goesLast) && s.isStable(replica.Host) {
 			plan.rank++
 			plan.hasStableSource = plan.hasStableSource || replica.Complete
 		}
@@ -112,7 +135,7 @@ func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
 func (s *Store) listLeases() (leases []linksched.Lease) {
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
-		plan := s.planRebuild(record)
+		plan := worker.planRebuild(record)
 		if plan.joinVersion == 0 {
 			continue
 		}

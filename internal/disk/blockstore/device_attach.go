@@ -44,7 +44,11 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 	record, _ := d.getState()
 	stamp := diskrecord.Stamp{Epoch: d.epoch, Sequence: record.AttachCount << replicastore.WriterShift}
 	batches.acknowledged = head
-	return batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head})
+	if err := batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}); err != nil {
+		return err
+	}
+	d.watchDiscardedWrites(head)
+	return nil
 }
 
 func (d *Device) commitAttachment() error {
@@ -88,6 +92,7 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 			if err := d.validateHead(record, batch.Stamp); err != nil || isEveryReplicaAt(record, result, batch.Stamp) {
 				return batch.Stamp, err
 			}
+			batches.surveyedVersion = record.SetVersion
 			if err := batches.replicateBatch(batch); !errors.Is(err, errHeadRejected) {
 				return batch.Stamp, err
 			}
@@ -153,6 +158,20 @@ func (d *Device) expectsIntactHead(record diskrecord.Record, surveyed survey, ba
 		return (replica.HoldsTail || replica.Complete && !hasAnswered) && batch.SpreadsCorruption(status.Progress) &&
 			!slices.Contains(surveyed.missing, replica.Host) && !d.store.isGone(replica.Host)
 	})
+}
+
+// hasLaterHead reports whether a replica that missed the survey of the pending merged batch has later batches. Keeping
+// them keeps that replica a copy.
+func (r *round) hasLaterHead(record diskrecord.Record) bool {
+	if !r.request.Batch.IsMerged || !slices.ContainsFunc(record.Replicas, func(replica diskrecord.Replica) bool {
+		return replica.JoinVersion > r.surveyedVersion || errors.Is(r.getDelivery(replica).err, replicastore.ErrDiverged)
+	}) {
+		return false
+	}
+	d := r.device
+	r.surveyedVersion = record.SetVersion
+	batch, ok := d.selectHead(record, d.store.surveyReplicas(r.ctx, d.disk, record, record.GetVersion()))
+	return ok && r.request.Batch.Stamp.IsBefore(batch.Stamp)
 }
 
 // isHeadRejected reports whether an attachment must choose its head again. A replica that missed the

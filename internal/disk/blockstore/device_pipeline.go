@@ -40,6 +40,10 @@ type pipeline struct {
 	needsRefresh       bool
 	// headRejectionCount counts the rounds that ended with errHeadRejected.
 	headRejectionCount int
+	// surveyedVersion is the set version of the attachment's last survey.
+	surveyedVersion uint64
+	// hasDiscardedIntactReplica makes every later round wait for two replicas.
+	hasDiscardedIntactReplica bool
 
 	// depth is the number of blocks that were queued or in flight at the last acknowledgement, at depthTime.
 	depthTime        time.Time
@@ -152,9 +156,10 @@ func (p *pipeline) startRound(batch replicastore.Batch) *round {
 // advanceRounds sends the requests that are due. It then acknowledges rounds, or waits for one event.
 func (p *pipeline) advanceRounds(submitted <-chan struct{}) error {
 	d, record, deliveredCount := p.device, p.device.watchReplicas(), 0
+	awaitsSecondReplica := p.hasDiscardedIntactReplica && len(record.Replicas) < diskrecord.MinCopyCount
 	for index, r := range p.rounds {
 		// A write also waits until the record has enough replicas on stable hosts.
-		if r.sendRequests(record) && index == deliveredCount && (r.blockCount == 0 || d.store.hasRedundancy(record, record.ListHosts())) {
+		if r.sendRequests(record) && index == deliveredCount && !awaitsSecondReplica && (r.blockCount == 0 || d.store.hasRedundancy(record, record.ListHosts())) {
 			deliveredCount++
 		}
 	}

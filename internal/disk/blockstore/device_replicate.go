@@ -333,7 +333,7 @@ func (r *round) updateRecord() error {
 		}
 	}
 	record, acknowledged := d.getState()
-	if r.isHeadRejected(record) {
+	if r.hasLaterHead(record) || r.isHeadRejected(record) {
 		return errHeadRejected
 	}
 	failedHosts := r.listFailedHosts(record)
@@ -346,10 +346,33 @@ func (r *round) updateRecord() error {
 	if failedHosts = r.spareSecondCopy(record, failedHosts); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
 		return nil
 	}
-	unusableHosts := filterHosts(failedHosts, func(host ids.HostID) bool {
-		replica, _ := record.GetReplica(host)
-		return r.getDelivery(replica).isReplicaUnusable()
-	})
-	d.adoptRecord(d.store.removeFailedReplicas(d.ctx, d.disk, record, acknowledged, failedHosts, unusableHosts))
+	d.adoptRecord(d.store.removeFailedReplicas(d.ctx, d.disk, record, acknowledged, failedHosts, r.listDiscardableHosts(record, failedHosts)))
 	return nil
+}
+
+// listDiscardableHosts returns the failed hosts whose removal need not leave two copies. A replica that rejects a batch only because
+// it has batches which a takeover discarded lacks no acknowledged write, and leaves like a silent one. Without another host for the
+// tail it is discarded too, but only if it can join again, and nothing is acknowledged until a second replica has joined.
+func (r *round) listDiscardableHosts(record diskrecord.Record, failedHosts []ids.HostID) []ids.HostID {
+	d := r.device
+	var unusable, intact []ids.HostID
+	for _, host := range failedHosts {
+		replica, _ := record.GetReplica(host)
+		state := r.getDelivery(replica)
+		if !state.isReplicaUnusable() {
+			continue
+		}
+		status, err := d.store.sealReplica(r.ctx, host, sealRequest{Disk: d.disk})
+		switch acknowledged := replicastore.GetLaterStamp(r.request.Batch.Acknowledged, record.Acknowledged); {
+		case errors.Is(err, replicastore.ErrNotFound), err == nil && (status.Rebuilding || status.Progress.IsBefore(acknowledged)):
+			unusable = append(unusable, host)
+		case err == nil && d.store.isStable(host):
+			intact = append(intact, host)
+		}
+	}
+	if len(unusable) > 0 || len(intact) == 0 || len(record.SelectRemovableHosts(failedHosts)) > 0 {
+		return unusable
+	}
+	r.hasDiscardedIntactReplica = true
+	return intact[:1]
 }

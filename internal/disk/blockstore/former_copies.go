@@ -44,7 +44,7 @@ func canSupplyBlocks(status replicastore.Status) bool {
 func computeProgressLimits(sources map[ids.HostID]replicastore.Status, local replicastore.Status) map[ids.HostID]diskrecord.Stamp {
 	survivors := append(local.WriterEnds[:], local.Base, local.Acknowledged, local.Progress)
 	mayBeAbandoned := func(stamp diskrecord.Stamp) bool {
-		return stamp.Sequence%(1<<replicastore.WriterShift) == 0 &&
+		return replicastore.IsAttachmentStamp(stamp) &&
 			!slices.ContainsFunc(survivors, func(survivor diskrecord.Stamp) bool { return replicastore.IsSameWriter(stamp, survivor) })
 	}
 	limits := make(map[ids.HostID]diskrecord.Stamp)
@@ -158,7 +158,7 @@ func (s *Store) hasIntactChanges(ctx context.Context, disk ids.VMID, source, hos
 	return err == nil && !isDamaged
 }
 
-// mayOverwriteCopy reports whether a resync may begin on host, which ends its use for a recovery. That
+// mayOverwriteCopy reports whether a resync may begin on host, which replaces the blocks that have changed. That
 // needs a trusted source that lacks no block which host could supply, and host must not be the one with
 // which a tail holder would be merged. Only a second copy outranks values that cannot be proven current.
 func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) bool {
@@ -170,6 +170,13 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 	// A resync from backed replicas would leave blocks to a checkpoint that may be gone. They fill from host first.
 	if !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return !result.statuses[source].IsBackingUnconfirmed }) {
 		if status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk}); !errors.Is(err, replicastore.ErrNotFound) && status.AbsentExtentCount == 0 {
+			return false
+		}
+	}
+	// Only the checkpoint has the earlier values of the blocks that host may have overwritten in a discarded batch.
+	if !request.IsUrgent && !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return result.statuses[source].AbsentExtentCount == 0 }) {
+		status, err := callHost(ctx, s, sealMethod, host, sealRequest{Disk: disk})
+		if err == nil && status.AbsentExtentCount == 0 && status.Acknowledged != status.Progress && !replicastore.IsSameWriter(status.Progress, result.latest) {
 			return false
 		}
 	}

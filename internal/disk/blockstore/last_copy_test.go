@@ -106,3 +106,25 @@ func TestCopyThatWaitsForUplinkKeepsItsExtentsInFlight(t *testing.T) {
 		c.waitUntilReplicasAre(2, 3, 4)
 	})
 }
+
+// Host 4 gets a long notice when it has most of the last copy. No other host can copy the disk before the holders' deadline.
+func TestNoticeToReceiverKeepsNearlyCompleteLastCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4}, func(_ *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(controlHosts[1], 1), 1)
+		deadline := time.Now().Add(c.getObserver().estimateLinkTime(testSizeBytes) * 7 / 4)
+		for _, host := range []hostNumber{1, 2, 3} {
+			c.setLeaving(host, true)
+			c.hosts[host].monitor.SetLeaving(true, deadline)
+		}
+		c.crashHosts(2, 3)
+		c.waitUntil("host 4 has two extents", func() bool { return c.hosts[4].store.copiedBytes.Load() >= 2*extentBytes })
+		c.setLeaving(4, true)
+		c.hosts[4].monitor.SetLeaving(true, deadline.Add(2*time.Minute))
+		c.startHost(5)
+		c.startHost(6)
+		time.Sleep(time.Until(deadline))
+		c.crashHost(1)
+		c.waitUntilComplete(5)
+		c.requireBlock(c.attachDisk(5, 2), testBlockCount-1, 1)
+	})
+}

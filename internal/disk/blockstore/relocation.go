@@ -64,7 +64,7 @@ func (s *Store) listPendingRebuilds() []pendingRebuild {
 	var rebuilds []pendingRebuild
 	for _, worker := range s.listWorkers() {
 		record := worker.getRecord()
-		if plan := s.planRebuild(record); plan.joinVersion != 0 {
+		if plan := worker.planRebuild(record); plan.joinVersion != 0 {
 			rebuilds = append(rebuilds, pendingRebuild{
 				disk: worker.disk, rank: plan.rank, since: worker.getPreparationTime(),
 				copiedBytes: worker.copiedBytes.Load(), sizeBytes: record.SizeBytes, remainingBytes: worker.remainingBytes.Load(),
@@ -150,7 +150,7 @@ func (c *controller) startRelocation(record diskrecord.Record, groupHosts []ids.
 
 // relocateRebuild reports whether it proposed to move the rebuild on host.
 func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID, groupHosts []ids.HostID) bool {
-	request := backlogRequest{Disk: disk, Rank: s.planRebuildOn(record, host).rank}
+	request := backlogRequest{Disk: disk, Rank: s.planRebuildOn(record, host, false).rank}
 	if request.Rank >= diskrecord.TargetReplicaCount {
 		return false
 	}
@@ -161,7 +161,7 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 	if !backlog.IsWaiting {
 		return request.Rank == 0 && s.accelerateLastCopy(ctx, disk, record, host, groupHosts)
 	}
-	sample := s.sampleRelocationHosts(record, host, request.Rank)
+	sample := s.sampleRelocationHosts(record, host, request.Rank, s.holdsLastTail(ctx, disk, record, host))
 	candidates := s.listIdleHosts(ctx, sample, request)
 	// An endangered disk does not wait for a free link if a shorter queue exists.
 	if len(candidates) == 0 && request.Rank < minStableReplicaCount && backlog.QueueIndex > 1 {
@@ -187,12 +187,12 @@ func (s *Store) relocateRebuild(ctx context.Context, disk ids.VMID, record diskr
 // sampleRelocationHosts returns hosts that could replace host, best placement first. A disk with
 // fewer than two lasting copies accepts a worse spread over zones, which is corrected later.
 // The hosts of later rebuilds come last. They only take their turn before host.
-func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank int) []ids.HostID {
+func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID, rank int, holdsLastTail bool) []ids.HostID {
 	kept := slices.Clip(subtractHosts(filterHosts(record.ListHosts(), s.isStable), host))
 	scores := map[ids.HostID]int{}
 	currentScore := s.scorePlacement(append(kept, host))
 	var equal, worse []ids.HostID
-	isRemovable := len(record.SelectRemovableHosts([]ids.HostID{host})) > 0
+	isRemovable := !holdsLastTail && len(record.SelectRemovableHosts([]ids.HostID{host})) > 0
 	members := s.listUsableMembers(record)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members {
@@ -205,7 +205,7 @@ func (s *Store) sampleRelocationHosts(record diskrecord.Record, host ids.HostID,
 		}
 	}
 	hosts := slices.SortedStableFunc(slices.Values(append(equal, worse...)), func(a, b ids.HostID) int { return cmp.Compare(scores[b], scores[a]) })
-	return append(hosts, filterHosts(kept, func(other ids.HostID) bool { return rank == 0 && s.planRebuildOn(record, other).rank > 0 })...)
+	return append(hosts, filterHosts(kept, func(other ids.HostID) bool { return rank == 0 && s.planRebuildOn(record, other, false).rank > 0 })...)
 }
 
 func (s *Store) listIdleHosts(ctx context.Context, hosts []ids.HostID, request backlogRequest) []ids.HostID {

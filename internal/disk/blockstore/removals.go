@@ -14,7 +14,7 @@ import (
 // a failing replica, and for an urgent copy. diskrecord.Apply keeps two copies whatever their order.
 
 // removeFailedReplicas commits the writer's removal of as many failed hosts as the record permits,
-// and returns the latest record seen. unusable lists those that reported a missing or diverged replica.
+// and returns the latest record seen. unusable lists those that need not leave two copies.
 func (s *Store) removeFailedReplicas(ctx context.Context, disk ids.VMID, record diskrecord.Record,
 	acknowledged diskrecord.Stamp, failed, unusable []ids.HostID,
 ) diskrecord.Record {

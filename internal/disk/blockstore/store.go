@@ -145,7 +145,7 @@ func Open(config Config) (*Store, error) {
 	damageFound := workqueue.NewSignal()
 	engine, err := replicastore.Open(replicastore.Config{
 		FS: config.FS, Directory: config.Directory, CapacityBytes: config.CapacityBytes,
-		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger, OnDamage: damageFound.Notify,
+		SegmentBytes: config.JournalSegmentBytes, Logger: config.Logger, OnDamage: damageFound.Notify, Versions: config.Transport.GetVersions(),
 	})
 	if err != nil {
 		return nil, err

@@ -91,6 +91,16 @@ func (i *Inventory) isCovered(stamp diskrecord.Stamp) bool {
 	return !i.Checkpoint.IsZero() && !i.Limit.IsZero() && !i.Checkpoint.IsBefore(stamp)
 }
 
+// isUnchanged reports whether the target's block is current although the source does not supply a value. That holds if
+// the source's bound on the last write, which is the checkpoint unless isOffered, is not in the target's gap.
+func (i *Inventory) isUnchanged(local, offered Block, isOffered bool) bool {
+	bound := offered.Stamp
+	if !isOffered {
+		bound = i.Checkpoint
+	}
+	return local.IsIntact() && !bound.IsZero() && !i.wholeProgress.IsBefore(bound) && !bound.IsBefore(local.Stamp)
+}
+
 // getAbsentBound returns the bound of a block that neither a batch after checkpoint nor one after base has written.
 func getAbsentBound(checkpoint, base diskrecord.Stamp) diskrecord.Stamp {
 	if base.IsBefore(checkpoint) {

@@ -32,6 +32,9 @@ type Inventory struct {
 	stamps map[int64]diskrecord.Stamp
 	// hasGap reports that intact blocks up to Limit may be outdated or from a discarded batch.
 	hasGap bool
+	// state is that of the target, which has had every batch up to wholeProgress if it has a gap.
+	state         State
+	wholeProgress diskrecord.Stamp
 	// hasDamage reports that an unavailable block may be unreadable instead of absent.
 	hasDamage bool
 	// response is set by ReserveResponse.
@@ -81,10 +84,14 @@ func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventor
 	status := view.status
 	inventory := &Inventory{
 		Extent: extent, Limit: limit, Blocks: blocks, generation: status.Generation, digest: view.row.Digest,
-		stamps: make(map[int64]diskrecord.Stamp, len(blocks)), hasGap: !status.First.IsZero(), hasDamage: hasDamage,
+		stamps: make(map[int64]diskrecord.Stamp, len(blocks)), hasGap: !status.First.IsZero(), hasDamage: hasDamage, state: status.State,
 	}
 	if inventory.hasGap {
 		inventory.Limit = status.Base
+		// An attachment that never finished may have skipped batches which a later one has kept.
+		if !IsAttachmentStamp(status.GapStart) || IsSameWriter(status.GapStart, status.Base) {
+			inventory.wholeProgress = status.GapStart
+		}
 	}
 	for position := range blocks {
 		block := &blocks[position]

@@ -17,6 +17,7 @@ import (
 
 	"evac/internal/base/durable"
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 )
 
 const (
@@ -38,6 +39,8 @@ type Config struct {
 	// SegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.
 	SegmentBytes int64
 	Logger       *slog.Logger
+	// Versions selects the fields that are stored. Nil selects those of version 2.
+	Versions *version.Tracker
 	// OnDamage is called when a replica finds a damaged extent. It must neither block nor call the Engine.
 	OnDamage func()
 }

@@ -58,6 +58,10 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		bound := GetLaterStamp(inventory.Limit, local.Stamp)
 		isInGap := inventory.hasGap && bound == inventory.Limit
 		isCurrent, isWithinBound := isOffered && !sourceProgress.IsBefore(bound), !bound.IsBefore(block.Stamp)
+		// A discarded batch has overwritten the value on the source.
+		if isCurrent && !isWithinBound && isInGap && inventory.state.hasDiscardedBatch(block.Stamp) {
+			block, isWithinBound = Block{Index: index, Stamp: bound, Corrupt: true}, true
+		}
 		// The lowest known bound lets the oldest source repair the block later.
 		lost := Block{Index: index, Stamp: bound, Corrupt: true}
 		if isCurrent && isWithinBound && block.Corrupt {
@@ -66,6 +70,7 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		// Of the blocks that the source does not mention, only one that the target has listed as intact is equal.
 		isUnsupplied := isOffered && !block.IsIntact() || !isOffered && (inventory.isAbsent(local) || local.IsIntact() && local.Stamp.IsZero())
 		switch {
+		case isInGap && isUnsupplied && inventory.isUnchanged(local, block, isOffered):
 		case isInGap && isUnsupplied && inventory.isCovered(block.Stamp):
 			if absentBound := getAbsentBound(inventory.Checkpoint, inventory.Limit); !inventory.isAbsent(local) || local.Stamp.IsBefore(absentBound) {
 				accepted = append(accepted, Block{Index: index, Stamp: absentBound, Unavailable: true})

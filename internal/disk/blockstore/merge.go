@@ -1,0 +1,177 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+// A merge completes a rebuilding replica without a trusted source. It takes the older blocks from any replica that once
+// had all of them. Only that replica's data decides whether it qualifies: not its role in the record, and not a resync
+// that has begun on it. See journal/merge-sources.md.
+
+// mergeSearchInterval is the period at which a replica of a lost disk asks every agent for a merge source.
+const mergeSearchInterval = 10 * time.Second
+
+// findMergeSource returns a replica that holds every acknowledged block which the local rebuilding replica,
+// whose status is local, has not received in a batch. That may be the local replica itself.
+func (s *Store) findMergeSource(ctx context.Context, disk ids.VMID, record diskrecord.Record, local replicastore.Status,
+) (host ids.HostID, status replicastore.Status, ok bool) {
+	worker := s.getWorker(disk)
+	if worker == nil || !record.HasReplica(s.host) {
+		return 0, status, false
+	}
+	tail := worker.getTail(record, local)
+	statuses := s.fetchStatuses(ctx, disk, worker.listMergeCandidates(ctx, record))
+	// A member with later batches must be the target of the merge, because they may have been acknowledged.
+	if !slices.ContainsFunc(record.ListHosts(), func(member ids.HostID) bool { return local.Progress.IsBefore(statuses[member].Progress) }) {
+		statuses[s.host] = local
+	}
+	for candidate, candidateStatus := range statuses {
+		if tail.canMergeWith(candidate, candidateStatus) && (!ok || tail.isBetterSource(candidate, candidateStatus, host, status)) {
+			host, status, ok = candidate, candidateStatus, true
+		}
+	}
+	if ok {
+		s.config.Logger.Warn("merging a removed disk replica with the later batches", "disk", disk, "source", host, "source_progress", status.GetWholeProgress())
+	}
+	return host, status, ok
+}
+
+// listMergeCandidates returns the other hosts that may have a replica which record does not name as complete.
+// Record.FormerHosts omits the hosts of moved rebuilds and of early removals, so a lost disk asks every agent.
+func (w *replicaWorker) listMergeCandidates(ctx context.Context, record diskrecord.Record) []ids.HostID {
+	s, search := w.store, cmp.Or(w.mergeSearch.Load(), &mergeSearch{})
+	if record.Lost && time.Since(search.endTime) >= mergeSearchInterval {
+		search = &mergeSearch{}
+		for host := range s.fetchStatuses(ctx, w.disk, filterHosts(membership.ListAgents(s.config.Members), s.isAlive)) {
+			search.hosts = append(search.hosts, host)
+		}
+		search.endTime = time.Now()
+		w.mergeSearch.Store(search)
+	}
+	hosts := slices.Concat(record.FormerHosts, record.ListHosts(), search.hosts)
+	return subtractHosts(slices.Compact(slices.Sorted(slices.Values(hosts))), append(record.ListCompleteHosts(), s.host)...)
+}
+
+// mergeSearch has the agents that had a replica when all were last asked.
+type mergeSearch struct {
+	hosts   []ids.HostID
+	endTime time.Time
+}
+
+// replicaTail describes the batches that a rebuilding replica has received.
+type replicaTail struct {
+	record diskrecord.Record
+	member diskrecord.Replica
+	status replicastore.Status
+	// preparedProgress is nil if the host has restarted since the replica was added, until verifyTail succeeds.
+	preparedProgress *diskrecord.Stamp
+}
+
+func (w *replicaWorker) getTail(record diskrecord.Record, status replicastore.Status) replicaTail {
+	member, _ := record.GetReplica(w.store.host)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return replicaTail{record: record, member: member, status: status, preparedProgress: w.preparedProgress}
+}
+
+// verifyTail rules out a rollback of a rebuilding replica whose host has restarted, once it has reached a trusted replica.
+func (w *replicaWorker) verifyTail(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
+	if w.getTail(record, replicastore.Status{}).preparedProgress != nil {
+		return
+	}
+	// After the seal, no write is acknowledged without the local replica.
+	result := w.store.surveyReplicas(ctx, w.disk, record, record.GetVersion())
+	if local, err := replica.GetStatus(); err == nil && len(result.trusted) > 0 && !local.Progress.IsBefore(result.statuses[result.trusted[0]].Progress) {
+		w.recordCurrentTail()
+	}
+}
+
+// recordCurrentTail follows the proof that the local replica has reached every acknowledged batch.
+func (w *replicaWorker) recordCurrentTail() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.preparedProgress = cmp.Or(w.preparedProgress, &diskrecord.Stamp{})
+}
+
+// canMergeWith takes the status of the replica on host.
+func (t replicaTail) canMergeWith(host ids.HostID, source replicastore.Status) bool {
+	local, acknowledged, progress := t.status, t.record.Acknowledged, source.GetWholeProgress()
+	if !hasWholeProgress(source) {
+		return false
+	}
+	// A local replica without a gap is verified only by the end of its rebuild or by an operator.
+	isVerifiedWhole := host == t.member.Host && local.Verified && local.First.IsZero()
+	if t.preparedProgress != nil && *t.preparedProgress == local.Progress && !isVerifiedWhole {
+		// No batch has arrived, so none has been acknowledged since the writer recorded TailBase.
+		return !t.member.TailBase.IsZero() && source.First.IsZero() && !progress.IsBefore(acknowledged) && !progress.IsBefore(local.Progress)
+	}
+	mayBeRolledBack := t.preparedProgress == nil && !local.Verified && !t.record.IsAcknowledgedFinal()
+	if mayBeRolledBack || local.Progress.IsBefore(acknowledged) || progress.IsBefore(local.Base) {
+		return false
+	}
+	// A writer's chain is the local one up to each of its surviving batches. The copy accepts no block of a later batch.
+	return slices.ContainsFunc(t.listSurvivors(), func(survivor diskrecord.Stamp) bool { return replicastore.IsSameWriter(progress, survivor) })
+}
+
+// listSurvivors returns stamps that are on the local chain.
+func (t replicaTail) listSurvivors() []diskrecord.Stamp {
+	return append(t.status.WriterEnds[:], t.status.Base, t.status.First, t.status.Progress, t.record.Acknowledged)
+}
+
+// mayHaveDiscardedBatches reports whether a takeover may have discarded the last batches of source, which has then
+// lost the earlier values of their blocks.
+func (t replicaTail) mayHaveDiscardedBatches(source replicastore.Status) bool {
+	progress := source.GetWholeProgress()
+	return !replicastore.IsSameWriter(progress, t.status.Progress) && !slices.ContainsFunc(t.listSurvivors(), func(survivor diskrecord.Stamp) bool {
+		return replicastore.IsSameWriter(progress, survivor) && !survivor.IsBefore(progress)
+	})
+}
+
+// isBetterSource prefers a replica in which no other batch can have replaced a needed block, and then the local one.
+func (t replicaTail) isBetterSource(hostA ids.HostID, a replicastore.Status, hostB ids.HostID, b replicastore.Status) bool {
+	for _, preference := range [][2]bool{
+		{!t.mayHaveDiscardedBatches(a), !t.mayHaveDiscardedBatches(b)},
+		{a.First.IsZero(), b.First.IsZero()},
+		{hostA == t.member.Host && a.DamagedExtentCount == 0, hostB == t.member.Host && b.DamagedExtentCount == 0},
+	} {
+		if preference[0] != preference[1] {
+			return preference[0]
+		}
+	}
+	return isBetterCopy(a, b)
+}
+
+// hasWholeProgress reports whether a replica had every block of a written disk as of some batch.
+func hasWholeProgress(status replicastore.Status) bool {
+	return diskrecord.OriginStamp.IsBefore(status.GetWholeProgress()) && !status.HasLostRecords
+}
+
+// holdsLastTail reports whether the rebuilding replica on host must stay in the set: no complete replica outlasts the notices,
+// an older copy does, and no other staying member joined early enough to have all the batches which that copy lacks.
+func (s *Store) holdsLastTail(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
+	local, _ := record.GetReplica(host)
+	if s.isFailed(host) || slices.ContainsFunc(record.Replicas, func(other diskrecord.Replica) bool {
+		return other.Host != host && s.isStable(other.Host) && (other.Complete || other.JoinVersion <= local.JoinVersion)
+	}) {
+		return false
+	}
+	// A silent former host may only be paused.
+	if slices.ContainsFunc(record.FormerHosts, func(former ids.HostID) bool { return !s.isLeaving(former) && s.isSuspect(former) && !s.isGone(former) }) {
+		return true
+	}
+	isReachable := func(other ids.HostID) bool { return s.isStable(other) && s.isAlive(other) }
+	for _, status := range s.fetchStatuses(ctx, disk, filterHosts(append(record.ListHosts(), record.FormerHosts...), isReachable)) {
+		if hasWholeProgress(status) {
+			return true
+		}
+	}
+	return false
+}
