@@ -220,6 +220,9 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		Transport:   t, Groups: n.Groups, Liveness: monitor, Members: config.Members, Logger: logger,
 		ReserveFraction: config.ReserveFraction, Removals: config.Removals, ScrubInterval: config.ScrubInterval, ReportDamage: newDamageReporter(catalogClient, member.Name, logger),
 		GetObjectStore: n.Objects.GetStore, CheckpointInterval: config.CheckpointInterval,
+		ReadVM: func(ctx context.Context, vm ids.VMID) (vmrecord.Record, error) {
+			return vmrecord.Type.Read(ctx, n.Groups, vm)
+		},
 		RankHosts: placer.RankDiskHosts, JournalSegmentBytes: config.JournalSegmentBytes, Failpoints: config.Failpoints,
 	})
 	if err != nil {
@@ -282,8 +285,11 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(n.Supervisor.Close)
 	config.Keys.Transport, config.Keys.Members = t, config.Members
 	n.Keys = keysync.New(config.Keys)
+	backups := backup.Start(backup.Config{Transport: t, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
+	n.cleanup.pushCloser(backups.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
-		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded,
+		GetBackupFailure: backups.GetFailure,
+		FS:               config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,
@@ -307,8 +313,6 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		n.cleanup.pushCloser(n.Metrics.Webhook.Close)
 	}
 	n.Metrics.Meter = cost.NewMeter(t, config.Members, n.Objects)
-	backups := backup.Start(backup.Config{Transport: t, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
-	n.cleanup.pushCloser(backups.Close)
 	apiserver.ServeClock(t)
 	n.API = apiserver.New(apiserver.Config{
 		Authority: config.Authority, Transport: t, Members: config.Members, Groups: n.Groups, Catalog: catalogClient,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +25,12 @@ type restoreReport struct {
 	FormerAddress  string `json:"former_address,omitempty"`
 	Address        string `json:"address,omitempty"`
 	Error          string `json:"error,omitempty"`
+	// Warning describes a difference from the former VM that is no failure.
+	Warning string `json:"warning,omitempty"`
 
+	requestedAddress string
+	err              error
+	// request is nil if the row has failed before its restore.
 	request *evacv1.RestoreBackupRequest
 }
 
@@ -32,8 +38,9 @@ func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "restore --object-store URL --object-store-key FILE [VM...]", Short: "Copy the VMs and images of a lost cluster from its bucket",
 		Long: `Create the VMs and images of another cluster in this one, or only the named VMs. Each disk is that of its
-last checkpoint, so later writes are lost. VMs get new addresses and no snapshots. Those that were running
-are started. The other cluster's objects are only read. Repeating the command does what is left to do.`,
+last checkpoint, so later writes are lost. VMs get no snapshots, and new addresses unless they request one.
+Those that were running are started. One whose last checkpoint cannot be restored is reported and stays stopped.
+The other cluster's objects are only read. Repeating the command does what is left to do.`,
 	}
 	var store objectStoreFlags
 	store.registerFlags(command, "`file` with the data key of the lost cluster")
@@ -50,17 +57,21 @@ are started. The other cluster's objects are only read. Repeating the command do
 		if err != nil {
 			return err
 		}
+		// A VM without a requested address could be given that of another.
+		for _, requestsAddress := range []bool{true, false} {
+			selected := slices.DeleteFunc(slices.Clone(reports), func(report *restoreReport) bool {
+				return *isDryRun || report.request == nil || (report.requestedAddress != "") != requestsAddress
+			})
+			mapConcurrently(selected, max(int(*concurrency), 1), func(report *restoreReport) error { return s.restoreBackup(ctx, report, *staysStopped) })
+		}
 		var outcome error
-		if !*isDryRun {
-			errs := mapConcurrently(reports, max(int(*concurrency), 1), func(report *restoreReport) error { return s.restoreBackup(ctx, report, *staysStopped) })
-			if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) > 0 {
-				outcome = fmt.Errorf("%d of %d restores failed, and repeating the command retries them; %w", len(errs), len(reports), errs[0])
-			}
+		if failed := slices.DeleteFunc(slices.Clone(reports), func(report *restoreReport) bool { return report.err == nil }); len(failed) > 0 {
+			outcome = fmt.Errorf("%d of %d restores failed, and repeating the command retries them; %s %s: %w", len(failed), len(reports), failed[0].Kind, failed[0].Name, failed[0].err)
 		}
 		return cmp.Or(s.printResult(map[string]any{"restores": reports}, func(table io.Writer) {
 			printRow(table, "KIND", "NAME", "RESULT", "DISK AS OF", "FORMER ADDRESS", "ADDRESS", "ERROR")
 			for _, report := range reports {
-				printRow(table, report.Kind, report.Name, report.Result, report.CheckpointTime, report.FormerAddress, report.Address, report.Error)
+				printRow(table, report.Kind, report.Name, report.Result, report.CheckpointTime, report.FormerAddress, report.Address, cmp.Or(report.Error, report.Warning))
 			}
 		}), outcome)
 	})
@@ -73,15 +84,21 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 		return nil, err
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(backups.Vms, func(vm *evacv1.VM) bool { return vm.Spec.GetName() == name }) {
+		if slices.ContainsFunc(backups.Vms, func(vm *evacv1.VM) bool { return vm.Spec.GetName() == name }) {
+			continue
+		} else if len(backups.VmErrors) == 0 {
 			return nil, newExitError(exitNotFound, "the bucket has no VM %q; --dry-run without names lists all", name)
 		}
+		reports = append(reports, newUnreadableReport("vm", name, fmt.Sprintf("it may be one of %d VMs whose specs cannot be read: %s",
+			len(backups.VmErrors), backups.VmErrors[slices.Min(slices.Collect(maps.Keys(backups.VmErrors)))])))
 	}
 	slices.SortStableFunc(backups.Vms, func(a, b *evacv1.VM) int { return cmp.Compare(b.Spec.GetPriority(), a.Spec.GetPriority()) })
 	for _, vm := range backups.Vms {
-		if len(names) == 0 || slices.Contains(names, vm.Spec.GetName()) {
+		if cause, isUnreadable := backups.VmErrors[vm.Id]; isUnreadable && len(names) == 0 {
+			reports = append(reports, newUnreadableReport("vm", vm.Id, cause))
+		} else if !isUnreadable && (len(names) == 0 || slices.Contains(names, vm.Spec.GetName())) {
 			request := &evacv1.RestoreBackupRequest{Source: source, SourceVmId: vm.Id}
-			reports = append(reports, &restoreReport{Kind: "vm", Name: cmp.Or(vm.Spec.GetName(), vm.Id), Result: "planned", FormerAddress: vm.Address, request: request})
+			reports = append(reports, &restoreReport{Kind: "vm", Name: vm.Spec.GetName(), Result: "planned", FormerAddress: vm.Address, requestedAddress: vm.Spec.GetAddress(), request: request})
 		}
 	}
 	for _, image := range backups.Images {
@@ -90,15 +107,25 @@ func (s *session) planRestore(ctx context.Context, source *evacv1.ObjectStoreAcc
 			reports = append(reports, &restoreReport{Kind: "image", Name: image.Name, Result: "planned", request: request})
 		}
 	}
+	if backups.ImagesError != "" && len(names) == 0 {
+		reports = append(reports, newUnreadableReport("image", "*", backups.ImagesError))
+	}
 	return reports, nil
+}
+
+func newUnreadableReport(kind, name, cause string) *restoreReport {
+	return &restoreReport{Kind: kind, Name: name, Result: "failed", Error: cause, err: newExitError(exitUnavailable, "%s", cause)}
 }
 
 func (s *session) restoreBackup(ctx context.Context, report *restoreReport, staysStopped bool) error {
 	report.request.Stopped = staysStopped
 	response, err := s.RestoreBackup(ctx, report.request)
 	if err != nil {
-		report.Result, report.Error = "failed", formatError(err)
-		return fmt.Errorf("%s %s: %w", report.Kind, report.Name, err)
+		report.Result, report.Error, report.err = "failed", formatError(err), err
+		return err
+	}
+	if report.requestedAddress != "" && report.requestedAddress != response.Vm.GetAddress() {
+		report.Warning = fmt.Sprintf("the requested address %s is taken or outside the VM network, and was replaced", report.requestedAddress)
 	}
 	if report.Result, report.Address = "exists", response.Vm.GetAddress(); response.Restored {
 		report.Result = "restored"

@@ -13,9 +13,11 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/units"
 	"evac/internal/cluster/ownership/vmrecord"
-	"evac/internal/control/backup"
 	"evac/internal/operator/apiserver"
 )
+
+// defaultSnapshotLayout has microseconds, because a command that repeats a name returns the earlier snapshot.
+const defaultSnapshotLayout = "20060102T150405.000000Z"
 
 func newVMSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{Use: "snapshot", Short: "Keep and restore states of a VM's disk in the object store"}
@@ -57,7 +59,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 		Long: "Store the disk as of one acknowledged write, as a power loss would leave it. The guest is not paused.\n" +
 			"The default name is the current time. If the VM has a snapshot of that name, nothing changes.",
 	}, func(ctx context.Context, s *session, arguments []string) error {
-		arguments = append(arguments, time.Now().UTC().Format(backup.TimeLayout))
+		arguments = append(arguments, time.Now().UTC().Format(defaultSnapshotLayout))
 		response, err := s.CreateSnapshot(ctx, &evacv1.CreateSnapshotRequest{Name: arguments[0], Snapshot: arguments[1]})
 		if err != nil {
 			return err
@@ -99,7 +101,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	return newDestructiveSnapshotCommand(&cobra.Command{
 		Use: "restore VM SNAPSHOT", Short: "Overwrite the disk of a VM with a snapshot",
 		Long: "Overwrite the disk with a snapshot. A running VM is stopped, which loses its memory, and started again.\n" +
-			"The VM keeps its address and all its snapshots. After a failure it cannot start until a restore completes.",
+			"The VM keeps its address and all its snapshots. A damaged snapshot leaves the disk as it was.\n" +
+			"After an interrupted copy the VM cannot start, and the snapshot cannot be deleted, until a restore or import completes.",
 	}, "This stops VM %q, and discards what it has written since snapshot %q.", func(ctx context.Context, s *session, name, vmID string, snapshot *evacv1.Snapshot) error {
 		// The first call tests the snapshot's objects before it refuses a running VM.
 		request := &evacv1.RestoreSnapshotRequest{Name: name, VmId: vmID, Snapshot: snapshot.Name, Version: snapshot.Version}

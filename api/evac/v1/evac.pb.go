@@ -7411,8 +7411,12 @@ func (x *ListBackupsRequest) GetSource() *ObjectStoreAccess {
 type ListBackupsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has only its former id, spec and address, and the state RUNNING or STOPPED.
-	Vms           []*VM    `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	Images        []*Image `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
+	Vms    []*VM    `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	Images []*Image `protobuf:"bytes,2,rep,name=images,proto3" json:"images,omitempty"`
+	// By id, why a spec cannot be read. Such a VM has only its id in vms.
+	VmErrors map[string]string `protobuf:"bytes,3,rep,name=vm_errors,json=vmErrors,proto3" json:"vm_errors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Why the list of images cannot be read.
+	ImagesError   string `protobuf:"bytes,4,opt,name=images_error,json=imagesError,proto3" json:"images_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7459,6 +7463,20 @@ func (x *ListBackupsResponse) GetImages() []*Image {
 		return x.Images
 	}
 	return nil
+}
+
+func (x *ListBackupsResponse) GetVmErrors() map[string]string {
+	if x != nil {
+		return x.VmErrors
+	}
+	return nil
+}
+
+func (x *ListBackupsResponse) GetImagesError() string {
+	if x != nil {
+		return x.ImagesError
+	}
+	return ""
 }
 
 type RestoreBackupRequest struct {
@@ -7533,11 +7551,11 @@ func (x *RestoreBackupRequest) GetStopped() bool {
 
 type RestoreBackupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set for a VM.
+	// Set for a VM. Its spec lacks a requested address that this cluster could not grant.
 	Vm *VM `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// False if the name was in use, and nothing was copied.
+	// False if the VM or image was there already, and nothing was copied.
 	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
-	// When the store received the restored checkpoint. Later writes are lost. Unset for a disk that was never written.
+	// The disk has every write that was acknowledged before this time. Unset if it is unknown.
 	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -8360,10 +8378,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\bimage_id\x18\r \x01(\tR\aimageId\"\x15\n" +
 	"\x13DeleteImageResponse\"H\n" +
 	"\x12ListBackupsRequest\x122\n" +
-	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\\\n" +
+	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\"\x85\x02\n" +
 	"\x13ListBackupsResponse\x12\x1d\n" +
 	"\x03vms\x18\x01 \x03(\v2\v.evac.v1.VMR\x03vms\x12&\n" +
-	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\"\xae\x01\n" +
+	"\x06images\x18\x02 \x03(\v2\x0e.evac.v1.ImageR\x06images\x12G\n" +
+	"\tvm_errors\x18\x03 \x03(\v2*.evac.v1.ListBackupsResponse.VmErrorsEntryR\bvmErrors\x12!\n" +
+	"\fimages_error\x18\x04 \x01(\tR\vimagesError\x1a;\n" +
+	"\rVmErrorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x01\n" +
 	"\x14RestoreBackupRequest\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.evac.v1.ObjectStoreAccessR\x06source\x12 \n" +
 	"\fsource_vm_id\x18\x02 \x01(\tR\n" +
@@ -8493,7 +8516,7 @@ func file_evac_v1_evac_proto_rawDescGZIP() []byte {
 }
 
 var file_evac_v1_evac_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
+var file_evac_v1_evac_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
 var file_evac_v1_evac_proto_goTypes = []any{
 	(VMState)(0),                    // 0: evac.v1.VMState
 	(ImportState)(0),                // 1: evac.v1.ImportState
@@ -8621,47 +8644,48 @@ var file_evac_v1_evac_proto_goTypes = []any{
 	nil,                             // 123: evac.v1.GetStatusResponse.VmCountsEntry
 	nil,                             // 124: evac.v1.GetStatusResponse.QuarantinedReplicaCountsEntry
 	nil,                             // 125: evac.v1.GetStatusResponse.ProblemCountsEntry
-	nil,                             // 126: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	(*durationpb.Duration)(nil),     // 127: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 128: google.protobuf.Timestamp
+	nil,                             // 126: evac.v1.ListBackupsResponse.VmErrorsEntry
+	nil,                             // 127: evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	(*durationpb.Duration)(nil),     // 128: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 129: google.protobuf.Timestamp
 }
 var file_evac_v1_evac_proto_depIdxs = []int32{
 	117, // 0: evac.v1.VMSpec.labels:type_name -> evac.v1.VMSpec.LabelsEntry
 	118, // 1: evac.v1.VMSpec.driver_options:type_name -> evac.v1.VMSpec.DriverOptionsEntry
 	5,   // 2: evac.v1.VMSpec.probe:type_name -> evac.v1.Probe
-	127, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
+	128, // 3: evac.v1.VMSpec.failover_timeout:type_name -> google.protobuf.Duration
 	93,  // 4: evac.v1.VMSpec.snapshot_schedule:type_name -> evac.v1.SnapshotSchedule
-	127, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
-	127, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
+	128, // 5: evac.v1.Probe.failure_timeout:type_name -> google.protobuf.Duration
+	128, // 6: evac.v1.Probe.start_timeout:type_name -> google.protobuf.Duration
 	4,   // 7: evac.v1.VM.spec:type_name -> evac.v1.VMSpec
 	0,   // 8: evac.v1.VM.state:type_name -> evac.v1.VMState
 	7,   // 9: evac.v1.VM.disk_replicas:type_name -> evac.v1.DiskReplica
 	8,   // 10: evac.v1.VM.groups:type_name -> evac.v1.Group
-	128, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
+	129, // 11: evac.v1.VM.create_time:type_name -> google.protobuf.Timestamp
 	1,   // 12: evac.v1.VM.import_state:type_name -> evac.v1.ImportState
 	4,   // 13: evac.v1.VM.active_spec:type_name -> evac.v1.VMSpec
 	2,   // 14: evac.v1.Host.state:type_name -> evac.v1.HostState
-	127, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
-	127, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
-	127, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
+	128, // 15: evac.v1.Host.time_to_deadline:type_name -> google.protobuf.Duration
+	128, // 16: evac.v1.Host.projected_evacuation_time:type_name -> google.protobuf.Duration
+	128, // 17: evac.v1.Host.slack:type_name -> google.protobuf.Duration
 	12,  // 18: evac.v1.Host.migrations:type_name -> evac.v1.Migration
-	128, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
+	129, // 19: evac.v1.Host.down_time:type_name -> google.protobuf.Timestamp
 	9,   // 20: evac.v1.Host.conditions:type_name -> evac.v1.HostCondition
 	11,  // 21: evac.v1.Host.platform:type_name -> evac.v1.Platform
 	3,   // 22: evac.v1.Migration.phase:type_name -> evac.v1.MigrationPhase
 	14,  // 23: evac.v1.HostDetail.instances:type_name -> evac.v1.Instance
-	127, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
+	128, // 24: evac.v1.HostDetail.commit_latency_p99:type_name -> google.protobuf.Duration
 	119, // 25: evac.v1.HostDetail.billed_totals:type_name -> evac.v1.HostDetail.BilledTotalsEntry
-	128, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
+	129, // 26: evac.v1.Event.time:type_name -> google.protobuf.Timestamp
 	120, // 27: evac.v1.Event.labels:type_name -> evac.v1.Event.LabelsEntry
-	128, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
-	128, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	128, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	128, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
-	127, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	129, // 28: evac.v1.Event.restart_time:type_name -> google.protobuf.Timestamp
+	129, // 29: evac.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	129, // 30: evac.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	129, // 31: evac.v1.Token.revoke_time:type_name -> google.protobuf.Timestamp
+	128, // 32: evac.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
 	16,  // 33: evac.v1.ListTokensResponse.tokens:type_name -> evac.v1.Token
 	16,  // 34: evac.v1.RevokeTokenResponse.token:type_name -> evac.v1.Token
-	128, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
+	129, // 35: evac.v1.Key.create_time:type_name -> google.protobuf.Timestamp
 	23,  // 36: evac.v1.ListKeysResponse.keys:type_name -> evac.v1.Key
 	23,  // 37: evac.v1.RotateKeysResponse.keys:type_name -> evac.v1.Key
 	23,  // 38: evac.v1.RetireKeysResponse.keys:type_name -> evac.v1.Key
@@ -8677,24 +8701,24 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	6,   // 48: evac.v1.ReplaceVMResponse.vm:type_name -> evac.v1.VM
 	4,   // 49: evac.v1.ValidateVMSpecRequest.spec:type_name -> evac.v1.VMSpec
 	6,   // 50: evac.v1.StartVMResponse.vm:type_name -> evac.v1.VM
-	127, // 51: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	128, // 51: evac.v1.StopVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	6,   // 52: evac.v1.StopVMResponse.vm:type_name -> evac.v1.VM
-	127, // 53: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	128, // 53: evac.v1.RestartVMRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	6,   // 54: evac.v1.RestartVMResponse.vm:type_name -> evac.v1.VM
 	6,   // 55: evac.v1.MigrateVMResponse.vm:type_name -> evac.v1.VM
-	127, // 56: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
-	127, // 57: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
+	128, // 56: evac.v1.MigrateVMResponse.duration:type_name -> google.protobuf.Duration
+	128, // 57: evac.v1.MigrateVMResponse.pause:type_name -> google.protobuf.Duration
 	10,  // 58: evac.v1.ListHostsResponse.hosts:type_name -> evac.v1.Host
 	10,  // 59: evac.v1.GetHostResponse.host:type_name -> evac.v1.Host
 	13,  // 60: evac.v1.GetHostResponse.detail:type_name -> evac.v1.HostDetail
-	127, // 61: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
+	128, // 61: evac.v1.RevokeHostRequest.notice:type_name -> google.protobuf.Duration
 	10,  // 62: evac.v1.RevokeHostResponse.host:type_name -> evac.v1.Host
 	10,  // 63: evac.v1.DrainHostResponse.host:type_name -> evac.v1.Host
 	10,  // 64: evac.v1.CordonHostResponse.host:type_name -> evac.v1.Host
-	127, // 65: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
+	128, // 65: evac.v1.PlanEvacuationRequest.notice:type_name -> google.protobuf.Duration
 	78,  // 66: evac.v1.PlanEvacuationResponse.hosts:type_name -> evac.v1.HostPlan
-	127, // 67: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
-	127, // 68: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
+	128, // 67: evac.v1.HostPlan.projected_evacuation_time:type_name -> google.protobuf.Duration
+	128, // 68: evac.v1.HostPlan.slack:type_name -> google.protobuf.Duration
 	79,  // 69: evac.v1.GetSettingsResponse.settings:type_name -> evac.v1.Settings
 	80,  // 70: evac.v1.UpdateSettingsRequest.object_store:type_name -> evac.v1.ObjectStoreAccess
 	79,  // 71: evac.v1.UpdateSettingsResponse.settings:type_name -> evac.v1.Settings
@@ -8705,121 +8729,122 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	87,  // 76: evac.v1.GetStatusResponse.problems:type_name -> evac.v1.Problem
 	125, // 77: evac.v1.GetStatusResponse.problem_counts:type_name -> evac.v1.GetStatusResponse.ProblemCountsEntry
 	9,   // 78: evac.v1.GetStatusResponse.host_conditions:type_name -> evac.v1.HostCondition
-	128, // 79: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
+	129, // 79: evac.v1.VersionStatus.raise_time:type_name -> google.protobuf.Timestamp
 	15,  // 80: evac.v1.ListEventsResponse.events:type_name -> evac.v1.Event
-	127, // 81: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
-	127, // 82: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	128, // 83: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	128, // 81: evac.v1.SetFailpointRequest.max_hold:type_name -> google.protobuf.Duration
+	128, // 82: evac.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	129, // 83: evac.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
 	94,  // 84: evac.v1.CreateSnapshotResponse.snapshot:type_name -> evac.v1.Snapshot
 	94,  // 85: evac.v1.ListSnapshotsResponse.snapshots:type_name -> evac.v1.Snapshot
 	6,   // 86: evac.v1.RestoreSnapshotResponse.vm:type_name -> evac.v1.VM
-	128, // 87: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
+	129, // 87: evac.v1.Image.create_time:type_name -> google.protobuf.Timestamp
 	103, // 88: evac.v1.ImportImageResponse.image:type_name -> evac.v1.Image
 	103, // 89: evac.v1.ListImagesResponse.images:type_name -> evac.v1.Image
 	80,  // 90: evac.v1.ListBackupsRequest.source:type_name -> evac.v1.ObjectStoreAccess
 	6,   // 91: evac.v1.ListBackupsResponse.vms:type_name -> evac.v1.VM
 	103, // 92: evac.v1.ListBackupsResponse.images:type_name -> evac.v1.Image
-	80,  // 93: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
-	6,   // 94: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
-	128, // 95: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	127, // 96: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	116, // 97: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	126, // 98: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 99: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 100: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 101: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 102: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 103: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 104: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	44,  // 105: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	46,  // 106: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	48,  // 107: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	50,  // 108: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	52,  // 109: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	54,  // 110: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	56,  // 111: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	58,  // 112: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	60,  // 113: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	62,  // 114: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	64,  // 115: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	95,  // 116: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	97,  // 117: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	99,  // 118: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	101, // 119: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	104, // 120: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	106, // 121: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	108, // 122: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	110, // 123: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	112, // 124: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	66,  // 125: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	68,  // 126: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	70,  // 127: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	72,  // 128: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	74,  // 129: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	76,  // 130: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	85,  // 131: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	114, // 132: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	81,  // 133: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	83,  // 134: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	89,  // 135: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 136: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 137: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 138: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 139: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 140: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 141: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 142: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	91,  // 143: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 144: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 145: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 146: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 147: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 148: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 149: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	45,  // 150: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	47,  // 151: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	49,  // 152: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	51,  // 153: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	53,  // 154: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	55,  // 155: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	57,  // 156: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	59,  // 157: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	61,  // 158: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	63,  // 159: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	65,  // 160: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	96,  // 161: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	98,  // 162: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	100, // 163: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	102, // 164: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	105, // 165: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	107, // 166: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	109, // 167: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	111, // 168: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	113, // 169: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	67,  // 170: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	69,  // 171: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	71,  // 172: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	73,  // 173: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	75,  // 174: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	77,  // 175: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	86,  // 176: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	115, // 177: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	82,  // 178: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	84,  // 179: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	90,  // 180: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 181: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 182: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 183: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 184: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 185: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 186: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 187: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	92,  // 188: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	144, // [144:189] is the sub-list for method output_type
-	99,  // [99:144] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	126, // 93: evac.v1.ListBackupsResponse.vm_errors:type_name -> evac.v1.ListBackupsResponse.VmErrorsEntry
+	80,  // 94: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
+	6,   // 95: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
+	129, // 96: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	128, // 97: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	116, // 98: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	127, // 99: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 100: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 101: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 102: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 103: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 104: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 105: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	44,  // 106: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	46,  // 107: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	48,  // 108: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	50,  // 109: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	52,  // 110: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	54,  // 111: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	56,  // 112: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	58,  // 113: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	60,  // 114: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	62,  // 115: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	64,  // 116: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	95,  // 117: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	97,  // 118: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	99,  // 119: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	101, // 120: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	104, // 121: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	106, // 122: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	108, // 123: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	110, // 124: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	112, // 125: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	66,  // 126: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	68,  // 127: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	70,  // 128: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	72,  // 129: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	74,  // 130: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	76,  // 131: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	85,  // 132: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	114, // 133: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	81,  // 134: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	83,  // 135: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	89,  // 136: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 137: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 138: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 139: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 140: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 141: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 142: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 143: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	91,  // 144: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 145: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 146: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 147: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 148: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 149: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 150: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	45,  // 151: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	47,  // 152: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	49,  // 153: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	51,  // 154: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	53,  // 155: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	55,  // 156: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	57,  // 157: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	59,  // 158: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	61,  // 159: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	63,  // 160: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	65,  // 161: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	96,  // 162: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	98,  // 163: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	100, // 164: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	102, // 165: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	105, // 166: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	107, // 167: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	109, // 168: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	111, // 169: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	113, // 170: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	67,  // 171: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	69,  // 172: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	71,  // 173: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	73,  // 174: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	75,  // 175: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	77,  // 176: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	86,  // 177: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	115, // 178: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	82,  // 179: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	84,  // 180: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	90,  // 181: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 182: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 183: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 184: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 185: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 186: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 187: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 188: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	92,  // 189: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	145, // [145:190] is the sub-list for method output_type
+	100, // [100:145] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }
@@ -8834,7 +8859,7 @@ func file_evac_v1_evac_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evac_v1_evac_proto_rawDesc), len(file_evac_v1_evac_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   123,
+			NumMessages:   124,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 
 const (
 	// settingsRefreshInterval bounds the staleness of a host that missed the announcement of a change.
-	settingsRefreshInterval = 30 * time.Second
-	settingsRetryDelay      = 250 * time.Millisecond
+	settingsRefreshInterval    = 30 * time.Second
+	minSettingsRefreshInterval = 2 * time.Second
+	settingsRetryDelay         = 250 * time.Millisecond
 )
 
 var (
@@ -38,6 +39,8 @@ type settingsCache struct {
 	callbacks []func()
 	// saved is the content of Client.SettingsPath.
 	saved atomic.Pointer[settingValues]
+	// refreshRequested is nil before FollowSettings.
+	refreshRequested atomic.Pointer[workqueue.Signal]
 }
 
 func (s *settingsCache) getValues() settingValues {
@@ -78,7 +81,14 @@ func (c *Client) OnSettingsChange(callback func()) {
 	c.settings.callbacks = append(c.settings.callbacks, callback)
 }
 
-// FollowSettings keeps the results of GetCached current until stop is called. It wakes no group
+// RequestSettingsRefresh follows a failure that an outdated result of GetCached would explain. It does not block.
+func (c *Client) RequestSettingsRefresh() {
+	if signal := c.settings.refreshRequested.Load(); signal != nil {
+		signal.Notify()
+	}
+}
+
+// FollowSettings keeps the results of GetCached current until stop is called. After its first read it wakes no group
 // unless a setting is lost.
 func (c *Client) FollowSettings() (stop func()) {
 	fetchSettingsMethod.Handle(c.Transport, func(context.Context, ids.HostID, struct{}) (values settingValues, err error) {
@@ -96,6 +106,8 @@ func (c *Client) FollowSettings() (stop func()) {
 		return struct{}{}, nil
 	})
 	ctx, cancel := context.WithCancel(context.Background())
+	refreshRequested := workqueue.NewSignal()
+	c.settings.refreshRequested.Store(&refreshRequested)
 	var worker sync.WaitGroup
 	if c.FS != nil {
 		changed := workqueue.NewSignal()
@@ -108,9 +120,21 @@ func (c *Client) FollowSettings() (stop func()) {
 		})
 	}
 	worker.Go(func() {
-		for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; {
-			if delay = settingsRefreshInterval; c.refreshSettings(ctx) != nil && c.settings.getValues() == nil {
-				delay = settingsRetryDelay
+		for ctx.Err() == nil {
+			if c.refreshSettings(ctx) != nil && c.settings.getValues() == nil {
+				_ = workqueue.Sleep(ctx, settingsRetryDelay)
+			} else if workqueue.Sleep(ctx, minSettingsRefreshInterval) == nil {
+				refreshRequested.Wait(ctx, settingsRefreshInterval-minSettingsRefreshInterval)
+			}
+		}
+	})
+	// The replica that answers refreshSettings may have restarted too, so the group itself is read once.
+	worker.Go(func() {
+		for delay := settingsRetryDelay; workqueue.Sleep(ctx, delay) == nil; delay = min(2*delay, settingsRefreshInterval) {
+			ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+			_, err := c.readSettings(ctx)
+			if cancel(); err == nil {
+				return
 			}
 		}
 	})

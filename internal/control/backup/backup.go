@@ -6,7 +6,8 @@
 //
 // The leader of each VM group takes the scheduled snapshots and publishes the VM's spec. The leader of
 // the settings publishes the images, and deletes the objects of deleted VMs and images. Every step is
-// idempotent, so two hosts that both believe that they lead do no harm.
+// idempotent, so two hosts that both believe that they lead do no harm. Both read back what a restore needs, and
+// GetFailure reports what they cannot repair.
 //
 //	vms/VM-IMAGE   CBOR of a Document, with both IDs in hexadecimal
 //	images/index   CBOR of an imageIndex
@@ -39,8 +40,8 @@ const (
 // ErrNotFound is returned for a snapshot, and for a VM or image of another cluster.
 var ErrNotFound = wire.NewError("backup.not_found", "not found")
 
-// ErrOutdated is returned for a VM that was restored, but not from its latest checkpoint.
-var ErrOutdated = wire.NewError("backup.outdated", "a later checkpoint is damaged or has corrupt blocks")
+// ErrOutdated is returned for a VM that was created, but does not have its latest checkpoint.
+var ErrOutdated = wire.NewError("backup.outdated", "the latest checkpoint cannot be restored")
 
 var (
 	metadataPriority = objectstore.FixedPriority(linksched.ClassControl)
@@ -58,33 +59,40 @@ type Config struct {
 // Service runs until it is closed. Without an object store it does nothing.
 type Service struct {
 	Config
-	cancel                      context.CancelFunc
-	loops                       sync.WaitGroup
-	publishQueue, scheduleQueue *workqueue.Queue[ids.VMID]
+	cancel                                  context.CancelFunc
+	loops                                   sync.WaitGroup
+	publishQueue, scheduleQueue, scrubQueue *workqueue.Queue[ids.VMID]
+	// scrubSlot is held by the scrub of one checkpoint.
+	scrubSlot chan struct{}
 
 	// mu guards leaderStates, which has the VMs whose groups this host leads.
 	mu           sync.Mutex
 	leaderStates map[ids.VMID]*leaderState
-	// publishedIndex is accessed only by publishImages.
-	publishedIndex string
+	// metadata belongs to publishMetadata, and imageScrub to scrubImages.
+	metadata   publication
+	imageScrub scrubState
 }
 
 // leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.
 type leaderState struct {
-	publishedDocument []byte
-	snapshotTime      time.Time
-	schedule          vmrecord.SnapshotSchedule
+	document       publication
+	scrub          scrubState
+	scheduleResult taskResult
+	snapshotTime   time.Time
+	schedule       vmrecord.SnapshotSchedule
 }
 
 // Start returns a running service.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{Config: config, cancel: cancel}
+	s := &Service{Config: config, cancel: cancel, scrubSlot: make(chan struct{}, 1)}
 	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedDocument), s.newQueue("snapshots", s.applySchedule)
+	s.scrubQueue = s.newQueue("scrubs", s.maintainSnapshots)
 	copyMethod.Handle(s.Transport, s.handleCopy)
 	verifyMethod.Handle(s.Transport, s.handleVerify)
 	s.startLoop(ctx, pollInterval, s.enqueueLedVMs)
-	s.startLoop(ctx, pollInterval, func() { s.publishImages(ctx) })
+	s.startLoop(ctx, pollInterval, func() { s.publishMetadata(ctx) })
+	s.startLoop(ctx, collectionInterval, func() { s.scrubImages(ctx) })
 	s.startLoop(ctx, collectionInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
@@ -101,6 +109,7 @@ func (s *Service) Close() {
 	s.loops.Wait()
 	s.publishQueue.Close()
 	s.scheduleQueue.Close()
+	s.scrubQueue.Close()
 }
 
 func (s *Service) startLoop(ctx context.Context, interval time.Duration, step func()) {
@@ -139,6 +148,7 @@ func (s *Service) enqueueLedVMs() {
 			}
 			s.publishQueue.Add(vm)
 			s.scheduleQueue.Add(vm)
+			s.scrubQueue.Add(vm)
 		}
 	}
 	s.leaderStates = states

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
-	"evac/internal/format/wire"
 	"evac/internal/memory/standby"
 )
 
@@ -32,22 +32,23 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	if err := errors.Join(err, shardErrors.ToError()); err != nil {
 		return err
 	}
-	listedVMs, usedImages := map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
+	listedVMs, existingVMs, usedImages := map[ids.VMID]bool{}, map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
 	for _, entry := range entries {
 		listedVMs[entry.Record.ID], usedImages[entry.Record.ImageID] = true, true
+		existingVMs[entry.Record.ID] = entry.State == catalog.EntryActive && entry.Record.Intent != vmrecord.IntentDeleted
 	}
 	for _, document := range documents {
 		// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down.
 		if listedVMs[document.ID] || !catalog.LocateVM(ctx, s.Transport, catalogClient.Members, document.ID).IsRemoved {
 			usedImages[document.ImageID] = true
 		} else {
-			err = errors.Join(err, collectVM(ctx, store, document))
+			err = errors.Join(err, s.collectVM(ctx, store, document))
 		}
 	}
-	err = errors.Join(err, collectPacks(ctx, store))
+	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, documents, existingVMs))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
-			err = errors.Join(err, s.Provisioner.Images.CollectImage(ctx, store, candidate))
+			err = errors.Join(err, s.collectImage(ctx, store, candidate))
 		}
 	}
 	return err
@@ -65,23 +66,32 @@ func collectPacks(ctx context.Context, store *objectstore.Store) error {
 }
 
 // collectVM deletes the document last, because the next pass finds the remaining objects through it.
-func collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
-	if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
+func (s *Service) collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
+	if err := checkpoint.RecordDeletion(ctx, store, s.Transport.GetVersions(), document.ID); err != nil {
+		return err
+	} else if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
 		return err
 	}
 	return store.Delete(ctx, document.getName())
 }
 
-// publishImages stores the complete images, if this host leads the settings. The next call repeats a failed put.
-func (s *Service) publishImages(ctx context.Context) {
-	if !s.Provisioner.Catalog.IsSettingsLeader() {
-		s.publishedIndex = ""
-		return
+// collectMarkers deletes those of VMs without a document, and those of VMs that a forced recovery has brought back.
+func collectMarkers(ctx context.Context, store *objectstore.Store, documents []Document, isExisting map[ids.VMID]bool) error {
+	markers, err := checkpoint.ListDeletions(ctx, store, checkpoint.DeletionPrefix)
+	for _, vm := range slices.Sorted(maps.Keys(markers)) {
+		age, hasDocument := time.Since(markers[vm].ModifiedTime), slices.ContainsFunc(documents, func(document Document) bool { return document.ID == vm })
+		if err == nil && (!hasDocument && age > collectionInterval || isExisting[vm] && age > stepTimeout) {
+			err = store.Delete(ctx, markers[vm].Name)
+		}
 	}
-	images, isKnown := s.Provisioner.Images.GetCachedImages()
-	data := wire.Encode(imageIndex{formatVersion, slices.DeleteFunc(images, func(i image.Image) bool { return i.IsDeleted() || i.Manifest == "" })})
-	if !isKnown || string(data) != s.publishedIndex && s.Objects.GetStore().PutVerified(ctx, imageIndexName, data, metadataPriority) != nil {
-		data = nil
+	return err
+}
+
+// collectImage waits until the published list has dropped the deleted image.
+func (s *Service) collectImage(ctx context.Context, store *objectstore.Store, deleted image.Image) error {
+	published, err := loadImages(ctx, store)
+	if err != nil || slices.ContainsFunc(published, func(i image.Image) bool { return i.ID == deleted.ID }) {
+		return err
 	}
-	s.publishedIndex = string(data)
+	return s.Provisioner.Images.CollectImage(ctx, store, deleted)
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -21,7 +20,6 @@ const (
 	documentPrefix     = "vms/"
 	documentNameFormat = documentPrefix + "%016x-%016x"
 	imageIndexName     = image.Prefix + "index"
-	importPinID        = "import"
 )
 
 // Document is what a new cluster needs to know of a VM beside its checkpoints. It lags by a few seconds.
@@ -33,12 +31,15 @@ type Document struct {
 	CreateTime time.Time        `cbor:"5,keyasint"`
 	ImageID    vmrecord.ImageID `cbor:"6,keyasint,omitempty"`
 	IsRunning  bool             `cbor:"7,keyasint,omitempty"`
-	// IsImporting reports that the checkpoints may hold only a part of an image.
+	// IsImporting reports that checkpoints which are not self-describing may hold only a part of an image.
 	IsImporting bool `cbor:"8,keyasint,omitempty"`
-	// IsEmpty tells a disk that has never had a checkpoint from one whose objects are lost.
+	// IsEmpty reports a disk that has neither data nor a checkpoint.
 	IsEmpty bool `cbor:"9,keyasint,omitempty"`
 	// ImportID is the latest import. Unless IsImporting, a checkpoint has all of it.
 	ImportID vmrecord.ImportID `cbor:"10,keyasint,omitempty"`
+	// MinVersion is a lower bound on the version of a current checkpoint. It keeps a snapshot from passing for a
+	// latest checkpoint whose manifest is lost, and a disk for one that an import has since begun to overwrite.
+	MinVersion uint64 `cbor:"11,keyasint,omitempty" since:"3"`
 }
 
 type imageIndex struct {
@@ -70,47 +71,70 @@ func loadObject[Value any](ctx context.Context, store *objectstore.Store, name s
 	return wire.Decode[Value](data)
 }
 
-func (s *Service) buildDocument(record vmrecord.Record) Document {
+func (s *Service) buildDocument(ctx context.Context, record vmrecord.Record) Document {
 	disk, _, hasDisk := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
-	return Document{
+	document := Document{
 		Version: formatVersion, ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
 		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
-		IsEmpty: hasDisk && disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone,
 	}
+	if disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone {
+		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
+	}
+	if s.isVersion3Enabled() {
+		document.MinVersion = computeMinVersion(record, disk.Checkpoints)
+	}
+	return document
+}
+
+// computeMinVersion changes with the pins, and not with every checkpoint.
+func computeMinVersion(record vmrecord.Record, checkpoints diskrecord.Checkpoints) uint64 {
+	if latest := checkpoints.Latest; record.HasUnfinishedImport() && !latest.IsImporting && latest.Stamp.Epoch < record.Epoch {
+		return latest.Version + 1
+	}
+	minVersion := max(checkpoints.FirstVersion, 1)
+	for _, pin := range checkpoints.Pins {
+		minVersion = max(minVersion, pin.Checkpoint.Version+1)
+	}
+	return min(minVersion, checkpoints.Latest.Version)
 }
 
 func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Record, state *leaderState) error {
-	document := s.buildDocument(record)
-	store, encoded := s.Objects.GetStore(), wire.Encode(document)
-	if bytes.Equal(encoded, state.publishedDocument) {
+	document := s.buildDocument(ctx, record)
+	return state.document.publishIfDue(wire.Encode(document), func() error {
+		if err := s.publishDocument(ctx, document); err != nil {
+			return fmt.Errorf("store the spec of VM %s: %w", record.Spec.Name, err)
+		}
 		return nil
-	}
-	state.publishedDocument = nil                                     // A put that fails may take effect.
-	stored, _ := loadObject[Document](ctx, store, document.getName()) // One that cannot be read is replaced.
-	if document.ImportID != 0 && !document.IsImporting && (stored.IsImporting || stored.ImportID != document.ImportID) {
-		if err := s.checkpointImport(ctx, store, document); err != nil {
-			return err
-		}
-	}
-	if !bytes.Equal(encoded, wire.Encode(stored)) {
-		if err := store.PutVerified(ctx, document.getName(), encoded, metadataPriority); err != nil {
-			return err
-		}
-	}
-	state.publishedDocument = encoded
-	return nil
+	})
 }
 
-// checkpointImport returns when the latest checkpoint has all of the import that document reports as finished.
-func (s *Service) checkpointImport(ctx context.Context, store *objectstore.Store, document Document) error {
-	document.IsImporting = true
-	// A pin that a failed call has left would satisfy PinCheckpoint.
-	err := errors.Join(store.Put(ctx, document.getName(), wire.Encode(document), metadataPriority), s.Provisioner.Disks.UnpinCheckpoint(ctx, document.ID, importPinID))
-	if err == nil {
-		_, err = s.Provisioner.Disks.PinCheckpoint(ctx, document.ID, importPinID)
-	}
-	if err != nil {
+// publishDocument does nothing if the store has expected. Otherwise it stores the document of the committed record.
+func (s *Service) publishDocument(ctx context.Context, expected Document) error {
+	store, name := s.Objects.GetStore(), expected.getName()
+	data, err := readBack(ctx, store, name)
+	if err != nil || bytes.Equal(data, wire.Encode(expected)) {
 		return err
 	}
-	return s.Provisioner.Disks.UnpinCheckpoint(ctx, document.ID, importPinID)
+	record, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, expected.ID)
+	if err != nil || record.Intent == vmrecord.IntentDeleted {
+		return err
+	}
+	document := s.buildDocument(ctx, record)
+	putDocument := func() (err error) {
+		if content := wire.Encode(document); !bytes.Equal(content, data) {
+			data, err = content, store.PutVerified(ctx, name, content, metadataPriority)
+		}
+		return err
+	}
+	// The end of an import is published once the latest checkpoint has all of it.
+	if stored, _ := wire.Decode[Document](data); document.ImportID != 0 && !document.IsImporting && (stored.IsImporting || stored.ImportID != document.ImportID) {
+		document.IsImporting = true
+		if err := putDocument(); err != nil {
+			return err
+		} else if _, err := s.Provisioner.Disks.UploadCheckpoint(ctx, document.ID); err != nil {
+			return err
+		}
+		document.IsImporting = false
+	}
+	return putDocument()
 }

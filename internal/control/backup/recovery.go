@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
@@ -18,66 +15,11 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
-	"evac/internal/disk/objectstore"
 )
-
-const maxConcurrentLoads = 64
-
-// openSource fails unless another cluster has written to source. Nothing is ever written there.
-func (s *Service) openSource(ctx context.Context, source Source) (*objectstore.Store, error) {
-	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
-	if err != nil {
-		return nil, err
-	}
-	if _, err = store.GetOwner(ctx); errors.Is(err, objectstore.ErrNotFound) {
-		return nil, fmt.Errorf("the objects of this data key at %s: %w; the URL must have the cluster's prefix", source.URL, ErrNotFound)
-	}
-	return store, err
-}
-
-// ListBackups returns the VMs and the images of source. Of several VMs with one name, it returns the
-// latest: the others were deleted. A document that cannot be read has only its IDs, and RestoreVM reports why.
-func (s *Service) ListBackups(ctx context.Context, source Source) ([]Document, []image.Image, error) {
-	store, err := s.openSource(ctx, source)
-	if err != nil {
-		return nil, nil, err
-	}
-	documents, err := listDocuments(ctx, store, documentPrefix)
-	if err != nil {
-		return nil, nil, err
-	}
-	var loads errgroup.Group
-	loads.SetLimit(maxConcurrentLoads)
-	for index, listed := range documents {
-		loads.Go(func() error {
-			loaded, err := loadObject[Document](ctx, store, listed.getName())
-			if err == nil {
-				documents[index] = loaded
-			}
-			return ctx.Err()
-		})
-	}
-	images, err := loadImages(ctx, store)
-	if err := errors.Join(err, loads.Wait()); err != nil {
-		return nil, nil, err
-	}
-	slices.SortFunc(documents, func(a, b Document) int {
-		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
-	})
-	return slices.CompactFunc(documents, func(a, b Document) bool { return a.Spec.Name != "" && a.Spec.Name == b.Spec.Name }), images, nil
-}
-
-func loadImages(ctx context.Context, store *objectstore.Store) ([]image.Image, error) {
-	index, err := loadObject[imageIndex](ctx, store, imageIndexName)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil, nil
-	}
-	return index.Images, err
-}
 
 // RestoreImage copies an image of source, unless this cluster has one of its name.
 func (s *Service) RestoreImage(ctx context.Context, source Source, id vmrecord.ImageID) (isRestored bool, err error) {
-	store, err := s.openSource(ctx, source)
+	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
 	if err != nil {
 		return false, err
 	}
@@ -99,81 +41,146 @@ func (s *Service) RestoreImage(ctx context.Context, source Source, id vmrecord.I
 // RestoredVM is the result of RestoreVM.
 type RestoredVM struct {
 	Entry catalog.Entry
-	// IsRestored is false if the VM's disk was not written, because it has other data.
+	// IsRestored is false if the VM's disk was not written, because an earlier call or import has done that.
 	IsRestored     bool
 	CheckpointTime time.Time
 }
 
-// RestoreVM creates a VM of source with its latest checkpoint, and starts it if it was running. It
-// writes only to the disk of a VM with an equal spec that awaits its first import. After ErrOutdated the VM is stopped.
-func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, staysStopped bool) (result RestoredVM, err error) {
-	document, manifest, err := s.loadBackup(ctx, source, vm)
+// restoration is one call of RestoreVM. Entry has the committed record.
+type restoration struct {
+	RestoredVM
+	service *Service
+	source  Source
+	stored  *storedVM
+	// copiedName is the storedDisk.name of the latest import into the VM, or empty if that had another source.
+	copiedName string
+}
+
+// RestoreVM creates a VM of source with its latest whole checkpoint, and starts it if it was running and no later
+// checkpoint has existed. Otherwise it returns ErrOutdated, also when it is repeated, until the operator starts the VM.
+// It overwrites no disk, except its own copy of an earlier checkpoint on which the VM was never started.
+func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, staysStopped bool) (RestoredVM, error) {
+	stored, err := s.loadStoredVM(ctx, source, vm)
 	if err != nil {
-		return result, err
+		return RestoredVM{}, err
 	}
-	if manifest.Name != "" { // The document can be older than the disk's growth.
-		reader, err := s.openCheckpoint(ctx, source, manifest.Name)
-		if err != nil {
-			return result, err
+	r := &restoration{service: s, source: source, stored: stored}
+	disk, err := stored.findNextDisk(ctx)
+	if err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished) {
+		err = fmt.Errorf("VM %s is skipped: %w: %w", stored.document.Spec.Name, stored.defect, vmrecord.ErrConflict)
+	}
+	if err == nil {
+		err = r.createVM(ctx, disk.sizeBytes)
+	}
+	if err == nil {
+		err = r.copyLatestDisk(ctx, disk)
+	}
+	if err == nil {
+		err = r.finishRestore(ctx, stored.document.IsRunning && !staysStopped)
+	}
+	return r.RestoredVM, err
+}
+
+// createVM drops a requested address that this cluster cannot grant.
+func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error) {
+	p, spec := r.service.Provisioner, r.stored.document.Spec
+	spec.DiskBytes = max(spec.DiskBytes, sizeBytes) // The document can be older than the disk's growth.
+	if _, err := p.Catalog.ParseRequestedAddress(spec.Address); err != nil {
+		spec.Address = ""
+	}
+	if r.Entry, _, err = p.CreateVM(ctx, provision.Request{Spec: spec, AwaitsImport: true}); errors.Is(err, catalog.ErrAddressTaken) {
+		spec.Address = ""
+		r.Entry, _, err = p.CreateVM(ctx, provision.Request{Spec: spec, AwaitsImport: true})
+	}
+	if errors.Is(err, provision.ErrExists) {
+		r.Entry, err = p.Catalog.GetEntry(ctx, spec.Name)
+	}
+	if err != nil {
+		return err
+	}
+	record, err := vmrecord.Type.Read(ctx, p.Groups, r.Entry.Record.ID)
+	if r.Entry.Record = record; err != nil {
+		return err
+	} else if strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(r.stored.document.ID)) {
+		r.copiedName = record.ImportSource
+		return nil
+	}
+	// An earlier call may have dropped the address, or have found a checkpoint of another size.
+	existing := record.GetDesiredSpec()
+	if spec.DiskBytes = existing.DiskBytes; existing.Address == "" {
+		spec.Address = ""
+	}
+	if !existing.Equal(spec) {
+		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
+	} else if record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportIncomplete {
+		return fmt.Errorf("VM %s exists, and its disk is not from the bucket; delete the VM to restore it: %w", spec.Name, vmrecord.ErrConflict)
+	}
+	return nil
+}
+
+func wasNeverStarted(record vmrecord.Record) bool {
+	return record.BootID == 0 && record.Intent == vmrecord.IntentStopped
+}
+
+// needsDisk reports whether disk is better than what the VM has, and may replace it.
+func (r *restoration) needsDisk(disk storedDisk) bool {
+	record := r.Entry.Record
+	return disk.name != "" && (record.HasUnfinishedImport() ||
+		r.copiedName != "" && wasNeverStarted(record) && r.stored.isEarlier(r.copiedName, disk.name))
+}
+
+// copyLatestDisk tries disk and then earlier ones, until the VM has the latest that can be read.
+func (r *restoration) copyLatestDisk(ctx context.Context, disk storedDisk) (err error) {
+	for err == nil && r.needsDisk(disk) {
+		if err = r.copyDisk(ctx, disk); r.stored.recordDefect(err) {
+			disk, err = r.stored.findNextDisk(ctx)
 		}
-		document.Spec.DiskBytes = max(document.Spec.DiskBytes, reader.Manifest.SizeBytes)
 	}
-	p := s.Provisioner
-	if result.Entry, _, err = p.CreateVM(ctx, provision.Request{Spec: document.Spec, AwaitsImport: true}); err != nil {
-		return result, err
+	if err == nil && disk.name == r.copiedName {
+		r.CheckpointTime = disk.time
 	}
-	record, err := vmrecord.Type.Read(ctx, p.Groups, result.Entry.Record.ID)
-	if err == nil && record.ImportState == vmrecord.ImportAwaited {
-		record, err = s.importCheckpoint(ctx, result.Entry, source, manifest.Name, func(current vmrecord.Record) error {
-			if current.ImportState != vmrecord.ImportAwaited {
-				return fmt.Errorf("another import into VM %s has completed: %w", current.Spec.Name, vmrecord.ErrConflict)
-			}
-			return nil
-		})
-		result.IsRestored, result.CheckpointTime = true, manifest.ModifiedTime
-	}
-	mustStart := document.IsRunning && !staysStopped && record.ImportState == vmrecord.ImportComplete && record.BootID == 0
-	if err == nil && manifest.isOutdated && (mustStart || result.IsRestored) {
-		err = fmt.Errorf("%w; the VM is stopped and has its disk as of %s; evac vm start %s accepts that", ErrOutdated, manifest.ModifiedTime.UTC().Format(time.RFC3339), record.Spec.Name)
-	} else if err == nil && mustStart {
-		record, err = p.SetIntent(ctx, record.ID, vmrecord.IntentRunning)
-	}
-	result.Entry.Record = record
-	return result, err
+	return err
 }
 
-type storedManifest struct {
-	objectstore.ObjectInfo
-	// isOutdated reports that the source has the manifest of a later checkpoint, which cannot be restored.
-	isOutdated bool
+func (r *restoration) copyDisk(ctx context.Context, disk storedDisk) (err error) {
+	record := r.Entry.Record
+	if disk.sizeBytes > record.Spec.DiskBytes {
+		return fmt.Errorf("VM %s has a disk of %d bytes, and its checkpoint has %d; grow or delete the VM: %w", record.Spec.Name, record.Spec.DiskBytes, disk.sizeBytes, vmrecord.ErrConflict)
+	} else if !record.HasUnfinishedImport() {
+		if err := verifyCheckpoint(ctx, disk.reader); err != nil {
+			return err
+		}
+	}
+	r.Entry.Record, err = r.service.importCheckpoint(ctx, r.Entry, r.source, disk.name, func(current vmrecord.Record) error {
+		if current.ImportState != record.ImportState || current.ImportState != vmrecord.ImportAwaited && current.ImportID != record.ImportID || current.BootID != 0 {
+			return fmt.Errorf("VM %s has meanwhile been started or got another import: %w", record.Spec.Name, vmrecord.ErrConflict)
+		}
+		return nil
+	})
+	r.IsRestored, r.copiedName = err == nil, disk.name
+	return err
 }
 
-// loadBackup returns no manifest for a disk that never had a checkpoint.
-func (s *Service) loadBackup(ctx context.Context, source Source, vm ids.VMID) (document Document, manifest storedManifest, err error) {
-	store, err := s.openSource(ctx, source)
-	if err != nil {
-		return document, manifest, err
+func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err error) {
+	record, name := r.Entry.Record, r.Entry.Record.Spec.Name
+	defect := "it is not in the bucket"
+	if r.stored.defect != nil {
+		defect = r.stored.defect.Error()
 	}
-	listed, err := listDocuments(ctx, store, fmt.Sprintf("%s%016x", documentPrefix, uint64(vm)))
-	if len(listed) == 0 {
-		return document, manifest, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
+	switch {
+	case record.HasUnfinishedImport():
+		return fmt.Errorf("%w: %s; VM %s has no disk, and cannot start until an import", ErrOutdated, defect, name)
+	case !wasNeverStarted(record):
+	case r.copiedName == "" && mustRun:
+		return fmt.Errorf("VM %s stays stopped, because the source of its disk is unknown; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
+	case r.copiedName != "" && r.stored.isOutdated(r.copiedName):
+		description := "an earlier disk"
+		if !r.CheckpointTime.IsZero() {
+			description = "its disk as of " + r.CheckpointTime.UTC().Format(time.RFC3339)
+		}
+		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
+	case mustRun:
+		r.Entry.Record, err = r.service.Provisioner.SetIntentIf(ctx, record, vmrecord.IntentRunning, 0, requireImport(record))
 	}
-	if document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
-		return document, manifest, err
-	} else if document.IsImporting {
-		return document, manifest, fmt.Errorf("an import into VM %s was unfinished, so its checkpoint is no whole disk: %w", document.Spec.Name, vmrecord.ErrConflict)
-	}
-	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(vm))
-	if err != nil || document.IsEmpty && !slices.ContainsFunc(names, checkpoint.IsManifestName) {
-		return document, manifest, err
-	}
-	reader, err := checkpoint.OpenLatestIntact(ctx, store, vm, copyPriority)
-	if err != nil {
-		return document, manifest, err
-	}
-	objects, err := store.List(ctx, strings.TrimSuffix(reader.Name, path.Ext(reader.Name))) // One of its two objects may be missing.
-	if len(objects) == 0 {
-		return document, manifest, cmp.Or(err, objectstore.ErrNotFound)
-	}
-	return document, storedManifest{objectstore.ObjectInfo{Name: reader.Name, ModifiedTime: objects[0].ModifiedTime}, checkpoint.HasLaterManifest(names, reader.Name)}, nil
+	return err
 }

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +12,8 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
 	"evac/internal/disk/blockstore"
@@ -63,18 +67,46 @@ func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestNam
 	return checkpoint.Open(ctx, store, manifestName, copyPriority)
 }
 
-// OpenSnapshot returns a reader whose traffic is background work.
-func (s *Service) OpenSnapshot(ctx context.Context, snapshot Snapshot) (*checkpoint.Reader, error) {
-	return s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
-}
-
 // RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the
-// disk alone unless every object of the snapshot can be read.
+// disk alone unless every object of the snapshot can be read, and puts it back if one is lost during the copy.
 func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (vmrecord.Record, error) {
 	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest); err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
-	return s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, precondition)
+	// former has the disk that the import discards. The disk's record keeps it until an import has finished.
+	var former diskrecord.Checkpoint
+	record, err := s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, func(current vmrecord.Record) error {
+		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
+			return err
+		}
+		if former = (diskrecord.Checkpoint{}); !current.HasUnfinishedImport() {
+			if uploaded, err := s.Provisioner.Disks.UploadCheckpoint(ctx, current.ID); err == nil && !uploaded.HasCorruptBlocks {
+				former = uploaded // Otherwise the disk may be the reason for the restore.
+			}
+		}
+		return s.reserveSnapshot(ctx, current, snapshot)
+	})
+	if !objectstore.IsObjectLost(err) || former.Manifest == "" {
+		return record, err
+	}
+	_, undoErr := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), former.Manifest)
+	if undoErr == nil {
+		record, undoErr = s.importCheckpoint(ctx, entry, Source{}, former.Manifest, requireImport(record))
+	}
+	if undoErr != nil {
+		return record, fmt.Errorf("%w; its former content could not be put back: %w", err, undoErr)
+	}
+	return record, fmt.Errorf("snapshot %s cannot be read, so the disk has its former content: %w", snapshot.Name, errors.Unwrap(err))
+}
+
+// requireImport accepts a record whose latest import is that of expected.
+func requireImport(expected vmrecord.Record) provision.Precondition {
+	return func(current vmrecord.Record) error {
+		if current.ImportID != expected.ImportID {
+			return fmt.Errorf("another import has taken the disk of VM %s: %w", current.Spec.Name, vmrecord.ErrConflict)
+		}
+		return nil
+	}
 }
 
 func (s *Service) handleVerify(ctx context.Context, _ ids.HostID, manifestName string) (struct{}, error) {
@@ -82,51 +114,73 @@ func (s *Service) handleVerify(ctx context.Context, _ ids.HostID, manifestName s
 	if err != nil {
 		return struct{}{}, err
 	}
+	return struct{}{}, verifyCheckpoint(ctx, reader)
+}
+
+func verifyCheckpoint(ctx context.Context, reader *checkpoint.Reader) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copyConcurrency)
 	for _, name := range reader.Manifest.ListObjectNames() {
 		reads.Go(func() error { return reader.VerifyObject(ctx, name) })
 	}
-	return struct{}{}, reads.Wait()
+	return reads.Wait()
 }
 
-// chooseCopyHost prefers a host with a replica, so that concurrent restores use the links of the whole fleet.
+// chooseCopyHost prefers a staying host with a replica, so that concurrent restores use the links of the whole fleet.
 func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
-	hosts := slices.DeleteFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool {
-		member, _ := s.Provisioner.Catalog.Members.GetMember(host)
-		return !member.Alive
-	})
-	if len(hosts) == 0 {
-		return s.Transport.GetHost()
+	members := s.Provisioner.Catalog.Members
+	for _, hosts := range [][]ids.HostID{entry.ListCompleteHosts(), {s.Transport.GetHost()}, membership.ListAgents(members)} {
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
+			member, _ := members.GetMember(host)
+			return !member.Alive || member.Leaving
+		})
+		if len(hosts) > 0 {
+			return hosts[rand.N(len(hosts))]
+		}
 	}
-	return hosts[rand.N(len(hosts))]
+	return s.Transport.GetHost()
 }
 
-func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, manifestName string, precondition provision.Precondition) (vmrecord.Record, error) {
-	record, err := s.Provisioner.BeginImport(ctx, entry.Record.ID, precondition)
+// importCheckpoint takes the name of a manifest, or that of a disk's prefix to empty the disk.
+func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
+	request, recordedName := copyRequest{VM: entry.Record.ID, Source: source}, ""
+	if checkpoint.IsManifestName(name) {
+		request.Manifest = name
+	}
+	if s.isVersion3Enabled() {
+		recordedName = name
+	}
+	record, err := s.Provisioner.BeginImport(ctx, entry.Record.ID, recordedName, precondition)
 	if err != nil {
 		return record, err
 	}
-	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), copyRequest{record.ID, record.Spec.DiskBytes, record.Epoch, source, manifestName}); err != nil {
+	request.SizeBytes, request.Epoch = record.Spec.DiskBytes, record.Epoch
+	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), request); err != nil {
 		return record, fmt.Errorf("the disk of VM %s is incomplete until a repetition succeeds: %w", record.Spec.Name, err)
 	}
 	return vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))
 }
 
 func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequest) (_ struct{}, err error) {
+	var reader *checkpoint.Reader
+	var ranges []blockstore.Range
+	if request.Manifest != "" {
+		if reader, err = s.openCheckpoint(ctx, request.Source, request.Manifest); err == nil {
+			ranges, err = ListDataRanges(ctx, reader)
+		}
+		if err != nil {
+			return struct{}{}, err
+		}
+	}
 	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
 	defer device.Close()
 	if err = device.WaitUntilReady(ctx); err == nil {
 		err = device.DiscardRange(ctx, 0, request.SizeBytes)
 	}
-	if err != nil || request.Manifest == "" {
-		return struct{}{}, err
-	}
-	reader, err := s.openCheckpoint(ctx, request.Source, request.Manifest)
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, copyCheckpoint(ctx, reader, device)
+	return struct{}{}, copyRanges(ctx, reader, ranges, device)
 }
 
 // ListDataRanges returns, in ascending order, the ranges outside which every byte of the checkpoint is zero.
@@ -144,11 +198,7 @@ func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []bl
 	return ranges, err
 }
 
-func copyCheckpoint(ctx context.Context, reader *checkpoint.Reader, device *blockstore.Device) error {
-	ranges, err := ListDataRanges(ctx, reader)
-	if err != nil {
-		return err
-	}
+func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device *blockstore.Device) error {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
 	for _, selected := range ranges {

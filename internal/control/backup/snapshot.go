@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,8 @@ type Snapshot struct {
 	diskrecord.Checkpoint
 }
 
-// CreateSnapshot returns the snapshot that has name, which it takes unless the VM has one.
-func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, name string) (Snapshot, error) {
+// CreateSnapshot returns the snapshot that has snapshotName, which it takes unless the VM has one. record is committed.
+func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, snapshotName string) (Snapshot, error) {
 	store, err := s.Objects.RequireStore(ctx)
 	if err == nil {
 		err = record.ValidateImportFinished()
@@ -38,17 +39,40 @@ func (s *Service) CreateSnapshot(ctx context.Context, record vmrecord.Record, na
 		return Snapshot{}, err
 	}
 	// The deletion of a disk leaves its pinned objects, which collectGarbage finds through the document.
-	if _, err = loadObject[Document](ctx, store, s.buildDocument(record).getName()); errors.Is(err, objectstore.ErrNotFound) {
-		err = s.publishChangedDocument(ctx, record, &leaderState{})
+	name := Document{ID: record.ID, ImageID: record.ImageID}.getName()
+	if _, err = store.Get(ctx, name, metadataPriority); objectstore.IsObjectLost(err) {
+		err = s.publishDocument(ctx, s.buildDocument(ctx, record))
 	}
 	if err != nil {
 		return Snapshot{}, err
 	}
-	pinned, err := s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, pinPrefix+name)
+	pinned, err := s.Provisioner.Disks.PinCheckpoint(ctx, record.ID, pinPrefix+snapshotName)
+	snapshot := Snapshot{snapshotName, pinned}
+	if errors.Is(err, diskrecord.ErrPartialCheckpoint) {
+		err = fmt.Errorf("%w: %w", err, vmrecord.ErrConflict)
+	} else if err == nil && pinned.Stamp.Epoch > record.LastEpoch {
+		err = s.discardIfImported(ctx, record, snapshot)
+	}
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("snapshot the disk of VM %s: %w", record.Spec.Name, err)
 	}
-	return Snapshot{name, pinned}, nil
+	return snapshot, nil
+}
+
+// discardIfImported takes a snapshot whose disk has had another writer since record. A checkpoint that is not
+// self-describing can be pinned although it has only a part of an import.
+func (s *Service) discardIfImported(ctx context.Context, record vmrecord.Record, snapshot Snapshot) error {
+	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
+	if err == nil && reader.Manifest.IsSelfDescribing() {
+		return nil
+	}
+	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
+	if err = cmp.Or(err, requireImport(record)(current)); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
+		defer cancel()
+		return errors.Join(err, s.changePins(ctx, record.ID, snapshot, diskrecord.RemovePinOfVersion(pinPrefix+snapshot.Name, snapshot.Version, 0)))
+	}
+	return nil
 }
 
 // ListSnapshots returns the snapshots of vm in the order of their creation.
@@ -77,34 +101,52 @@ func (s *Service) FindSnapshot(ctx context.Context, record vmrecord.Record, name
 	return snapshots[index], nil
 }
 
-// DeleteSnapshot leaves a later snapshot of the same name alone.
-func (s *Service) DeleteSnapshot(ctx context.Context, vm ids.VMID, snapshot Snapshot) error {
-	_, err := diskrecord.Type.Propose(ctx, s.Provisioner.Groups, vm, diskrecord.RemovePinOfVersion(pinPrefix+snapshot.Name, snapshot.Version))
-	return err
-}
-
 // applySchedule skips a VM that does not run, whose equal snapshots would displace all earlier ones.
 func (s *Service) applySchedule(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	schedule := record.Spec.SnapshotSchedule
 	dueTime := time.Now().UTC().Truncate(schedule.Interval)
 	if schedule.Interval == 0 || !record.Booted || state.snapshotTime.Equal(dueTime) && state.schedule == schedule {
-		return nil
+		return state.scheduleResult.recordResult(nil)
 	}
 	// A former leader must not delete snapshots under an outdated schedule.
-	if current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID); err != nil || current.Spec.SnapshotSchedule != schedule {
+	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
+	if err != nil || current.Spec.SnapshotSchedule != schedule || !current.Booted {
 		return err
 	}
-	if _, err := s.CreateSnapshot(ctx, record, ScheduledPrefix+dueTime.Format(TimeLayout)); err != nil {
+	if err := s.rotateSnapshots(ctx, current, ScheduledPrefix+dueTime.Format(TimeLayout)); err != nil {
 		s.Logger.Warn("a scheduled snapshot failed and will be repeated", "vm", record.Spec.Name, "error", err)
+		return state.scheduleResult.recordResult(fmt.Errorf("take a scheduled snapshot of VM %s: %w", record.Spec.Name, err))
+	}
+	state.snapshotTime, state.schedule = dueTime, schedule
+	return state.scheduleResult.recordResult(nil)
+}
+
+// rotateSnapshots deletes after it has created, unless only the limit of the disk's pins prevents the creation.
+func (s *Service) rotateSnapshots(ctx context.Context, record vmrecord.Record, name string) error {
+	keepCount := record.Spec.SnapshotSchedule.KeepCount
+	_, err := s.CreateSnapshot(ctx, record, name)
+	if errors.Is(err, diskrecord.ErrTooManyPins) {
+		if err = s.pruneSnapshots(ctx, record, keepCount-1); err == nil {
+			_, err = s.CreateSnapshot(ctx, record, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.pruneSnapshots(ctx, record, keepCount)
+}
+
+// pruneSnapshots deletes the oldest scheduled snapshots beyond keepCount, unless the VM has meanwhile stopped, perhaps
+// to restore one, or has another schedule.
+func (s *Service) pruneSnapshots(ctx context.Context, record vmrecord.Record, keepCount int) error {
+	current, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, record.ID)
+	if err != nil || current.Intent != vmrecord.IntentRunning || current.Spec.SnapshotSchedule != record.Spec.SnapshotSchedule {
 		return err
 	}
 	snapshots, err := s.ListSnapshots(ctx, record.ID)
 	snapshots = slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return !strings.HasPrefix(snapshot.Name, ScheduledPrefix) })
-	for ; err == nil && len(snapshots) > schedule.KeepCount; snapshots = snapshots[1:] {
+	for ; err == nil && len(snapshots) > keepCount; snapshots = snapshots[1:] {
 		err = s.DeleteSnapshot(ctx, record.ID, snapshots[0])
-	}
-	if err == nil {
-		state.snapshotTime, state.schedule = dueTime, schedule
 	}
 	return err
 }

@@ -21,6 +21,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/placement"
+	"evac/internal/control/backup"
 	"evac/internal/control/evacuation"
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
@@ -63,6 +64,8 @@ type Config struct {
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator
 	Health         *health.Monitor
+	// GetBackupFailure is backup.Service.GetFailure.
+	GetBackupFailure func() backup.Failure
 	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.
 	SetDiscarded func(bool)
 	Logger       *slog.Logger

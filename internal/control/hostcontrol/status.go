@@ -160,6 +160,9 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	status.DamagedExtentCount, status.Admissions = usage.DamagedExtents, c.Transport.ListAdmissions()
 	status.Checkpoints = c.Disks.GetCheckpointUsage()
+	if failure := c.GetBackupFailure(); failure.Err != nil && time.Since(failure.Since) > status.Checkpoints.FailureDuration {
+		status.Checkpoints.FailureDuration, status.Checkpoints.Failure = time.Since(failure.Since), failure.Err.Error()
+	}
 	stalls := c.Disks.ListStalls()
 	for _, instance := range instances {
 		name := instance.Record.Spec.Name

@@ -234,10 +234,13 @@ func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildComman
 }
 
 // BeginImport returns the record of a stopped VM that precondition accepts, under an epoch for an import.
-func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, precondition Precondition) (vmrecord.Record, error) {
+// source is the vmrecord.Record.ImportSource.
+func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, source string, precondition Precondition) (vmrecord.Record, error) {
 	importID := ids.New[vmrecord.ImportID]()
 	return p.ChangeRecord(ctx, vm, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.BeginImport(record.Revision, importID), precondition(record)
+		command := vmrecord.BeginImport(record.Revision, importID)
+		command.ImportSource = source
+		return command, precondition(record)
 	})
 }
 

@@ -139,9 +139,15 @@ func TestCheckpointsContinueAfterABlockOfTheTailIsCorruptOnEveryReplica(t *testi
 			c.requireBlock(device, 201, 4)
 			c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 })
 		}
-		reader, err := checkpoint.OpenLatestIntact(t.Context(), c.getObserver().getObjectStore(), testDisk, getFetchPriority)
-		if requireNoError(t, err); reader.Name != intact.Manifest || !bytes.Equal(c.readCheckpoint(intact)[200*blockSize:][:blockSize], makeBlock(1)) {
-			t.Fatalf("a restore would read %s, expected the unchanged %s", reader.Name, intact.Manifest)
+		store := c.getObserver().getObjectStore()
+		names, err := checkpoint.ListNames(t.Context(), store, checkpoint.GetDiskPrefix(testDisk))
+		requireNoError(t, err)
+		intactNames := slices.DeleteFunc(checkpoint.ListManifests(names), func(name string) bool {
+			manifest, err := checkpoint.LoadManifest(t.Context(), store, name, getFetchPriority)
+			return err != nil || manifest.HasCorruptBlocks()
+		})
+		if slices.Index(intactNames, intact.Manifest) != 0 || !bytes.Equal(c.readCheckpoint(intact)[200*blockSize:][:blockSize], makeBlock(1)) {
+			t.Fatalf("a restore would read the first of %v, expected the unchanged %s", intactNames, intact.Manifest)
 		}
 		c.writeBlock(device, 200, 6)
 		if data := c.readCheckpoint(c.pinCheckpoint("overwritten")); !bytes.Equal(data[200*blockSize:202*blockSize], append(makeBlock(6), makeBlock(4)...)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -47,16 +48,29 @@ func (s *Store) handleCheckpoint(ctx context.Context, _ ids.HostID, disk ids.VMI
 
 // PinCheckpoint pins the disk as of one batch, which is not before the last one that was acknowledged before the
 // call. It waits for the upload. If the pin id exists, it returns that checkpoint.
-func (s *Store) PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (pinned diskrecord.Checkpoint, err error) {
+func (s *Store) PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (diskrecord.Checkpoint, error) {
+	return s.requestCheckpoint(ctx, disk, id, func(version uint64) (diskrecord.Checkpoint, error) { return s.addPin(ctx, disk, id, version) })
+}
+
+// UploadCheckpoint returns a committed checkpoint with every write that was acknowledged before the call.
+func (s *Store) UploadCheckpoint(ctx context.Context, disk ids.VMID) (diskrecord.Checkpoint, error) {
+	return s.requestCheckpoint(ctx, disk, "", func(uint64) (diskrecord.Checkpoint, error) {
+		record, err := s.readRecord(ctx, disk)
+		return record.Checkpoints.Latest, err
+	})
+}
+
+// requestCheckpoint returns the checkpoint of pinID if that exists, and otherwise what finish makes of an uploaded version.
+func (s *Store) requestCheckpoint(ctx context.Context, disk ids.VMID, pinID string, finish func(version uint64) (diskrecord.Checkpoint, error)) (result diskrecord.Checkpoint, err error) {
 	if s.getObjectStore() == nil {
-		return pinned, ErrNoObjectStore
+		return result, ErrNoObjectStore
 	}
 	for round := range maxRequestRoundCount {
 		var record diskrecord.Record
 		if record, err = s.readRecord(ctx, disk); errors.Is(err, multiraft.ErrGroupNotFound) || record.Deleted || record.Lost {
-			return pinned, fmt.Errorf("disk %s: %w", disk, ErrDiskLost)
+			return result, fmt.Errorf("disk %s: %w", disk, ErrDiskLost)
 		}
-		if pinned, exists := record.Checkpoints.GetPin(id); exists {
+		if pinned, exists := record.Checkpoints.GetPin(pinID); exists {
 			return pinned, nil
 		}
 		for _, host := range s.orderUploaders(disk, record) {
@@ -64,17 +78,35 @@ func (s *Store) PinCheckpoint(ctx context.Context, disk ids.VMID, id string) (pi
 			var version uint64
 			version, err = checkpointMethod.Call(callCtx, s.config.Transport, host, disk)
 			if cancel(); err == nil {
-				pinned, err = s.addPin(ctx, disk, id, version)
+				result, err = finish(version)
 			}
-			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) {
-				return pinned, err
+			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) ||
+				errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, diskrecord.ErrPartialCheckpoint) {
+				return result, err
 			}
 		}
 		if workqueue.Sleep(ctx, workerRetryInterval<<round) != nil {
 			break
 		}
 	}
-	return pinned, fmt.Errorf("upload a checkpoint of disk %s: %w", disk, err)
+	return result, fmt.Errorf("upload a checkpoint of disk %s: %w", disk, err)
+}
+
+// IsBlank reports whether a complete replica of disk, whose record is given, confirms that no block has data.
+func (s *Store) IsBlank(ctx context.Context, disk ids.VMID, record diskrecord.Record) bool {
+	return slices.ContainsFunc(s.orderUploaders(disk, record), func(host ids.HostID) bool {
+		for summary, err := range s.fetchSummaries(ctx, host, disk, 0, (record.SizeBytes+extentBytes-1)/extentBytes, diskrecord.Stamp{}) {
+			if err != nil || !canServeReads(summary.Status, record.Acknowledged) {
+				return false
+			}
+			for _, extent := range summary.Extents {
+				if !extent.IsZero() {
+					return false
+				}
+			}
+		}
+		return true
+	})
 }
 
 // PinLatestCheckpoint is PinCheckpoint without an upload. It returns diskrecord.ErrNoCheckpoint if there is none.
@@ -107,6 +139,9 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 		Store: store, Prefix: checkpoint.GetDiskPrefix(disk), Version: 1, Priority: objectstore.FixedPriority(linksched.ClassGuestIO),
 	})
 	defer writer.Abort()
+	if s.hasSelfDescribingManifests() {
+		manifest.Time = time.Now()
+	}
 	name, err := writer.PutManifest(manifest)
 	if err != nil {
 		return fmt.Errorf("store the first manifest of disk %s: %w", disk, err)
@@ -114,6 +149,17 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 	first := manifest.Describe(name)
 	first.Time = time.Now()
 	return s.createDisk(ctx, disk, diskrecord.NewClonedRecord(sizeBytes, hosts, first), origin.SizeBytes, voters)
+}
+
+// collectObjects is checkpoint.Collector.CollectGarbage, after the marker of a deleted disk.
+func (s *Store) collectObjects(ctx context.Context, collector *checkpoint.Collector, record diskrecord.Record, candidates []string) error {
+	store := s.getObjectStore()
+	if record.Deleted {
+		if err := checkpoint.RecordDeletion(ctx, store, s.config.Transport.GetVersions(), collector.Disk); err != nil {
+			return err
+		}
+	}
+	return collector.CollectGarbage(ctx, store, record, candidates)
 }
 
 // deleteObjects deletes, in the background, the objects of a deleted disk that none of its pins keeps.
@@ -129,7 +175,7 @@ func (s *Store) deleteObjects(disk ids.VMID, record diskrecord.Record) {
 		defer cancel()
 		for retry := (backoff{}); workqueue.Sleep(ctx, retry.delay) == nil; retry = retry.extend(minObjectBackoff, maxBackoff) {
 			names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk))
-			if err == nil && (&checkpoint.Collector{Disk: disk}).CollectGarbage(ctx, store, record, names) == nil {
+			if err == nil && s.collectObjects(ctx, &checkpoint.Collector{Disk: disk}, record, names) == nil {
 				return
 			}
 		}

@@ -86,7 +86,7 @@ func (s *Store) isCheckpointDue(local localMember) bool {
 	tailBytes := local.replica.EstimateTailBytes(checkpoints.Latest.Stamp)
 	interval := cmp.Or(s.config.CheckpointInterval, defaultCheckpointInterval)
 	isOld := time.Since(checkpoints.Latest.Time).Abs() >= interval && time.Since(u.attemptTime) >= interval
-	return tailBytes >= s.checkpoints.tailShareBytes.Load() || tailBytes > 0 && isOld ||
+	return tailBytes >= s.checkpoints.tailShareBytes.Load() || (tailBytes > 0 || checkpoints.Latest.IsImporting) && isOld ||
 		!local.member.IsBacked() && (u.hasExcessGarbage || checkpoints.NeedsRewrite)
 }
 
@@ -160,7 +160,12 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 	if isMissing(latest.Manifest) || isMissing(checkpoint.GetCopyName(latest.Manifest)) || slices.ContainsFunc(u.manifest.Objects, func(object checkpoint.Object) bool { return !object.IsInherited && isMissing(object.Name) }) {
 		w.reportObjectFailure(ctx, latest.Version, objectstore.ErrNotFound)
 	}
-	return u.collector.CollectGarbage(ctx, store, record, names)
+	return w.collectGarbage(ctx, record, names)
+}
+
+// collectGarbage requires the uploader's lock.
+func (w *replicaWorker) collectGarbage(ctx context.Context, record diskrecord.Record, candidates []string) error {
+	return w.store.collectObjects(ctx, &w.uploader.collector, record, candidates)
 }
 
 // loadManifest requires the uploader's lock.
@@ -218,6 +223,11 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		}
 		a.manifest = u.manifest
 	}
+	parent := a.manifest
+	imports, err := s.observeImports(ctx, w.disk, record, parent)
+	if err != nil {
+		return latest, false, err
+	}
 	compaction := checkpoint.Compaction{Backing: member.Backing}
 	liveBytes, _ := replica.GetStoredBytes() // The pin returns the error.
 	if tailBytes := replica.EstimateTailBytes(latest.Stamp); !isAwaited {
@@ -232,15 +242,19 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 	})
 	replica.Grow(max(record.SizeBytes, a.manifest.SizeBytes))
 	a.manifest.SizeBytes = replica.GetSizeBytes()
-	parent := a.manifest
-	err = a.runPasses(ctx, compaction, latest.Stamp)
-	if isUnchanged := !isRewritten && a.manifest.Stamp == parent.Stamp && slices.Equal(a.manifest.ListObjectNames(), parent.ListObjectNames()); err == nil && isUnchanged {
+	if err = a.runPasses(ctx, compaction, latest.Stamp); err == nil {
+		err = s.describeManifest(ctx, w.disk, imports, &a.manifest, a.pinTime)
+	}
+	if err == nil && !isRewritten && a.manifest.IsEquivalentTo(parent) {
 		a.writer.Abort()
 		return latest, false, nil
 	}
 	var name string
 	if err == nil {
 		err = a.waitUntilAcknowledged(ctx)
+	}
+	if err == nil {
+		err = a.confirmMembership(ctx)
 	}
 	if err == nil {
 		name, err = a.writer.PutManifest(a.manifest)
@@ -261,7 +275,7 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		u.manifest, u.manifestName = a.manifest, name
 		u.collector.AddManifest(name, a.manifest)
 	}
-	if err := u.collector.CollectGarbage(ctx, store, record, slices.Concat(written, parent.ListObjectNames(), []string{latest.Manifest, checkpoint.GetCopyName(latest.Manifest)})); err != nil {
+	if err := w.collectGarbage(ctx, record, slices.Concat(written, parent.ListObjectNames(), []string{latest.Manifest, checkpoint.GetCopyName(latest.Manifest)})); err != nil {
 		s.config.Logger.Debug("objects are left to the next sweep", "disk", w.disk, "error", err)
 	}
 	return uploaded, !member.IsBacked() && a.manifest.HasExcessGarbage(liveBytes), err
@@ -292,7 +306,7 @@ func (a *upload) runPasses(ctx context.Context, compaction checkpoint.Compaction
 }
 
 func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp diskrecord.Stamp) error {
-	s := a.worker.store
+	s, pinTime := a.worker.store, time.Now()
 	pin, err := a.replica.PinChanges(plan.GetAfter)
 	if err != nil {
 		return err
@@ -305,7 +319,7 @@ func (a *upload) runPass(ctx context.Context, plan checkpoint.Plan, minStamp dis
 	if sizeBytes := a.replica.GetSizeBytes(); sizeBytes > a.manifest.SizeBytes {
 		return fmt.Errorf("the disk has grown to %d bytes: %w", sizeBytes, replicastore.ErrChanged)
 	}
-	a.pin, a.pinTime = pin, time.Now()
+	a.pin, a.pinTime = pin, pinTime
 	for _, extent := range pin.ListExtents() {
 		blocks, err := pin.ReadExtent(extent)
 		if err == nil && a.tailBytes.Load() > 0 && s.isLeaving(s.host) {
@@ -351,9 +365,17 @@ func (a *upload) waitUntilAcknowledged(ctx context.Context) error {
 	}
 }
 
-func isObjectLost(err error) bool {
-	return errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrDamaged)
+// confirmMembership proves that the replica had every acknowledged write at its pin. A restore uses a manifest
+// whether or not its commit follows.
+func (a *upload) confirmMembership(ctx context.Context) error {
+	record, err := a.worker.store.readRecord(ctx, a.worker.disk)
+	if member, _ := record.GetReplica(a.member.Host); err == nil && (!member.Complete || member.JoinVersion != a.member.JoinVersion) {
+		err = fmt.Errorf("uploader %s has left the replica set: %w", a.member.Host, diskrecord.ErrStaleCheckpoint)
+	}
+	return err
 }
+
+func isObjectLost(err error) bool { return objectstore.IsObjectLost(err) }
 
 // reportObjectFailure takes the error of a read of the checkpoint of the given version. It reports whether that
 // checkpoint has been replaced, in which case the object may have been collected.

@@ -19,6 +19,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
@@ -73,6 +74,8 @@ type Config struct {
 	RankHosts func(context.Context, placement.DiskRequest) []ids.HostID
 	// GetObjectStore, if set, returns the store for checkpoints, or nil while there is none.
 	GetObjectStore func() *objectstore.Store
+	// ReadVM returns the committed record of a disk's VM. If it is nil, no disk has imports.
+	ReadVM func(context.Context, ids.VMID) (vmrecord.Record, error)
 	// CheckpointInterval is the time after which even a short tail is uploaded. Zero selects a minute.
 	CheckpointInterval time.Duration
 	// JournalSegmentBytes is the amount of journal between table commits. Zero selects 32 MiB.

@@ -6,6 +6,7 @@
 //	PREFIX/VERSION-ID.manifest        format version (1) | Snappy of the CBOR of a Manifest
 //	PREFIX/VERSION-ID.copy.manifest   the same
 //	PREFIX/VERSION-ID.blocks          frames | CBOR of the []frameEntry that locate them
+//	deleted/DISK                      empty; see RecordDeletion
 //	frame                             Snappy of a replicastore message: a frameHeader and the blocks with data
 //
 // VERSION is that of the checkpoint for which the object was written, and ID is random, so no name is reused.

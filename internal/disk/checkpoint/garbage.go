@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -64,56 +63,48 @@ func (c *Collector) CollectGarbage(ctx context.Context, store *objectstore.Store
 }
 
 // ListNames returns the names of the manifests and block objects under prefix, in ascending order of version.
-func ListNames(ctx context.Context, store *objectstore.Store, prefix string) (names []string, err error) {
+func ListNames(ctx context.Context, store *objectstore.Store, prefix string) ([]string, error) {
 	objects, err := store.List(ctx, prefix)
+	return SelectNames(objects), err
+}
+
+// SelectNames is ListNames for a listing.
+func SelectNames(objects []objectstore.ObjectInfo) (names []string) {
 	for _, object := range objects {
 		if _, isValid := parseVersion(object.Name); isValid {
 			names = append(names, object.Name)
 		}
 	}
-	return names, err
+	return names
 }
 
 // IsManifestName tells the manifests among the results of ListNames.
 func IsManifestName(name string) bool { return path.Ext(name) == manifestSuffix }
 
-// HasLaterManifest reports whether names has a manifest of a later version than manifestName.
-func HasLaterManifest(names []string, manifestName string) bool {
-	version, _ := parseVersion(manifestName)
-	return slices.ContainsFunc(names, func(name string) bool {
-		otherVersion, _ := parseVersion(name)
-		return IsManifestName(name) && otherVersion > version
-	})
+// ListManifests returns the manifests of which names, a result of ListNames, has either object, latest first.
+func ListManifests(names []string) (manifestNames []string) {
+	for _, name := range slices.Backward(names) {
+		if IsManifestName(name) {
+			manifestNames = append(manifestNames, strings.TrimSuffix(strings.TrimSuffix(name, manifestSuffix), copySuffix)+manifestSuffix)
+		}
+	}
+	return slices.Compact(manifestNames)
 }
 
 // OpenLatestStored returns the last checkpoint of disk whose objects exist, for a record that has lost track of
 // them. Every stored manifest has an acknowledged state of the disk, even if it was never committed.
 func OpenLatestStored(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return openLatest(ctx, store, disk, priority, false)
-}
-
-// OpenLatestIntact is OpenLatestStored for the checkpoints without corrupt blocks.
-func OpenLatestIntact(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority) (*Reader, error) {
-	return openLatest(ctx, store, disk, priority, true)
-}
-
-func openLatest(ctx context.Context, store *objectstore.Store, disk ids.VMID, priority objectstore.Priority, requiresIntact bool) (*Reader, error) {
 	names, err := ListNames(ctx, store, GetDiskPrefix(disk))
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Backward(names) {
-		if !IsManifestName(name) {
-			continue
-		}
+	for _, name := range ListManifests(names) {
 		reader, err := Open(ctx, store, name, priority)
-		if err == nil && requiresIntact && len(reader.Manifest.listCorruptExtents()) > 0 {
-			continue
-		} else if err == nil {
+		if err == nil {
 			err = reader.Verify(ctx)
 		}
 		// An outage is no reason to go back to an older state.
-		if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrDamaged) {
+		if !objectstore.IsObjectLost(err) {
 			return reader, err
 		}
 	}

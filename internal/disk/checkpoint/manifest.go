@@ -3,12 +3,12 @@ package checkpoint
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -22,6 +22,7 @@ import (
 const (
 	formatVersion  = 1
 	manifestSuffix = ".manifest"
+	copySuffix     = ".copy"
 	blocksSuffix   = ".blocks"
 	// maxDecodedBytes bounds a manifest or a frame after its decompression.
 	maxDecodedBytes = 256 << 20
@@ -38,7 +39,23 @@ type Manifest struct {
 	Objects []Object `cbor:"3,keyasint,omitempty"`
 	// NextSection is where the next compaction begins.
 	NextSection int64 `cbor:"4,keyasint,omitempty"`
+	// Time is that of the uploader's clock. The checkpoint has every write that was acknowledged before it.
+	Time time.Time `cbor:"5,keyasint,omitzero" since:"3"`
+	// IsImporting reports that the disk may have had only a part of an import.
+	IsImporting bool `cbor:"6,keyasint,omitempty" since:"3"`
 }
+
+// IsSelfDescribing reports whether Time and IsImporting are valid. Manifests of cluster version 2 and of images lack them.
+func (m Manifest) IsSelfDescribing() bool { return !m.Time.IsZero() }
+
+// IsEquivalentTo reports whether the stored manifest parent, which m extends, serves as well as m.
+func (m Manifest) IsEquivalentTo(parent Manifest) bool {
+	return m.Stamp == parent.Stamp && m.SizeBytes == parent.SizeBytes && m.IsImporting == parent.IsImporting &&
+		slices.Equal(m.ListObjectNames(), parent.ListObjectNames())
+}
+
+// HasCorruptBlocks reports blocks that every replica had lost.
+func (m Manifest) HasCorruptBlocks() bool { return len(m.listCorruptExtents()) > 0 }
 
 // Object describes an object with blocks.
 type Object struct {
@@ -87,7 +104,13 @@ func generateName(prefix string, version uint64, suffix string) string {
 
 // GetCopyName returns the name of the second object of a manifest, without which no other object can be read.
 func GetCopyName(manifestName string) string {
-	return strings.TrimSuffix(manifestName, manifestSuffix) + ".copy" + manifestSuffix
+	return strings.TrimSuffix(manifestName, manifestSuffix) + copySuffix + manifestSuffix
+}
+
+// GetVersion returns the version of the checkpoint for which an object of ListNames was written.
+func GetVersion(name string) uint64 {
+	version, _ := parseVersion(name)
+	return version
 }
 
 // parseVersion returns false for a name that generateName has not returned.
@@ -122,8 +145,7 @@ func (m Manifest) listCorruptExtents() (extents []int64) {
 
 // Describe returns the record's entry for m, which is stored under name. It has no time.
 func (m Manifest) Describe(name string) diskrecord.Checkpoint {
-	version, _ := parseVersion(name)
-	described := diskrecord.Checkpoint{Version: version, Stamp: m.Stamp, Manifest: name, HasCorruptBlocks: len(m.listCorruptExtents()) > 0}
+	described := diskrecord.Checkpoint{Version: GetVersion(name), Stamp: m.Stamp, Manifest: name, HasCorruptBlocks: m.HasCorruptBlocks(), IsImporting: m.IsImporting}
 	for _, object := range m.Objects {
 		described.StoredBytes, described.IsCloned = described.StoredBytes+object.SizeBytes, described.IsCloned || object.IsInherited
 	}
@@ -173,7 +195,7 @@ func (m Manifest) Extend(plan Plan, objects []Object, stamp diskrecord.Stamp) Ma
 // LoadManifest returns objectstore.ErrDamaged for an object that is no valid manifest. It falls back on the copy.
 func LoadManifest(ctx context.Context, store *objectstore.Store, name string, priority objectstore.Priority) (Manifest, error) {
 	data, err := store.Get(ctx, name, priority)
-	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrDamaged) {
+	if objectstore.IsObjectLost(err) {
 		data, err = store.Get(ctx, GetCopyName(name), priority)
 	}
 	if err != nil {

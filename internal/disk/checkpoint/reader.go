@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -207,6 +208,19 @@ func (r *Reader) ListExtents(ctx context.Context) (extents []int64, err error) {
 func (r *Reader) VerifyObject(ctx context.Context, name string) error {
 	_, err := r.store.Get(ctx, name, r.priority)
 	return err
+}
+
+// RepairManifest stores the missing or damaged one of the manifest's two objects again.
+func (r *Reader) RepairManifest(ctx context.Context) error {
+	data, err := r.store.Get(ctx, r.Name, r.priority)
+	copied, copyErr := r.store.Get(ctx, GetCopyName(r.Name), r.priority)
+	switch {
+	case objectstore.IsObjectLost(err) && copyErr == nil:
+		return r.store.PutVerified(ctx, r.Name, copied, r.priority)
+	case objectstore.IsObjectLost(copyErr) && err == nil:
+		return r.store.PutVerified(ctx, GetCopyName(r.Name), data, r.priority)
+	}
+	return cmp.Or(err, copyErr)
 }
 
 // Verify reads the manifest again, checks that the store lists every object at its size, and reads the end of the

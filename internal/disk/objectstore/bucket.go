@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -17,6 +18,9 @@ var (
 	// ErrUnavailable includes refused credentials and a missing bucket. A put or a deletion may have taken effect.
 	ErrUnavailable = wire.NewError("objectstore.unavailable", "the object store is unavailable")
 )
+
+// IsObjectLost reports whether the store has answered that an object is missing, or has returned it damaged.
+func IsObjectLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }
 
 // ObjectInfo describes a listed object. Nothing in it is authenticated.
 type ObjectInfo struct {

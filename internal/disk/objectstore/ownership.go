@@ -37,3 +37,12 @@ func (s *Store) VerifyAccess(ctx context.Context, clusterID string) error {
 	_, listErr := s.List(ctx, name)
 	return errors.Join(getErr, listErr, s.Delete(ctx, name))
 }
+
+// RepairClaim repeats ClaimDirectory if the store has lost or damaged its object.
+func (f *Follower) RepairClaim(ctx context.Context) error {
+	_, err := f.store.GetOwner(ctx)
+	if IsObjectLost(err) {
+		return f.store.PutVerified(ctx, ownerName, []byte(f.config.Authority.GetClusterID()), controlPriority)
+	}
+	return err
+}

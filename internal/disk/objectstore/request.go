@@ -103,6 +103,9 @@ func (s *Store) runAttempt(ctx context.Context, operation Operation, name string
 	}
 	if ctx.Err() == nil {
 		s.tracker.recordResult(err)
+		if errors.Is(err, ErrUnavailable) && s.onUnavailable != nil {
+			s.onUnavailable()
+		}
 	}
 	return err
 }

@@ -64,7 +64,7 @@ func OpenS3Bucket(location Location, source Credentials, scheduler *linksched.Sc
 		DialContext: (&net.Dialer{Timeout: stallTimeout, Control: limitBuffers}).DialContext, TLSHandshakeTimeout: stallTimeout,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: 15 * time.Second, DisableCompression: true,
 	}
-	client, err := minio.NewCore(location.Endpoint, &minio.Options{Creds: provider, Secure: location.UsesTLS, Region: location.Region, Transport: transport, MaxRetries: 1})
+	client, err := minio.NewCore(location.Endpoint, &minio.Options{Creds: provider, Secure: location.UsesTLS, Region: location.Region, Transport: replyValidator{transport}, MaxRetries: 1})
 	if err != nil {
 		return nil, fmt.Errorf("open the object store at %s: %w", location.Endpoint, err)
 	}
@@ -90,7 +90,15 @@ func classifyError(err error) error {
 
 func (b s3Bucket) Put(ctx context.Context, name string, body io.Reader, sizeBytes int64, digest []byte) error {
 	_, err := b.client.PutObject(ctx, b.Bucket, b.Prefix+name, body, sizeBytes, base64.StdEncoding.EncodeToString(digest), "", minio.PutObjectOptions{DisableContentSha256: true})
-	return classifyError(err)
+	return classifyOutage(err)
+}
+
+// classifyOutage is classifyError for a request whose failure says nothing about an object.
+func classifyOutage(err error) error {
+	if classified := classifyError(err); !IsObjectLost(classified) {
+		return classified
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
 func (b s3Bucket) GetRange(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
@@ -104,7 +112,14 @@ func (b s3Bucket) GetRange(ctx context.Context, name string, offset, length int6
 
 func (b s3Bucket) GetSize(ctx context.Context, name string) (int64, error) {
 	info, err := b.client.StatObject(ctx, b.Bucket, b.Prefix+name, minio.StatObjectOptions{})
-	return info.Size, classifyError(err)
+	if errors.Is(classifyError(err), ErrNotFound) { // Only the reply to a GET has a body that tells who sent it.
+		body, _, getErr := b.GetRange(ctx, name, 0, 1)
+		if getErr != nil {
+			return 0, getErr
+		}
+		_ = body.Close()
+	}
+	return info.Size, classifyOutage(err)
 }
 
 func (b s3Bucket) Delete(ctx context.Context, name string) error {
@@ -123,7 +138,7 @@ func (b s3Bucket) List(ctx context.Context, prefix, startAfter string) (page []O
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.Bucket, options) {
 		if object.Err != nil {
-			return nil, false, classifyError(object.Err)
+			return nil, false, classifyOutage(object.Err)
 		}
 		if page = append(page, ObjectInfo{strings.TrimPrefix(object.Key, b.Prefix), object.Size, object.LastModified}); len(page) == pageSize {
 			return page, true, nil

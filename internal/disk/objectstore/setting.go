@@ -100,6 +100,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	data, _ := base64.StdEncoding.DecodeString(config.Authority.GetSettings().ObjectStore)
 	f.initial, _ = wire.Decode[Setting](data) // It is empty without a store.
 	f.store = New(config.Scheduler, f.connect)
+	f.store.onUnavailable = config.Catalog.RequestSettingsRefresh // The host may have missed a change of the credentials.
 	return f
 }
 

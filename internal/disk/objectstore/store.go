@@ -41,6 +41,8 @@ type Store struct {
 	scheduler    *linksched.Scheduler
 	fetchLimiter *rate.Limiter
 	tracker      requestTracker
+	// onUnavailable, if set, is called after an attempt has failed with ErrUnavailable. It must not block.
+	onUnavailable func()
 }
 
 // New returns a Store that calls connect before each request.
@@ -170,7 +172,7 @@ func (r *request) download(offset, maxLength int64) ([]byte, error) {
 	}
 	defer func() { _ = body.Close() }()
 	if length < 0 || length > maxLength {
-		return nil, fmt.Errorf("the response has %d bytes, expected at most %d: %w", length, maxLength, ErrDamaged)
+		return nil, fmt.Errorf("%w: the response declares %d bytes, expected 0 to %d", ErrUnavailable, length, maxLength)
 	}
 	stored := make([]byte, length)
 	if _, err := io.ReadFull(r.paceReader(linksched.Ingress, body, len(stored)), stored); err != nil {

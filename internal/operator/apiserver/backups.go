@@ -23,9 +23,15 @@ func (s *Server) ListBackups(ctx context.Context, request *evacv1.ListBackupsReq
 	if err != nil {
 		return nil, err
 	}
-	documents, images, err := s.Backups.ListBackups(ctx, source)
-	response := &evacv1.ListBackupsResponse{Images: convertImages(images)}
-	for _, document := range documents {
+	listing, err := s.Backups.ListBackups(ctx, source)
+	response := &evacv1.ListBackupsResponse{Images: convertImages(listing.Images), VmErrors: map[string]string{}}
+	if listing.ImagesError != nil {
+		response.ImagesError = listing.ImagesError.Error()
+	}
+	for vm, err := range listing.DocumentErrors {
+		response.VmErrors[vm.String()] = err.Error()
+	}
+	for _, document := range listing.Documents {
 		vm := &evacv1.VM{Id: document.ID.String(), Spec: convertSpec(document.Spec), State: evacv1.VMState_VM_STATE_STOPPED}
 		if document.Address.IsValid() {
 			vm.Address = document.Address.String()

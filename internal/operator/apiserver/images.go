@@ -61,10 +61,11 @@ func (s *Server) ImportImage(ctx context.Context, stream *connect.ClientStream[e
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if request.SourceVm != "" && request.SizeBytes == 0 {
-		reader, err := s.openSnapshot(ctx, request.SourceVm, "", request.SourceSnapshot)
+		reader, release, err := s.openSnapshot(ctx, request.SourceVm, "", request.SourceSnapshot)
 		if err != nil {
 			return nil, err
 		}
+		defer release()
 		copied, err := s.Backups.CopyToImage(ctx, request.Name, reader)
 		return &evacv1.ImportImageResponse{Image: convertImage(copied)}, err
 	}

@@ -76,7 +76,7 @@ func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequ
 	if err := s.Provisioner.ValidateFirstUse(ctx, entry); err != nil {
 		return entry.Record, err
 	}
-	return s.Provisioner.BeginImport(ctx, entry.Record.ID, requireRevision(ctx, request.Revision))
+	return s.Provisioner.BeginImport(ctx, entry.Record.ID, "", requireRevision(ctx, request.Revision))
 }
 
 // importDestination is a disk or an image.

@@ -111,25 +111,26 @@ func (s *Server) DeleteSnapshot(ctx context.Context, request *evacv1.DeleteSnaps
 	return &evacv1.DeleteSnapshotResponse{}, s.Backups.DeleteSnapshot(ctx, entry.Record.ID, snapshot)
 }
 
-func (s *Server) openSnapshot(ctx context.Context, vmName, vmID, snapshotName string) (*checkpoint.Reader, error) {
+func (s *Server) openSnapshot(ctx context.Context, vmName, vmID, snapshotName string) (_ *checkpoint.Reader, release func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	entry, err := s.findTargetVM(ctx, vmName, vmID)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	snapshot, err := s.Backups.FindSnapshot(ctx, entry.Record, snapshotName, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.Backups.OpenSnapshot(ctx, snapshot)
+	return s.Backups.OpenSnapshot(ctx, entry.Record.ID, snapshot)
 }
 
 func (s *Server) exportSnapshot(ctx context.Context, request *evacv1.ExportDiskRequest, stream *connect.ServerStream[evacv1.ExportDiskResponse]) error {
-	reader, err := s.openSnapshot(ctx, request.Name, request.VmId, request.Snapshot)
+	reader, release, err := s.openSnapshot(ctx, request.Name, request.VmId, request.Snapshot)
 	if err != nil {
 		return err
 	}
+	defer release()
 	ranges, err := backup.ListDataRanges(ctx, reader)
 	if err == nil {
 		err = sendRanges(ctx, reader, ranges, reader.Manifest.SizeBytes, stream)

@@ -1,6 +1,7 @@
 package problems
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -92,8 +93,11 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 		f.addProblem(KindDiskDamaged, SubjectHost, name, "%d extents of its disk replicas are damaged", status.DamagedExtentCount)
 	}
 	if checkpoints := status.Checkpoints; checkpoints.FailureDuration >= minCheckpointFailureDuration {
-		f.addProblem(KindCheckpointsFailing, SubjectHost, name, "uploads or fetches of %d disks have failed for up to %v: %s",
-			len(checkpoints.FailingDisks), checkpoints.FailureDuration.Round(time.Second), checkpoints.Failure)
+		tasks := "backups"
+		if diskCount := len(checkpoints.FailingDisks); diskCount > 0 {
+			tasks = fmt.Sprintf("uploads or fetches of %d disks", diskCount)
+		}
+		f.addProblem(KindCheckpointsFailing, SubjectHost, name, "%s have failed for up to %v: %s", tasks, checkpoints.FailureDuration.Round(time.Second), checkpoints.Failure)
 	}
 	if failure := host.Gateway.ForwardingFailure; failure != "" {
 		f.addProblem(KindGatewayNotForwarding, SubjectHost, name, "%s", failure)

@@ -15,7 +15,7 @@ const (
 	MaxPinIDLength = 160
 )
 
-// intactPinID keeps the last checkpoint without a corrupt block, from which a lost cluster is restored.
+// intactPinID keeps the last checkpoint without a corrupt block or a partial import, from which a lost cluster is restored.
 const intactPinID = "last-intact"
 
 // recoveryVersionGap exceeds the checkpoints that a forced recovery can have lost.
@@ -29,6 +29,7 @@ var (
 	ErrStaleCheckpoint   = wire.NewError("disk.stale_checkpoint", "checkpoint does not succeed the latest one")
 	ErrNoCheckpoint      = wire.NewError("disk.no_checkpoint", "disk has no usable checkpoint")
 	ErrCorruptCheckpoint = wire.NewError("disk.corrupt_checkpoint", "a block of the disk is corrupt on every replica until the guest overwrites it")
+	ErrPartialCheckpoint = wire.NewError("disk.partial_checkpoint", "an import into the disk is unfinished")
 	ErrTooManyPins       = wire.NewError("disk.too_many_pins", "disk has too many pinned checkpoints")
 )
 
@@ -48,12 +49,17 @@ type Checkpoint struct {
 	IsCloned bool `cbor:"6,keyasint,omitempty"`
 	// HasCorruptBlocks reports blocks that every replica had lost. Such a checkpoint backs replicas, but cannot be pinned.
 	HasCorruptBlocks bool `cbor:"7,keyasint,omitempty"`
+	// IsImporting reports that the disk may have had only a part of an import. Such a checkpoint cannot be pinned either.
+	IsImporting bool `cbor:"8,keyasint,omitempty" since:"3"`
 }
 
 // Pin keeps the objects of a checkpoint.
 type Pin struct {
 	ID         string     `cbor:"1,keyasint"`
 	Checkpoint Checkpoint `cbor:"2,keyasint"`
+	// ExpiryTime is set by HoldCheckpoint, and ReservedEpoch by ReservePin.
+	ExpiryTime    time.Time `cbor:"3,keyasint,omitzero" since:"3"`
+	ReservedEpoch ids.Epoch `cbor:"4,keyasint,omitempty" since:"3"`
 }
 
 // Checkpoints is the part of a Record that describes the object store. Its changes leave SetVersion alone.
@@ -141,9 +147,10 @@ func AddPin(id string, minVersion uint64) Command {
 // RemovePin removes the pin id if it exists.
 func RemovePin(id string) Command { return Command{Operation: operationRemovePin, PinID: id} }
 
-// RemovePinOfVersion is RemovePin unless the pin keeps another version than the given one.
-func RemovePinOfVersion(id string, version uint64) Command {
-	return Command{Operation: operationRemovePin, PinID: id, Checkpoint: Checkpoint{Version: version}}
+// RemovePinOfVersion is RemovePin unless the pin keeps another version than the given one. vmEpoch is the last
+// epoch of a VM record that has no unfinished import of the pin; see ReservePin.
+func RemovePinOfVersion(id string, version uint64, vmEpoch ids.Epoch) Command {
+	return Command{Operation: operationRemovePin, PinID: id, Checkpoint: Checkpoint{Version: version}, Epoch: vmEpoch}
 }
 
 // RequestRewrite reports a missing or damaged object of the checkpoint of the given version. It is rejected with
@@ -165,11 +172,13 @@ func (r *Record) applyCheckpointCommand(command Command) error {
 	case operationCommitCheckpoint:
 		return r.commitCheckpoint(command)
 	case operationAddPin:
-		return c.addPin(command.PinID, checkpoint.Version)
+		return c.addPin(command.PinID, checkpoint.Version, MaxPinCount)
 	case operationRemovePin:
-		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool {
-			return pin.ID == command.PinID && (checkpoint.Version == 0 || checkpoint.Version == pin.Checkpoint.Version)
-		})
+		return c.removePin(command.PinID, checkpoint.Version, command.Epoch)
+	case operationHoldCheckpoint:
+		return c.holdCheckpoint(command.PinID, checkpoint.Version, checkpoint.Time)
+	case operationReservePin:
+		return c.reservePin(command.PinID, checkpoint.Version, command.Epoch)
 	case operationRequestRewrite:
 		if checkpoint.Version != c.Latest.Version {
 			return fmt.Errorf("version %d is not the latest, %d: %w", checkpoint.Version, c.Latest.Version, ErrStaleCheckpoint)
@@ -198,8 +207,10 @@ func (r *Record) commitCheckpoint(command Command) error {
 	}
 	// A replica that lacks the batch has been rolled back, and the checkpoint could not supply its absent blocks.
 	r.raiseAcknowledged(checkpoint.Stamp)
-	if checkpoint.HasCorruptBlocks {
-		_ = c.addPin(intactPinID, 0) // It fails only if there is no such checkpoint, or many snapshots stand for it.
+	if checkpoint.IsImporting {
+		_ = c.addPin(intactPinID, 0, MaxPinCount+1) // No snapshot is added before the pin is removed again.
+	} else if checkpoint.HasCorruptBlocks {
+		_ = c.addPin(intactPinID, 0, MaxPinCount) // It fails only if there is no such checkpoint, or many snapshots stand for it.
 	} else {
 		c.Pins = slices.DeleteFunc(slices.Clone(c.Pins), func(pin Pin) bool { return pin.ID == intactPinID })
 	}
@@ -207,7 +218,7 @@ func (r *Record) commitCheckpoint(command Command) error {
 	return nil
 }
 
-func (c *Checkpoints) addPin(id string, minVersion uint64) error {
+func (c *Checkpoints) addPin(id string, minVersion uint64, maxPinCount int) error {
 	switch _, exists := c.GetPin(id); {
 	case exists:
 		return nil
@@ -217,8 +228,10 @@ func (c *Checkpoints) addPin(id string, minVersion uint64) error {
 		return fmt.Errorf("version %d precedes %d or needs a rewrite: %w", c.Latest.Version, minVersion, ErrNoCheckpoint)
 	case c.Latest.HasCorruptBlocks:
 		return ErrCorruptCheckpoint
-	case len(c.Pins) >= MaxPinCount:
-		return fmt.Errorf("the limit is %d: %w", MaxPinCount, ErrTooManyPins)
+	case c.Latest.IsImporting:
+		return ErrPartialCheckpoint
+	case len(c.Pins)-c.countHolds() >= maxPinCount:
+		return fmt.Errorf("the limit is %d: %w", maxPinCount, ErrTooManyPins)
 	}
 	c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Latest})
 	return nil

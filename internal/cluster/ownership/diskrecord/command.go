@@ -49,8 +49,17 @@ const (
 	operationGrow
 )
 
+// The values are part of the disk and wire formats.
+const (
+	operationHoldCheckpoint Operation = iota + 100
+	operationReservePin
+)
+
 // operationVersions holds the version that introduced each operation. No other can be proposed.
 var operationVersions = map[Operation]version.Number{
+	operationHoldCheckpoint: version.V3,
+	operationReservePin:     version.V3,
+
 	operationAttach:           version.V1,
 	operationAddReplicas:      version.V1,
 	operationRemoveReplicas:   version.V1,
@@ -181,7 +190,8 @@ func (r *Record) applyCommand(command Command) error {
 		return nil
 	case r.Deleted && command.Operation != operationSuspendCheckpoints:
 		return ErrDeleted
-	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints:
+	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints,
+		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin:
 		return r.applyCheckpointCommand(command)
 	case command.Operation == operationAttach:
 		return r.attachDevice(command)

@@ -108,6 +108,8 @@ type Command struct {
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
 	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
+	// ImportSource belongs to a BeginImport.
+	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
 	// Platform belongs to a Boot.
 	Platform Platform `cbor:"200,keyasint,omitzero"`
 	// EndTime belongs to an ExpectShutdown.

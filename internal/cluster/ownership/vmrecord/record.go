@@ -116,6 +116,8 @@ type Record struct {
 	ImportState ImportState `cbor:"52,keyasint,omitempty"`
 	// ImportID identifies the latest import that has begun.
 	ImportID ImportID `cbor:"53,keyasint,omitempty"`
+	// ImportSource is the name of the checkpoint that this import copies. It is empty for a client's stream.
+	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
 	// ImageID is the image from which the disk was cloned. Its objects are kept as long as the VM.
 	ImageID ImageID `cbor:"180,keyasint,omitempty"`
 	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.

@@ -46,7 +46,8 @@ func (r *Record) ValidateImportFinished() error {
 	return nil
 }
 
-func (r *Record) validateStopped() error {
+// ValidateStopped returns ErrConflict unless the VM is stopped and has no owner.
+func (r *Record) ValidateStopped() error {
 	if r.Intent != IntentStopped || r.HasOwner() {
 		return newStateError("VM %s is not stopped; run evac vm stop %[1]s", r.Spec.Name)
 	}
@@ -65,7 +66,7 @@ func (e stateError) Error() string { return string(e) }
 func (stateError) Unwrap() error { return ErrConflict }
 
 func (r *Record) claimDisk(command Command) error {
-	if err := cmp.Or(r.validateStopped(), r.ValidateImportFinished()); err != nil {
+	if err := cmp.Or(r.ValidateStopped(), r.ValidateImportFinished()); err != nil {
 		return err
 	}
 	if r.Epoch > command.Epoch {
@@ -79,7 +80,7 @@ func (r *Record) beginImport(command Command) error {
 	if r.ImportID == command.ImportID {
 		return errNoChange
 	}
-	if err := r.validateStopped(); err != nil {
+	if err := r.ValidateStopped(); err != nil {
 		return err
 	}
 	if r.Revision != command.Revision {
@@ -88,7 +89,7 @@ func (r *Record) beginImport(command Command) error {
 	if r.ImportState != ImportAwaited {
 		r.ImportState = ImportIncomplete
 	}
-	r.ImportID = command.ImportID
+	r.ImportID, r.ImportSource = command.ImportID, command.ImportSource
 	r.startEpoch(r.LastEpoch+1, Owner{})
 	return nil
 }

@@ -1,0 +1,248 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/image"
+	"evac/internal/disk/objectstore"
+)
+
+// This file reads the bucket of another cluster. Nothing is ever written there.
+
+const maxConcurrentLoads = 64
+
+// Listing is the content of a Source.
+type Listing struct {
+	// Documents has only the latest of several VMs with one name: the others were deleted.
+	Documents []Document
+	// DocumentErrors has the VMs whose documents cannot be read. Documents has only their IDs.
+	DocumentErrors map[ids.VMID]error
+	Images         []image.Image
+	// ImagesError is set if the list of images cannot be read.
+	ImagesError error
+}
+
+// ListBackups returns the VMs and the images of source. An object that cannot be read costs only what it describes.
+func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, error) {
+	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
+	if err != nil {
+		return Listing{}, err
+	}
+	documents, err := listDocuments(ctx, store, documentPrefix)
+	if err != nil {
+		return Listing{}, err
+	}
+	listing := Listing{DocumentErrors: map[ids.VMID]error{}}
+	if listing.Images, listing.ImagesError = loadImages(ctx, store); len(documents)+len(listing.Images) == 0 {
+		if _, err = store.GetOwner(ctx); errors.Is(err, objectstore.ErrNotFound) {
+			return listing, fmt.Errorf("the objects of this data key at %s: %w; the URL must have the cluster's prefix", source.URL, ErrNotFound)
+		} else if err != nil {
+			return listing, err
+		}
+	}
+	deletions, err := checkpoint.ListDeletions(ctx, store, checkpoint.DeletionPrefix)
+	if err != nil {
+		return listing, err
+	}
+	documents = slices.DeleteFunc(documents, func(document Document) bool { return deletions[document.ID].Name != "" })
+	errs := make([]error, len(documents))
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentLoads)
+	for index, listed := range documents {
+		loads.Go(func() error {
+			var loaded Document
+			if loaded, errs[index] = loadObject[Document](ctx, store, listed.getName()); errs[index] == nil {
+				documents[index] = loaded
+			}
+			return ctx.Err()
+		})
+	}
+	if err := loads.Wait(); err != nil {
+		return listing, err
+	}
+	for index, err := range errs {
+		if err != nil {
+			listing.DocumentErrors[documents[index].ID] = err
+		}
+	}
+	slices.SortFunc(documents, func(a, b Document) int {
+		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
+	})
+	listing.Documents = slices.CompactFunc(documents, func(a, b Document) bool { return a.Spec.Name != "" && a.Spec.Name == b.Spec.Name })
+	return listing, nil
+}
+
+// loadImages accepts a missing index only if no image has objects.
+func loadImages(ctx context.Context, store *objectstore.Store) ([]image.Image, error) {
+	index, err := loadObject[imageIndex](ctx, store, imageIndexName)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		if names, listErr := checkpoint.ListNames(ctx, store, image.Prefix); len(names) == 0 {
+			return nil, listErr
+		}
+	}
+	return index.Images, err
+}
+
+var errImportUnfinished = errors.New("an import was unfinished, so the latest checkpoint is no whole disk")
+
+// storedVM is what a Source has of one VM.
+type storedVM struct {
+	store    *objectstore.Store
+	document Document
+	// objects has those of the disk. manifestNames has the checkpoints that findNextDisk has yet to try, latest first.
+	objects       []objectstore.ObjectInfo
+	manifestNames []string
+	// latestVersion is that of the last checkpoint that is known to have existed, and latestName the last one in the store.
+	latestVersion uint64
+	latestName    string
+	// stamps orders the manifests that share a version, of which at most one was committed.
+	stamps map[string]diskrecord.Stamp
+	// isBlank reports that findNextDisk has yet to return a disk that never had data.
+	isBlank bool
+	// defect is the first reason to pass over a checkpoint.
+	defect error
+}
+
+// storedDisk is a whole disk of a storedVM. The zero value is none.
+type storedDisk struct {
+	// name is that of the manifest, or the disk's prefix if it is blank.
+	name      string
+	reader    *checkpoint.Reader
+	sizeBytes int64
+	// time precedes every write that the disk lacks. It is a guess for a checkpoint of cluster version 2.
+	time time.Time
+}
+
+func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) (*storedVM, error) {
+	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := listDocuments(ctx, store, fmt.Sprintf("%s%016x", documentPrefix, uint64(vm)))
+	if len(listed) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
+	}
+	v := &storedVM{store: store}
+	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
+		return nil, err
+	}
+	if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
+		return nil, err
+	}
+	// A marker precedes the removal of objects, so it is listed after them.
+	if deletions, err := checkpoint.ListDeletions(ctx, store, checkpoint.GetDeletionName(vm)); err != nil || len(deletions) > 0 {
+		return nil, cmp.Or(err, fmt.Errorf("VM %s was deleted: %w", v.document.Spec.Name, ErrNotFound))
+	}
+	v.manifestNames, v.latestVersion = checkpoint.ListManifests(checkpoint.SelectNames(v.objects)), v.document.MinVersion
+	v.isBlank = v.document.IsEmpty && len(v.objects) == 0
+	if err := v.sortManifests(ctx); err != nil {
+		return nil, err
+	} else if len(v.manifestNames) > 0 {
+		v.latestName = v.manifestNames[0]
+		v.latestVersion = max(v.latestVersion, checkpoint.GetVersion(v.latestName))
+	}
+	if v.document.IsImporting && (v.latestName == "" || checkpoint.GetVersion(v.latestName) < v.latestVersion) {
+		v.defect = errImportUnfinished
+	}
+	return v, nil
+}
+
+// sortManifests takes an unreadable manifest for the latest of its version.
+func (v *storedVM) sortManifests(ctx context.Context) error {
+	manifestCounts := map[uint64]int{}
+	for _, name := range v.manifestNames {
+		manifestCounts[checkpoint.GetVersion(name)]++
+	}
+	v.stamps = map[string]diskrecord.Stamp{}
+	for _, name := range v.manifestNames {
+		if manifestCounts[checkpoint.GetVersion(name)] == 1 {
+			continue
+		}
+		manifest, err := checkpoint.LoadManifest(ctx, v.store, name, copyPriority)
+		if objectstore.IsObjectLost(err) {
+			manifest.Stamp.Epoch = math.MaxUint64
+		} else if err != nil {
+			return err
+		}
+		v.stamps[name] = manifest.Stamp
+	}
+	sort.SliceStable(v.manifestNames, func(a, b int) bool { return v.isEarlier(v.manifestNames[b], v.manifestNames[a]) })
+	return nil
+}
+
+// isEarlier takes two values of storedDisk.name.
+func (v *storedVM) isEarlier(name, otherName string) bool {
+	version, otherVersion := checkpoint.GetVersion(name), checkpoint.GetVersion(otherName)
+	return version < otherVersion || version == otherVersion && v.stamps[name].IsBefore(v.stamps[otherName])
+}
+
+// isOutdated reports whether a later checkpoint than the given storedDisk.name has existed.
+func (v *storedVM) isOutdated(name string) bool {
+	return checkpoint.GetVersion(name) < v.latestVersion || v.isEarlier(name, v.latestName)
+}
+
+// findNextDisk returns the latest whole disk that it has not returned before. It does not find damaged blocks.
+func (v *storedVM) findNextDisk(ctx context.Context) (storedDisk, error) {
+	if v.isBlank {
+		v.isBlank = false
+		return storedDisk{name: checkpoint.GetDiskPrefix(v.document.ID), time: v.document.CreateTime}, nil
+	}
+	for len(v.manifestNames) > 0 {
+		name := v.manifestNames[0]
+		v.manifestNames = v.manifestNames[1:]
+		reader, err := checkpoint.Open(ctx, v.store, name, copyPriority)
+		if err == nil {
+			err = v.validateCheckpoint(ctx, reader)
+		}
+		if err == nil {
+			return storedDisk{name: name, reader: reader, sizeBytes: reader.Manifest.SizeBytes, time: v.getContentTime(reader)}, nil
+		} else if !v.recordDefect(err) {
+			return storedDisk{}, err
+		}
+	}
+	return storedDisk{}, nil
+}
+
+func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Reader) error {
+	switch manifest := reader.Manifest; {
+	case manifest.IsImporting, !manifest.IsSelfDescribing() && v.document.IsImporting:
+		return errImportUnfinished
+	case manifest.HasCorruptBlocks():
+		return diskrecord.ErrCorruptCheckpoint
+	}
+	return reader.Verify(ctx)
+}
+
+// recordDefect reports whether err is a property of a checkpoint. An outage is no reason to go back to an older state.
+func (v *storedVM) recordDefect(err error) bool {
+	isDefect := objectstore.IsObjectLost(err) || errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, errImportUnfinished)
+	if isDefect && v.defect == nil {
+		v.defect = err
+	}
+	return isDefect
+}
+
+// getContentTime falls back on the time at which the store received the first object of the checkpoint's version.
+func (v *storedVM) getContentTime(reader *checkpoint.Reader) (contentTime time.Time) {
+	if reader.Manifest.IsSelfDescribing() {
+		return reader.Manifest.Time
+	}
+	for _, object := range v.objects {
+		if checkpoint.GetVersion(object.Name) == checkpoint.GetVersion(reader.Name) && (contentTime.IsZero() || object.ModifiedTime.Before(contentTime)) {
+			contentTime = object.ModifiedTime
+		}
+	}
+	return contentTime
+}

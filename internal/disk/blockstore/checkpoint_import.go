@@ -1,0 +1,77 @@
+package blockstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
+)
+
+// This file decides whether a checkpoint may have only a part of an import. Each import writes under an epoch of its
+// own, so the VM's record is read only if the writer has changed since the last whole checkpoint.
+
+// importObservation is what is known of a disk's imports before an upload pins its first block.
+type importObservation struct {
+	// isEnabled is false while the cluster version has no self-describing manifests.
+	isEnabled bool
+	// If hasWholeEpoch, no state that the disk has from now on is partial while its stamp is within wholeEpoch.
+	hasWholeEpoch bool
+	wholeEpoch    ids.Epoch
+	// vm is nil unless its record was read.
+	vm *vmrecord.Record
+}
+
+func (s *Store) hasSelfDescribingManifests() bool {
+	return s.config.Transport.GetVersions().IsEnabled(version.V3)
+}
+
+func (s *Store) readVM(ctx context.Context, disk ids.VMID) (vmrecord.Record, error) {
+	if s.config.ReadVM == nil {
+		return vmrecord.Record{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+	defer cancel()
+	vm, err := s.config.ReadVM(ctx, disk)
+	if err != nil {
+		return vm, fmt.Errorf("read the import state of VM %s: %w", disk, err)
+	}
+	return vm, nil
+}
+
+// observeImports takes the committed record of disk, and the manifest that the upload extends.
+func (s *Store) observeImports(ctx context.Context, disk ids.VMID, record diskrecord.Record, parent checkpoint.Manifest) (importObservation, error) {
+	o := importObservation{isEnabled: s.hasSelfDescribingManifests(), hasWholeEpoch: parent.IsSelfDescribing() && !parent.IsImporting, wholeEpoch: parent.Stamp.Epoch}
+	if !o.isEnabled || o.hasWholeEpoch && record.Epoch <= o.wholeEpoch {
+		return o, nil
+	}
+	vm, err := s.readVM(ctx, disk)
+	if o.vm = &vm; !vm.HasUnfinishedImport() {
+		o.hasWholeEpoch, o.wholeEpoch = true, vm.LastEpoch
+	}
+	return o, err
+}
+
+// describeManifest completes the manifest of a disk whose last pin began at pinTime.
+func (s *Store) describeManifest(ctx context.Context, disk ids.VMID, before importObservation, manifest *checkpoint.Manifest, pinTime time.Time) error {
+	if !before.isEnabled {
+		return nil
+	}
+	switch manifest.Time = pinTime; {
+	case before.hasWholeEpoch && manifest.Stamp.Epoch <= before.wholeEpoch:
+	case before.vm == nil:
+		return fmt.Errorf("the writer of epoch %d has attached during the upload: %w", manifest.Stamp.Epoch, replicastore.ErrChanged)
+	case before.vm.HasUnfinishedImport():
+		manifest.IsImporting = true
+	default:
+		after, err := s.readVM(ctx, disk)
+		manifest.IsImporting = after.ImportID != before.vm.ImportID
+		return err
+	}
+	return nil
+}
