@@ -8,7 +8,7 @@ export RAPID_SEED ?= 1
 SINGLE_THREAD_PACKAGES = $(shell go list -race -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*racetest/ { print $$1 }')
 SEPARATE_PROCESSES := -exec $(CURDIR)/scripts/run-tests-separately
 
-.PHONY: build demo test lint unit-test simulation-test cluster-test test-packages generate release clean
+.PHONY: build demo test lint unit-test simulation-test cluster-test known-bugs-test test-packages generate release clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -43,6 +43,10 @@ simulation-test: test-packages
 cluster-test: test-packages
 	scripts/install-seaweedfs .tools/seaweedfs
 	$(SUDO) go test -tags cluster -count 1 -p 1 -timeout 30m ./test/...
+
+# Each script shows an open bug on a real cluster, and waits for minutes to do so. They also need python3 and loop devices.
+known-bugs-test: build test-packages
+	$(SUDO) go test -count 1 -parallel 4 -timeout 60m ./test/bugs -binary-directory $(CURDIR)/bin
 
 test-packages:
 	@$(SUDO) scripts/install-test-packages

@@ -1,0 +1,105 @@
+// Package bugs runs the scripts that show open bugs on real clusters, and compares the README's known issues with all
+// tests that are expected to fail.
+//
+// A script exits with 0 if evac is right, with 1 if the bug shows, and with 2 if its setup fails. CONTROL=1 omits the trigger.
+package bugs
+
+import (
+	"flag"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"evac/internal/testing/knownbug"
+)
+
+const (
+	bugStatus = 1
+	// requiredPassCount applies because a bug that depends on timing can miss one run.
+	requiredPassCount = 3
+)
+
+var (
+	binaryDirectory = flag.String("binary-directory", "", "absolute path of the directory with evac; the scripts run only if it is set")
+
+	markPattern = regexp.MustCompile(`knownbug\.ExpectFailure\(\w+, "([^"]+)"`)
+	rowPattern  = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
+)
+
+func listScriptNames(t *testing.T) (names []string) {
+	paths, err := filepath.Glob("*.sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range paths {
+		names = append(names, strings.TrimSuffix(path, ".sh"))
+	}
+	return names
+}
+
+func findNames(pattern *regexp.Regexp, text string) (names []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		names = append(names, match[1])
+	}
+	return names
+}
+
+func TestKnownIssuesListEveryExpectedFailure(t *testing.T) {
+	repository, marked := os.DirFS("../.."), listScriptNames(t)
+	for _, root := range []string{"internal", "test"} {
+		err := fs.WalkDir(repository, root, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			source, err := fs.ReadFile(repository, path)
+			marked = append(marked, findNames(markPattern, string(source))...)
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	readme, err := fs.ReadFile(repository, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := findNames(rowPattern, section)
+	slices.Sort(listed)
+	if slices.Sort(marked); !slices.Equal(listed, marked) {
+		t.Errorf("the README lists %q, expected the marked tests %q", listed, marked)
+	}
+}
+
+func TestScripts(t *testing.T) {
+	if *binaryDirectory == "" {
+		t.Skip("make known-bugs-test runs the scripts")
+	}
+	for _, name := range listScriptNames(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var output []byte
+			var status int
+			for passCount := 0; status == 0 && passCount < requiredPassCount; passCount++ {
+				script := exec.CommandContext(t.Context(), "bash", name+".sh")
+				script.Env = append(os.Environ(), "PATH="+*binaryDirectory+":"+os.Getenv("PATH"))
+				var err error
+				output, err = script.CombinedOutput()
+				if status = script.ProcessState.ExitCode(); err != nil && status != bugStatus {
+					t.Fatalf("the setup failed: %v\n%s", err, output)
+				}
+			}
+			knownbug.ExpectFailure(t, name, func(t testing.TB) {
+				if status == bugStatus {
+					t.Errorf("%s", output)
+				}
+			})
+		})
+	}
+}
