@@ -1,7 +1,7 @@
 # A key reset on an agent that missed a rotation
 
 **Found by** an independent test of the operator's tools (a model). After `evac keys reset` on an agent that had been down during a rotation,
-the other agents did not work with it.
+the other agents still listed the lost key as trusted, and every later `evac keys retire` failed.
 
 **Cause.** The new key took the next number that this agent knew, which the missed key already had, and it retired only the keys that it knew. The other
 agents merged both histories. They kept trusting the lost key, could take it for the newest, and waited for a secret that nobody had.

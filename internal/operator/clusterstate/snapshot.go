@@ -76,6 +76,12 @@ func (s *Snapshot) isShort(hosts []ids.HostID, targetCount int) bool {
 	return len(s.SelectStaying(hosts)) < min(targetCount, s.ReadyCount)
 }
 
+// isVoterChangeDue reports whether voters are too few, or include silent hosts that raise the quorum.
+func (s *Snapshot) isVoterChangeDue(voters []ids.HostID, targetCount int) bool {
+	answeringCount := len(voters) - len(s.SelectSilent(voters))
+	return s.isShort(voters, targetCount) || len(voters)/2 > answeringCount/2
+}
+
 // IsDiskDegraded reports whether a repair of the VM's disk is due.
 func (s *Snapshot) IsDiskDegraded(vm *catalog.Summary) bool {
 	return s.isShort(vm.ListFullHosts(), placement.DiskReplicaCount)
@@ -83,12 +89,12 @@ func (s *Snapshot) IsDiskDegraded(vm *catalog.Summary) bool {
 
 // AreGroupsDegraded reports whether a change of the VM's voters is due or in progress.
 func (s *Snapshot) AreGroupsDegraded(vm *catalog.Summary) bool {
-	return !vm.GroupsConverged || s.isShort(vm.Voters, s.GroupSize)
+	return !vm.GroupsConverged || s.isVoterChangeDue(vm.Voters, s.GroupSize)
 }
 
 // IsShardDegraded reports whether shard is available and a change of its voters is due.
 func (s *Snapshot) IsShardDegraded(shard Shard) bool {
-	return shard.Err == nil && s.isShort(shard.Voters, catalog.VoterCount)
+	return shard.Err == nil && s.isVoterChangeDue(shard.Voters, catalog.VoterCount)
 }
 
 // ListColocatedGroups returns, for each anti-affinity group that has two VMs on one host, that host's name.
