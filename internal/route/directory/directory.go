@@ -43,7 +43,9 @@ type shardIndex struct {
 	catalog.Listing
 	// byDomain holds the addresses of each name below Zone, in lower case. A name that only has names below it has none.
 	byDomain map[string][]netip.Addr
-	byLabel  map[vmrecord.Label][]*catalog.ListedVM
+	// byName holds the address of each VM under its exact name.
+	byName  map[string]netip.Addr
+	byLabel map[vmrecord.Label][]*catalog.ListedVM
 }
 
 func (d *Directory) getShard(shard catalog.Shard) *shardIndex {
@@ -61,7 +63,7 @@ func (d *Directory) getDigests() (current digests) {
 }
 
 func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
-	index := &shardIndex{listing, map[string][]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}}
+	index := &shardIndex{listing, map[string][]netip.Addr{}, map[string]netip.Addr{}, map[vmrecord.Label][]*catalog.ListedVM{}}
 	addDomain := func(domain string, addresses ...netip.Addr) {
 		domain = strings.ToLower(domain)
 		index.byDomain[domain] = append(index.byDomain[domain], addresses...)
@@ -73,7 +75,8 @@ func (d *Directory) storeListing(shard catalog.Shard, listing catalog.Listing) {
 	}
 	for position := range listing.VMs {
 		vm := &listing.VMs[position]
-		addDomain(vm.Name+".vm", vm.Address)
+		addDomain(vm.Name+vmSuffix, vm.Address)
+		index.byName[vm.Name] = vm.Address
 		for key, value := range vm.Labels {
 			label := vmrecord.Label{Key: key, Value: value}
 			index.byLabel[label] = append(index.byLabel[label], vm)

@@ -20,6 +20,7 @@ import (
 const (
 	// Zone holds NAME.vm for each VM, and VALUE.KEY.label for the running VMs with a label.
 	Zone       = "evac.internal."
+	vmSuffix   = ".vm"
 	ttlSeconds = 5
 	// maxUDPBytes keeps an answer within one packet of the overlay.
 	maxUDPBytes = driver.MTU - 28
@@ -116,7 +117,9 @@ func (s *Server) forwardQuery(query *dns.Msg, protocol string) *dns.Msg {
 
 // answerQuestion denies a name only if it knows every shard.
 func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
-	domain := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(question.Name), Zone), ".")
+	labels := decodeLabels(question.Name)
+	labels = labels[:max(len(labels)-dns.CountLabel(Zone), 0)]
+	domain := strings.ToLower(strings.Join(labels, "."))
 	exists, isComplete := domain == "", true
 	for shard := range catalog.Shard(catalog.ShardCount) {
 		index := d.getShard(shard)
@@ -126,6 +129,15 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 		}
 		for _, address := range addresses {
 			reply.Answer = append(reply.Answer, &dns.A{Hdr: newHeader(question.Name, dns.TypeA), A: address.AsSlice()})
+		}
+	}
+	if len(reply.Answer) > 1 && strings.HasSuffix(domain, vmSuffix) {
+		// The VMs' names differ only in case, which caches ignore. So only an exact name has an answer, with a TTL of 0.
+		name := strings.Join(labels[:len(labels)-1], ".")
+		reply.Answer, isComplete = nil, false
+		if address, isExact := d.getShard(catalog.GetShard(name)).byName[name]; isExact {
+			reply.Answer = []dns.RR{&dns.A{Hdr: newHeader(question.Name, dns.TypeA), A: address.AsSlice()}}
+			reply.Answer[0].Header().Ttl = 0
 		}
 	}
 	rand.Shuffle(len(reply.Answer), func(a, b int) { reply.Answer[a], reply.Answer[b] = reply.Answer[b], reply.Answer[a] })
@@ -142,6 +154,18 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	default:
 		reply.Ns, reply.Rcode = authority, dns.RcodeNameError
 	}
+}
+
+// decodeLabels returns the labels of name without the escapes of the presentation format.
+func decodeLabels(name string) (labels []string) {
+	packed := make([]byte, len(name)+1)
+	if _, err := dns.PackDomainName(name, packed, 0, nil, false); err != nil {
+		return nil
+	}
+	for ; packed[0] != 0; packed = packed[1+packed[0]:] {
+		labels = append(labels, string(packed[1:1+packed[0]]))
+	}
+	return labels
 }
 
 func newHeader(name string, recordType uint16) dns.RR_Header {

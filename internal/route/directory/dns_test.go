@@ -82,6 +82,49 @@ func TestServerAnswersNamesAndLabels(t *testing.T) {
 	}
 }
 
+// serveVMs starts a server for running VMs with the label city=value, at the addresses from 10.9.0.1 on.
+func serveVMs(t *testing.T, value string, names ...string) func(protocol, name string, recordType uint16) *dns.Msg {
+	d := &Directory{}
+	for shard := range catalog.Shard(catalog.ShardCount) {
+		listing := catalog.Listing{Digest: 1}
+		for index, name := range names {
+			if address := netip.AddrFrom4([4]byte{10, 9, 0, byte(index + 1)}); catalog.GetShard(name) == shard {
+				listing.VMs = append(listing.VMs, catalog.ListedVM{Name: name, Address: address, Labels: map[string]string{"city": value}, IsRunning: true})
+			}
+		}
+		d.storeListing(shard, listing)
+	}
+	return startServer(t, "127.53.0.5", &Server{Directory: d})
+}
+
+func TestNamesThatDifferInCaseLeadToOneVMEach(t *testing.T) {
+	exchange := serveVMs(t, "bern", "eu.lobby", "eu.Lobby")
+	for name, expected := range map[string]string{"eu.lobby.vm.": "10.9.0.1", "eu.Lobby.VM.": "10.9.0.2"} {
+		answer := exchange("udp", name+Zone, dns.TypeA).Answer
+		if len(answer) != 1 || answer[0].(*dns.A).A.String() != expected || answer[0].Header().Ttl != 0 {
+			t.Errorf("%s gives %v, expected only %s with a TTL of 0", name, answer, expected)
+		}
+	}
+	if reply := exchange("udp", "EU.LOBBY.vm."+Zone, dns.TypeA); reply.Rcode != dns.RcodeServerFailure || len(reply.Answer) > 0 {
+		t.Errorf("an ambiguous name gives %v, expected a failure", reply)
+	}
+}
+
+func TestLabelWithEscapedBytesResolves(t *testing.T) {
+	if reply := serveVMs(t, "Zürich @1", "lobby")("udp", `z\195\188rich\ \@1.city.label.`+Zone, dns.TypeA); len(reply.Answer) != 1 {
+		t.Errorf("the reply is %v, expected one address", reply)
+	}
+}
+
+func FuzzDecodeLabels(f *testing.F) {
+	f.Add([]byte("\x03a.\xff\x02vm\x00"))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if name, _, err := dns.UnpackDomainName(packed, 0); err == nil && len(decodeLabels(name)) != dns.CountLabel(name) {
+			t.Errorf("%q has the labels %q, expected %d", name, decodeLabels(name), dns.CountLabel(name))
+		}
+	})
+}
+
 func TestServerForwardsOnlyForGuests(t *testing.T) {
 	connection, err := net.ListenPacket("udp4", "127.53.0.2:0")
 	if err != nil {
