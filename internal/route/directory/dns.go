@@ -43,7 +43,9 @@ type Server struct {
 
 // Serve listens on UDP and TCP at address until ctx ends. Several gateways on one machine can share the address.
 func (s *Server) Serve(ctx context.Context, address netip.AddrPort) error {
-	s.forwards = make(chan struct{}, maxForwardCount)
+	if s.forwards == nil { // The queries of an earlier call may still run.
+		s.forwards = make(chan struct{}, maxForwardCount)
+	}
 	config := net.ListenConfig{Control: enablePortReuse}
 	packets, err := config.ListenPacket(ctx, "udp4", address.String())
 	if err != nil {

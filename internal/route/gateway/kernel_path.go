@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"evac/internal/base/workqueue"
 	"evac/internal/route/directory"
@@ -82,7 +83,17 @@ func (p *kernelPath) configureLink(link netlink.Link) error {
 	if err := netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Scope: netlink.SCOPE_LINK}); err != nil {
 		return fmt.Errorf("add route to %s: %w", p.network, err)
 	}
+	// With this scope, the kernel never selects the address as the source of another packet to a VM.
+	if err := netlink.AddrReplace(link, &netlink.Addr{IPNet: netlink.NewIPNet(p.dnsAddress.AsSlice()), Scope: int(netlink.SCOPE_HOST)}); err != nil {
+		return fmt.Errorf("add the DNS address %s: %w", p.dnsAddress, err)
+	}
 	return nil
+}
+
+// isDNSAddressLocal reports whether the kernel delivers packets for dnsAddress to a local socket.
+func (p *kernelPath) isDNSAddressLocal() bool {
+	routes, err := netlink.RouteGet(p.dnsAddress.AsSlice())
+	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
 }
 
 // enableForwarding writes only settings that are off, because /proc/sys is read-only in many containers.
@@ -122,7 +133,7 @@ func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 		return false, err
 	}
 	routedIndex, err := p.findRoutedLink()
-	if attributes := link.Attrs(); err != nil || attributes.Flags&net.FlagUp == 0 || attributes.MTU != driver.MTU {
+	if attributes := link.Attrs(); err != nil || attributes.Flags&net.FlagUp == 0 || attributes.MTU != driver.MTU || !p.isDNSAddressLocal() {
 		if hasRepaired, err = true, p.configureLink(link); err == nil {
 			routedIndex, err = p.findRoutedLink()
 		}
