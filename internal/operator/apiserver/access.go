@@ -11,9 +11,9 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/network/pki"
-	"evac/internal/operator/clusterstate"
 )
 
 // maxListedTokenCount bounds the registry that every node holds in memory.
@@ -125,9 +125,14 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 		return nil, err
 	}
 	id, idErr := ids.Parse[ids.HostID](request.Host)
-	index := slices.IndexFunc(reports, func(host clusterstate.Host) bool {
-		return host.Member.Name == request.Host || host.Member.ID.String() == request.Host
-	})
+	var members []membership.Member
+	for _, report := range reports {
+		members = append(members, report.Member)
+	}
+	index := slices.IndexFunc(members, func(member membership.Member) bool { return member.ID.String() == request.Host })
+	if index < 0 {
+		index = findMemberIndex(members, request.Host)
+	}
 	if index < 0 && (idErr != nil || id.String() != request.Host) {
 		return nil, fmt.Errorf("host %.80q: %w; see evac host list, or give its ID", request.Host, errHostNotFound)
 	} else if index >= 0 {

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,9 +15,20 @@ import (
 
 const maxNotice = 24 * time.Hour
 
+// findMemberIndex returns the index of the member with name, or -1. An agent goes before a gateway, which may have the same name.
+func findMemberIndex(members []membership.Member, name string) int {
+	found := -1
+	for index, member := range members {
+		if member.Name == name && (found < 0 || member.Role == membership.RoleAgent) {
+			found = index
+		}
+	}
+	return found
+}
+
 func (s *Server) findHost(name string) (membership.Member, error) {
 	members := s.Members.ListMembers()
-	if index := slices.IndexFunc(members, func(member membership.Member) bool { return member.Name == name }); index >= 0 {
+	if index := findMemberIndex(members, name); index >= 0 {
 		return members[index], nil
 	}
 	return membership.Member{}, fmt.Errorf("host %.80q: %w; see evac host list", name, errHostNotFound)
