@@ -145,6 +145,8 @@ func newCordonCommand(isCordoned bool, command *cobra.Command) *cobra.Command {
 		for _, host := range hosts {
 			if !isCordoned && host.State == evacv1.HostState_HOST_STATE_REVOKED {
 				printLine(s.messages, "%s is still under notice; evac host revoke %[1]s --cancel withdraws an injected one.", host.Name)
+			} else if !isCordoned && (host.State == evacv1.HostState_HOST_STATE_DRAINING || host.State == evacv1.HostState_HOST_STATE_CORDONED) {
+				printLine(s.messages, "%s is still not ready: its cloud or its agent has requested that state.", host.Name)
 			}
 		}
 		return s.printHosts(hosts)

@@ -83,8 +83,8 @@ type Controller struct {
 	isRequestingExit atomic.Bool
 	outbox           *outbox
 	// isReleaseReported is set from the report of a release until the host stops leaving.
-	isReleaseReported atomic.Bool
-	releaseSignal     chan struct{}
+	isReleaseReported         atomic.Bool
+	releaseSignal, saveSignal chan struct{}
 	// saveTurn is held while the state file is written.
 	saveTurn chan struct{}
 
@@ -95,13 +95,12 @@ type Controller struct {
 
 // Start restores the saved state and registers the controller's methods with the transport.
 func Start(config Config) *Controller {
-	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
+	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1), saveSignal: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.recordedDisks = startRecordedDisks(config)
-	saveSignal := make(chan struct{}, 1)
-	c.outbox = newOutbox(config, func() { workqueue.Notify(saveSignal) })
+	c.outbox = newOutbox(config, func() { workqueue.Notify(c.saveSignal) })
 	c.restoreState()
-	c.group.Go(func() { c.saveOnSignal(saveSignal) })
+	c.group.Go(c.saveOnSignal)
 	c.group.Go(c.watchRelease)
 	relayMethod.Handle(c.Transport, func(_ context.Context, _ ids.HostID, events []catalog.Event) (struct{}, error) {
 		c.outbox.addRelayedEvents(events)
@@ -172,10 +171,10 @@ func (c *Controller) saveState() {
 	}
 }
 
-func (c *Controller) saveOnSignal(signal <-chan struct{}) {
+func (c *Controller) saveOnSignal() {
 	for {
 		select {
-		case <-signal:
+		case <-c.saveSignal:
 			c.saveState()
 		case <-c.ctx.Done():
 			return
@@ -184,8 +183,13 @@ func (c *Controller) saveOnSignal(signal <-chan struct{}) {
 }
 
 // ApplyChange alters the host's state, tells the components and the other hosts, and then saves it.
+// Only an operator's change waits for that: a stalled volume must block neither the next poll nor a shutdown.
 func (c *Controller) ApplyChange(change Change) {
-	if c.updateInputs(change) {
+	switch {
+	case !c.updateInputs(change):
+	case change.Cloud != nil || !change.exitDeadline.IsZero():
+		workqueue.Notify(c.saveSignal)
+	default:
 		c.saveState()
 	}
 }

@@ -28,7 +28,7 @@ const (
 
 // Change is a request to alter a host's state. Its fields apply in order.
 type Change struct {
-	// Uncordon ends a cordon, a drain, and a notice whose deadline has passed.
+	// Uncordon ends the effect of Cordon and Drain, and a notice whose deadline has passed.
 	Uncordon bool
 	// WithdrawNotice ends the notices that Revoke gave.
 	WithdrawNotice bool
@@ -108,7 +108,7 @@ func (s stateInputs) getState() State {
 func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 	if change.Uncordon {
 		s = s.dropPastDeadlines(now)
-		s.Cordoned, s.Draining, s.isCordonedByCloud, s.isDrainedByCloud = false, false, false, false
+		s.Cordoned, s.Draining = false, false
 	}
 	if change.WithdrawNotice {
 		s.InjectedDeadline = time.Time{}

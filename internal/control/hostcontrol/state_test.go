@@ -28,15 +28,16 @@ func TestEachSourceWithdrawsOnlyItsOwnState(t *testing.T) {
 		changes  []Change
 		expected State
 	}{
-		"earliest deadline stands":    {[]Change{injected, cloud, {Revoke: true, Notice: time.Hour}}, State{Deadline: addSeconds(30)}},
-		"cloud withdraws":             {[]Change{injected, {Cordon: true}, cloud, withdrawn}, State{Cordoned: true, Deadline: addSeconds(60)}},
-		"operator withdraws":          {[]Change{injected, cloud, {WithdrawNotice: true, Uncordon: true}}, State{Deadline: addSeconds(30)}},
-		"cloud reschedules":           {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90)}}}, State{Deadline: addSeconds(90)}},
-		"estimate does not extend":    {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90), IsEstimate: true}}}, State{Deadline: addSeconds(30)}},
-		"uncordon ends a cloud drain": {[]Change{{Cloud: &notice.Notice{Drain: true}}, {Uncordon: true}}, State{}},
-		"cloud cordon is advisory":    {[]Change{{Cloud: &notice.Notice{Cordon: true}}}, State{Cordoned: true, IsLastResort: true}},
-		"operator cordon is binding":  {[]Change{{Cloud: &notice.Notice{Cordon: true}}, {Cordon: true}}, State{Cordoned: true}},
-		"shutdown cannot be undone":   {[]Change{shutdown, {Uncordon: true}, withdrawn}, State{Draining: true}},
+		"earliest deadline stands":   {[]Change{injected, cloud, {Revoke: true, Notice: time.Hour}}, State{Deadline: addSeconds(30)}},
+		"cloud withdraws":            {[]Change{injected, {Cordon: true}, cloud, withdrawn}, State{Cordoned: true, Deadline: addSeconds(60)}},
+		"operator withdraws":         {[]Change{injected, cloud, {WithdrawNotice: true, Uncordon: true}}, State{Deadline: addSeconds(30)}},
+		"cloud reschedules":          {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90)}}}, State{Deadline: addSeconds(90)}},
+		"estimate does not extend":   {[]Change{cloud, {Cloud: &notice.Notice{Deadline: addSeconds(90), IsEstimate: true}}}, State{Deadline: addSeconds(30)}},
+		"cloud drain stays":          {[]Change{{Cloud: &notice.Notice{Drain: true}}, {Uncordon: true}}, State{Draining: true}},
+		"cloud cordon stays":         {[]Change{{Cloud: &notice.Notice{Cordon: true}}, {Cordon: true}, {Uncordon: true}}, State{Cordoned: true, IsLastResort: true}},
+		"cloud cordon is advisory":   {[]Change{{Cloud: &notice.Notice{Cordon: true}}}, State{Cordoned: true, IsLastResort: true}},
+		"operator cordon is binding": {[]Change{{Cloud: &notice.Notice{Cordon: true}}, {Cordon: true}}, State{Cordoned: true}},
+		"shutdown cannot be undone":  {[]Change{shutdown, {Uncordon: true}, withdrawn}, State{Draining: true}},
 	} {
 		if state := applyChanges(test.changes...).getState(); state != test.expected {
 			t.Errorf("%s: state is %+v, expected %+v", name, state, test.expected)
