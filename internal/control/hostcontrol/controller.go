@@ -27,6 +27,7 @@ import (
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
 	"evac/internal/disk/objectstore"
+	"evac/internal/format/version"
 	"evac/internal/memory/standby"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -68,7 +69,9 @@ type Config struct {
 	GetBackupFailure func() backup.Failure
 	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.
 	SetDiscarded func(bool)
-	Logger       *slog.Logger
+	// ReadBoot may be nil if the wall clock is never set.
+	ReadBoot func() Boot
+	Logger   *slog.Logger
 }
 
 // Controller is safe for concurrent use.
@@ -95,6 +98,9 @@ type Controller struct {
 
 // Start restores the saved state and registers the controller's methods with the transport.
 func Start(config Config) *Controller {
+	if config.ReadBoot == nil {
+		config.ReadBoot = func() Boot { return Boot{} }
+	}
 	c := &Controller{Config: config, saveTurn: make(chan struct{}, 1), saveSignal: make(chan struct{}, 1), releaseSignal: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.recordedDisks = startRecordedDisks(config)
@@ -141,7 +147,7 @@ func (c *Controller) getInputs() stateInputs {
 }
 
 func (c *Controller) restoreState() {
-	saved, err := loadState(c.FS, c.DataDirectory, time.Now())
+	saved, err := loadState(c.FS, c.DataDirectory, time.Now(), c.ReadBoot())
 	if err != nil {
 		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
 	}
@@ -161,8 +167,11 @@ func (c *Controller) saveState() {
 	c.saveTurn <- struct{}{}
 	defer func() { <-c.saveTurn }()
 	c.mu.Lock()
-	current := savedState{stateInputs: c.inputs, pendingEvents: extractEvents(c.outbox.listPending())}
+	current := savedState{stateInputs: c.inputs.rebaseTimes(time.Now(), 0), pendingEvents: extractEvents(c.outbox.listPending())}
 	c.mu.Unlock()
+	if c.Transport.GetVersions().IsEnabled(version.V3) {
+		current.boot = c.ReadBoot()
+	}
 	if current.getState().IsLeaving() {
 		current.recordedDisks = c.recordedDisks.listDisks()
 	}

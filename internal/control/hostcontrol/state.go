@@ -140,6 +140,7 @@ type savedState struct {
 	stateInputs
 	pendingEvents []catalog.Event
 	recordedDisks []ids.VMID
+	boot          Boot
 }
 
 type stateFile struct {
@@ -148,10 +149,12 @@ type stateFile struct {
 	PendingEvents []byte `json:"pending_events,omitempty"`
 	// RecordedDisks holds the disks whose records may name the host while it is leaving.
 	RecordedDisks []ids.VMID `json:"recorded_disks,omitempty"`
+	// Boot is set from cluster version 3 on.
+	Boot Boot `json:"boot,omitzero"`
 }
 
 // loadState drops deadlines that have passed: a host that starts after one has outlived it.
-func loadState(files vfs.FS, directory string, now time.Time) (savedState, error) {
+func loadState(files vfs.FS, directory string, now time.Time, boot Boot) (savedState, error) {
 	path := files.PathJoin(directory, stateFileName)
 	file, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -167,7 +170,7 @@ func loadState(files vfs.FS, directory string, now time.Time) (savedState, error
 	if content.Version < 1 || content.Version > stateFileVersion {
 		return savedState{}, fmt.Errorf("%s has version %d, expected 1 to %d", path, content.Version, stateFileVersion)
 	}
-	saved := savedState{stateInputs: content.dropPastDeadlines(now)}
+	saved := savedState{stateInputs: content.rebaseTimes(now, boot.measureClockStep(content.Boot)).dropPastDeadlines(now)}
 	if saved.getState().IsLeaving() {
 		saved.recordedDisks = content.RecordedDisks
 	}
@@ -179,7 +182,7 @@ func loadState(files vfs.FS, directory string, now time.Time) (savedState, error
 
 // saveState replaces the state file atomically and durably.
 func saveState(files vfs.FS, directory string, state savedState) error {
-	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks}
+	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks, Boot: state.boot}
 	if content.Version = stateFileVersion; len(state.pendingEvents) > 0 {
 		content.PendingEvents = wire.Encode(state.pendingEvents)
 	}

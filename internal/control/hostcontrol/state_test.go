@@ -61,7 +61,7 @@ func TestStateSurvivesPowerLoss(t *testing.T) {
 		if err := saveState(files, "/", savedState{stateInputs: applyChanges(test.change)}); err != nil {
 			t.Fatal(err)
 		}
-		inputs, err := loadState(files.CrashClone(vfs.CrashCloneCfg{}), "/", test.restart)
+		inputs, err := loadState(files.CrashClone(vfs.CrashCloneCfg{}), "/", test.restart, Boot{})
 		if state := inputs.getState(); err != nil || state != test.expected {
 			t.Errorf("%s: state is %+v with error %v, expected %+v", name, state, err, test.expected)
 		}
@@ -73,13 +73,33 @@ func TestVersion1StateFileRestoresNoticeAndReportsIt(t *testing.T) {
 	if err := durable.ReplaceFile(files, "/"+stateFileName, []byte(content)); err != nil {
 		t.Fatal(err)
 	}
-	saved, err := loadState(files, "/", startTime)
+	saved, err := loadState(files, "/", startTime, Boot{})
 	if expected := (State{Cordoned: true, Deadline: addSeconds(60)}); err != nil || saved.getState() != expected {
 		t.Fatalf("state is %+v with error %v, expected %+v", saved.getState(), err, expected)
 	}
 	for _, expectedCount := range []int{2, 0} {
 		if events := saved.Reported.deriveEvents(saved.getState(), true, startTime); len(events) != expectedCount {
 			t.Errorf("events are %v, expected %d", events, expectedCount)
+		}
+	}
+}
+
+func TestRestoredDeadlineIgnoresStepOfWallClock(t *testing.T) {
+	files := vfs.NewMem()
+	state := savedState{stateInputs: applyChanges(Change{Revoke: true, Notice: time.Minute}), boot: Boot{"first", addSeconds(-1000)}}
+	if err := saveState(files, "/", state); err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		now, expected time.Time
+		boot          Boot
+	}{
+		"120 s back, 70 s later":    {addSeconds(-50), time.Time{}, Boot{"first", addSeconds(-1120)}},
+		"120 s forward, 10 s later": {addSeconds(130), addSeconds(180), Boot{"first", addSeconds(-880)}},
+		"reboot":                    {addSeconds(30), addSeconds(60), Boot{"second", addSeconds(20)}},
+	} {
+		if saved, err := loadState(files, "/", test.now, test.boot); err != nil || !saved.getState().Deadline.Equal(test.expected) {
+			t.Errorf("%s: the deadline is %v with error %v, expected %v", name, saved.getState().Deadline, err, test.expected)
 		}
 	}
 }
