@@ -291,7 +291,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	n.cleanup.pushCloser(backups.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
 		GetBackupFailure: backups.GetFailure,
-		FS:               config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, ReadBoot: config.ReadBoot,
+		FS:               config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,

@@ -432,3 +432,20 @@ func TestKeysResetRecoversFromLossOfAllSigningNodes(t *testing.T) {
 	c.runEvac(0, "vm", "snapshot", "create", name, "after-reset")
 	c.waitUntilOnlyGatewaysStoreKeys()
 }
+
+func TestHostWithoutIdentityIsCordonedUntilSigningNodeReturns(t *testing.T) {
+	if !enterSandbox(t) {
+		return
+	}
+	c := startCluster(t, 6)
+	c.waitUntilOnlyGatewaysStoreKeys()
+	c.requireNoError(c.local.Crash(c.gateways...))
+	host := c.hosts[5]
+	for _, expectedState := range []string{"ready", "cordoned"} {
+		c.runEvac(0, "host", "revoke", host, "--notice", "2m", "--wait", "released")
+		c.runEvac(0, "host", "revoke", host, "--cancel")
+		c.expectOutput(0, expectedState, "host", "show", host)
+	}
+	c.requireNoError(c.StartNode(t.Context(), c.gateways[0], nil))
+	c.waitUntil("the host is ready", func() bool { return strings.Contains(c.runEvac(0, "host", "show", host), "ready") })
+}

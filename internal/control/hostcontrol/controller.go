@@ -69,6 +69,8 @@ type Config struct {
 	GetBackupFailure func() backup.Failure
 	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.
 	SetDiscarded func(bool)
+	// CanRestart reports whether the data directory has an identity. It must not block.
+	CanRestart func() bool
 	// ReadBoot may be nil if the wall clock is never set.
 	ReadBoot func() Boot
 	Logger   *slog.Logger
@@ -216,6 +218,11 @@ func (c *Controller) updateInputs(change Change) bool {
 }
 
 func (c *Controller) setInputsLocked(inputs stateInputs) {
+	if !inputs.getState().IsLeaving() {
+		c.isReleaseReported.Store(false)
+		c.SetDiscarded(false)
+		inputs.lacksIdentity = !c.CanRestart()
+	}
 	c.inputs = inputs
 	state := inputs.getState()
 	c.Logger.Info("host state changed", "cordoned", state.Cordoned, "draining", state.Draining, "deadline", state.Deadline)
@@ -232,10 +239,6 @@ func (c *Controller) setInputsLocked(inputs stateInputs) {
 	c.Standby.SetLeaving(isLeaving)
 	c.Liveness.SetDrainTimeout(state.Deadline.IsZero() && !deadline.IsZero())
 	c.Liveness.SetLeaving(isLeaving, deadline)
-	if !state.IsLeaving() {
-		c.isReleaseReported.Store(false)
-		c.SetDiscarded(false)
-	}
 	c.reportChangesLocked(false)
 	workqueue.Notify(c.releaseSignal)
 }

@@ -77,11 +77,11 @@ func (c *Controller) reportChangesLocked(isReleased bool) {
 	c.outbox.addEvents(events)
 }
 
-// watchRelease calls reportRelease while the host is leaving and is not released.
+// watchRelease calls reportRelease while the host is leaving and is not released, and checkIdentity while it has no identity.
 func (c *Controller) watchRelease() {
 	for c.ctx.Err() == nil {
 		var poll <-chan time.Time
-		if c.reportRelease(c.ctx) {
+		if c.reportRelease(c.ctx) || c.checkIdentity() {
 			poll = time.After(releasePollInterval)
 		}
 		select {
@@ -90,6 +90,17 @@ func (c *Controller) watchRelease() {
 		case <-c.ctx.Done():
 		}
 	}
+}
+
+// checkIdentity ends the cordon of a staying host that has regained an identity.
+func (c *Controller) checkIdentity() (isPending bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isPending = c.inputs.lacksIdentity && !c.inputs.getState().IsLeaving()
+	if isPending && c.CanRestart() && c.ctx.Err() == nil {
+		c.setInputsLocked(c.inputs)
+	}
+	return isPending
 }
 
 // reportRelease lets Status.Released turn true only after host_released has left the host, because

@@ -47,7 +47,7 @@ type Change struct {
 // State is a host's operational state.
 type State struct {
 	Cordoned bool
-	// IsLastResort is set if only the cloud's advice cordons the host; see membership.Member.LastResort.
+	// IsLastResort is set if only the cloud's advice or a missing identity cordons the host; see membership.Member.LastResort.
 	IsLastResort bool
 	Draining     bool
 	// Deadline is zero unless the host is under notice.
@@ -82,6 +82,8 @@ type stateInputs struct {
 	// The cloud repeats these after a restart.
 	isCordonedByCloud, isDrainedByCloud bool
 	exitDeadline                        time.Time
+	// lacksIdentity is set from the end of a release until the host has an identity again. A restart of the agent would lose its guests.
+	lacksIdentity bool
 	// The health monitor sets these. They are no part of State, because the host neither closes nor is released.
 	severity     health.Severity
 	conditions   membership.ConditionSet
@@ -97,9 +99,10 @@ func selectEarlier(first, second time.Time) time.Time {
 }
 
 func (s stateInputs) getState() State {
+	isAvoided := s.isCordonedByCloud || s.lacksIdentity
 	return State{
-		Cordoned:     s.Cordoned || s.isCordonedByCloud,
-		IsLastResort: s.isCordonedByCloud && !s.Cordoned,
+		Cordoned:     s.Cordoned || isAvoided,
+		IsLastResort: isAvoided && !s.Cordoned,
 		Draining:     s.Draining || s.isDrainedByCloud || !s.exitDeadline.IsZero(),
 		Deadline:     selectEarlier(s.InjectedDeadline, s.CloudDeadline),
 	}

@@ -3,7 +3,7 @@
 // A cluster key is a CA key, which signs, and a secret, from which the gossip, datagram and sealing
 // keys are derived. A signing node stores both. Any other node stores neither. It has:
 //
-//	in memory   the secrets, the API certificate and a running identity
+//	in memory   the secrets, the API certificate, a running identity and a spare one
 //	on disk     a stored identity, with which it obtains the rest from a running node after a restart
 //
 // An identity is a private key with one certificate from each trusted CA. Revoking the stored identity
@@ -90,6 +90,8 @@ type Authority struct {
 	// running has an identity for each host that uses this Authority: one, except in tests.
 	running     map[ids.HostID]*identity
 	stored, api *identity
+	// spare is only in memory. It replaces a revoked stored identity without the help of a signing node.
+	spare *identity
 	// isDiscarded keeps stored out of the file.
 	isDiscarded bool
 	// changeCount counts the changes of the signing keys and of stored.
@@ -176,7 +178,7 @@ func newAuthority(record authorityRecord) (*Authority, error) {
 	a := &Authority{
 		cluster: record.Cluster, settings: record.Settings, instance: ids.New[uint64](), registry: registry{indexes: map[entryKey]int{}},
 		keyrings: map[string]*Keyring{}, clock: record.Clock, clockAdvanceTime: time.Now(),
-		running: map[ids.HostID]*identity{}, stored: newIdentity(), api: newIdentity(),
+		running: map[ids.HostID]*identity{}, stored: newIdentity(), spare: newIdentity(), api: newIdentity(),
 	}
 	a.removedHosts.Store(&map[ids.HostID]bool{})
 	a.mergeEntriesLocked(record.Entries, true)

@@ -10,7 +10,11 @@ import (
 	"evac/internal/base/ids"
 )
 
-const seedPurpose = "signing key"
+const (
+	seedPurpose = "signing key"
+	// maxIdentityCount covers the running, the stored and the spare identity.
+	maxIdentityCount = 3
+)
 
 // Node describes the local node to its peers.
 type Node struct {
@@ -114,6 +118,7 @@ func (a *Authority) listDueIdentitiesLocked(local Node) []*identity {
 	if !a.isDiscarded {
 		identities = append(identities, a.stored)
 	}
+	identities = append(identities, a.spare)
 	keys := a.listTrustedKeysLocked()
 	return slices.DeleteFunc(identities, func(i *identity) bool { return !isDue(i.getExpiryTime(keys), a.clock, identityLifetime) })
 }
@@ -177,7 +182,7 @@ func (a *Authority) ServeRequest(local Node, peer ids.HostID, request Message) (
 	if a.getAPILocked().getExpiryTime(a.listTrustedKeysLocked()) > request.APIExpiryTime+int64(maxClockSkew/time.Second) {
 		response.API = a.api.encode()
 	}
-	for index, data := range request.PublicKeys[:min(len(request.PublicKeys), 2)] {
+	for index, data := range request.PublicKeys[:min(len(request.PublicKeys), maxIdentityCount)] {
 		expiryTime := time.Unix(a.clock, 0).Add(identityLifetime)
 		if index == 0 && request.HasRunningKey {
 			expiryTime = noExpiryTime
@@ -205,6 +210,7 @@ func (a *Authority) applyResponseLocked(local Node, request, response Message, i
 	for _, certificates := range response.Certificates {
 		a.getRunningLocked(local.Host).addCertificates(certificates)
 		a.stored.addCertificates(certificates)
+		a.spare.addCertificates(certificates)
 	}
 	a.revokeIfDiscardedLocked(local.Host)
 	if response.API != nil {

@@ -111,6 +111,24 @@ func TestReleaseRevokesStoredIdentityButNotProcess(t *testing.T) {
 	requireError(t, "earlier copy after the notice has ended", signer.verifyNode(earlier), ErrInvalidIdentity)
 }
 
+func TestEndOfNoticeRestoresIdentityWithoutSigningNode(t *testing.T) {
+	signer := newTestNode(createTestAuthority(t), true)
+	host, other := addNode(signer, false), addNode(signer, false)
+	for _, hasSpare := range []bool{true, false} {
+		earlier := host.loadCopy()
+		host.SetDiscarded(host.Host, true)
+		host.SetDiscarded(host.Host, false)
+		host.exchangeWith(other)
+		requireError(t, "copy from before the release", other.verifyNode(earlier), ErrInvalidIdentity)
+		if err := other.verifyNode(host.loadCopy()); (err == nil) != hasSpare || host.CanRestart() != hasSpare {
+			t.Errorf("a restart gives %v and CanRestart is %t, expected %t", err, host.CanRestart(), hasSpare)
+		}
+	}
+	if host.exchangeWith(signer); !host.CanRestart() {
+		t.Error("the signing node has not restored the identity")
+	}
+}
+
 func TestSpotHostDropsKeysOnlyAfterStableNodeHasSavedThem(t *testing.T) {
 	first := newTestNode(createTestAuthority(t), false)
 	sealed := first.SealSecret("purpose", []byte("value"))

@@ -172,7 +172,7 @@ func (a *Authority) resumeWithToken(ctx context.Context, source netip.Addr, loca
 	isRetired := a.hasEntry(kindKeyRetired, uint64(key))
 	request := Message{
 		Host: local.Host, Token: local.Token, IsStable: local.IsStable,
-		PublicKeys: [][]byte{a.getRunningLocked(local.Host).getPublicKey(), stored.getPublicKey()}, HasRunningKey: true,
+		PublicKeys: [][]byte{a.getRunningLocked(local.Host).getPublicKey(), stored.getPublicKey(), a.spare.getPublicKey()}, HasRunningKey: true,
 	}
 	a.mu.Unlock()
 	if isRetired {

@@ -171,7 +171,7 @@ func (a *Authority) CheckRemoval(host ids.HostID) error {
 
 // SetDiscarded says whether the data directory of host is about to be abandoned. If so, the stored
 // identity leaves the file, and is revoked as soon as the process has a running identity. Otherwise the
-// next exchange with a signing node replaces a revoked one. It reports whether the state has changed.
+// spare identity, or the next exchange with a signing node, replaces a revoked one. It reports whether the state has changed.
 func (a *Authority) SetDiscarded(host ids.HostID, isDiscarded bool) (hasChanged bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -180,7 +180,17 @@ func (a *Authority) SetDiscarded(host ids.HostID, isDiscarded bool) (hasChanged 
 		a.changeCount++
 	}
 	a.revokeIfDiscardedLocked(host)
+	if hasChanged && !isDiscarded && len(a.stored.leaves) == 0 {
+		a.stored, a.spare = a.spare, a.stored
+	}
 	return hasChanged
+}
+
+// CanRestart reports whether the node's file would let it rejoin without a join token.
+func (a *Authority) CanRestart() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.isSignerLocked() || !a.isDiscarded && selectCertificate(a.stored, a.listTrustedKeysLocked()) != nil
 }
 
 func (a *Authority) revokeIfDiscardedLocked(host ids.HostID) {
