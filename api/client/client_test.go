@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,11 @@ import (
 )
 
 func createCluster(t *testing.T) (serverAddress string, credentials client.Credentials) {
+	return createFilteredCluster(t, func(*http.Request) error { return nil })
+}
+
+// createFilteredCluster refuses the requests for which checkRequest fails.
+func createFilteredCluster(t *testing.T, checkRequest func(*http.Request) error) (serverAddress string, credentials client.Credentials) {
 	authority, err := pki.CreateAuthority(pki.Settings{})
 	if err != nil {
 		t.Fatal(err)
@@ -33,6 +39,10 @@ func createCluster(t *testing.T) (serverAddress string, credentials client.Crede
 	server := &http.Server{TLSConfig: authority.GetAPIServerTLSConfig(), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if _, err := authority.VerifyBearerToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); err != nil || request.ProtoMajor != 2 {
 			t.Errorf("request has protocol %s and token error %v", request.Proto, err)
+		}
+		if err := checkRequest(request); err != nil {
+			_ = connect.NewErrorWriter().Write(writer, request, err)
+			return
 		}
 		handler.ServeHTTP(writer, request)
 	})}
@@ -87,5 +97,28 @@ func TestCredentialsMayHaveByteOrderMark(t *testing.T) {
 	}
 	if credentials, err := client.LoadCredentials(path); err != nil || credentials != expected {
 		t.Errorf("the loaded credentials differ from the saved ones (error: %v)", err)
+	}
+}
+
+// The first connection to the sole server leads to an isolated agent, as it can through a gateway.
+func TestClientLeavesIsolatedAgentBehindSoleServer(t *testing.T) {
+	var firstPeer atomic.Value
+	address, credentials := createFilteredCluster(t, func(request *http.Request) error {
+		if firstPeer.CompareAndSwap(nil, request.RemoteAddr); firstPeer.Load() != request.RemoteAddr {
+			return nil
+		}
+		err := connect.NewError(connect.CodeUnavailable, errors.New("isolated"))
+		if request.Header.Get(client.HeaderCanFailOver) != "" {
+			err.Meta().Set(client.HeaderRefusal, string(client.RefusalIsolated))
+		}
+		return err
+	})
+	c, err := client.New(client.Config{Servers: []string{address}, Credentials: credentials})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.CreateVM(t.Context(), &evacv1.CreateVMRequest{}); connect.CodeOf(err) != connect.CodeUnimplemented {
+		t.Errorf("the error is %v, expected the answer of another agent", err)
 	}
 }

@@ -16,13 +16,15 @@ const (
 	searchTimeout = 1500 * time.Millisecond
 	// maxDelayedAttempts bounds the repetitions of a call after RefusalDelayed.
 	maxDelayedAttempts = 3
+	// minFailoverCount applies to short server lists. Each connection to a gateway can reach another agent.
+	minFailoverCount = 3
 )
 
 // retryCall repeats a call that an agent has refused without executing it. A call without side
 // effects also gets a second attempt, on the next server, if the first is unavailable.
 func (c *Client) retryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		startTime, untriedCount, delayedCount := time.Now(), len(c.config.Servers)-1, 0
+		startTime, untriedCount, delayedCount := time.Now(), max(len(c.config.Servers)-1, minFailoverCount), 0
 		var firstErr error
 		for {
 			canFailOver := untriedCount > 0 && time.Since(startTime) < searchTimeout
@@ -44,7 +46,7 @@ func (c *Client) retryCall(next connect.UnaryFunc) connect.UnaryFunc {
 			c.replaceRoute(route)
 			switch {
 			case canFailOver && GetRefusal(err) == RefusalIsolated:
-			case untriedCount > 0 && firstErr == nil && request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects:
+			case len(c.config.Servers) > 1 && untriedCount > 0 && firstErr == nil && request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects:
 				firstErr = err
 			default:
 				return nil, err

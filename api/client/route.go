@@ -40,12 +40,11 @@ func (c *Client) newRoute(serverIndex int64) *route {
 	return r
 }
 
-// replaceRoute moves on to the next server, unless a concurrent call has already replaced failed.
+// replaceRoute moves on to the next server, unless a concurrent call has already replaced failed. A sole server
+// gets a new connection, because it may relay to several agents.
 func (c *Client) replaceRoute(failed *route) {
-	if len(c.config.Servers) > 1 {
-		c.route.CompareAndSwap(failed, c.newRoute(failed.serverIndex.Load()+1))
-		failed.transport.CloseIdleConnections()
-	}
+	c.route.CompareAndSwap(failed, c.newRoute(failed.serverIndex.Load()+1))
+	failed.transport.CloseIdleConnections()
 }
 
 // dialAnyServer returns the first connection that completes its handshake. It starts with the

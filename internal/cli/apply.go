@@ -72,7 +72,7 @@ VM. The old VM is deleted only after the new one has been allocated, so the host
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	flags.BoolVar(&options.allowsStop, "allow-stop", false, "stop running VMs, which lose their memory")
 	flags.BoolVar(&options.allowsReplace, "allow-replace", false, "delete VMs with their disks, and create them again")
-	flags.StringToStringVar(&options.pruneLabels, "prune", nil, "delete the VMs that have this `key=value` label and are not in the manifest")
+	flags.Var(newSelectorFlag(&options.pruneLabels), "prune", "delete the VMs that have this `key=value` label and are not in the manifest")
 	_ = command.MarkFlagRequired("file")
 	return command
 }

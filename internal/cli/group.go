@@ -19,7 +19,7 @@ func newSelectableVMCommand(command *cobra.Command, runOne func(ctx context.Cont
 	runGroup func(ctx context.Context, s *session, group vmGroup) error,
 ) *cobra.Command {
 	var labels map[string]string
-	command.Flags().StringToStringVarP(&labels, "label", "l", nil, "instead of NAME, all VMs with this `key=value`; repeatable")
+	command.Flags().VarP(newSelectorFlag(&labels), "label", "l", "instead of NAME, all VMs with this `key=value`; repeatable")
 	command.ValidArgsFunction = completeVMs
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments)+min(len(labels), 1) != 1 {

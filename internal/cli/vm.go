@@ -44,7 +44,7 @@ func newSingleVMCommand(command *cobra.Command, run func(ctx context.Context, s 
 func addPlacementFlags(command *cobra.Command, spec *evacv1.VMSpec) {
 	flags := command.Flags()
 	flags.Int32Var(&spec.Priority, "priority", 0, "higher priorities are saved first when not every VM can be")
-	flags.StringToStringVarP(&spec.Labels, "label", "l", nil, "label as `key=value`; repeatable")
+	flags.VarP(newPairsFlag(&spec.Labels), "label", "l", "label as `key=value`; repeatable")
 	flags.StringVar(&spec.AntiAffinityGroup, "anti-affinity", "", "VMs of one `group` are kept on different hosts, and spread over zones")
 }
 
@@ -88,7 +88,7 @@ func newVMCreateCommand() *cobra.Command {
 	flags.StringVar(&source.Path, "image", "", "disk image `file` to import before the first boot; needs --driver qemu or --stopped")
 	addRawFlag(command, &source)
 	flags.BoolVar(&request.Stopped, "stopped", false, "do not start the VM")
-	flags.StringToStringVar(&spec.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
+	flags.Var(newPairsFlag(&spec.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	addPlacementFlags(command, spec)
 	flags.StringVar(&spec.Image, "from-image", "", "`name` of an image of evac image import, with which the disk starts at once")
 	command.MarkFlagsMutuallyExclusive("image", "from-image")
@@ -158,7 +158,7 @@ func newVMListCommand() *cobra.Command {
 		return cmp.Or(s.printVMs(response, response.Vms...), newIncompleteListError(response.UnavailableCatalogShards))
 	})
 	command.Flags().StringVar(&request.Host, "host", "", "only VMs on this `host`")
-	command.Flags().StringToStringVarP(&request.Labels, "label", "l", nil, "only VMs with this `key=value`; repeatable")
+	command.Flags().VarP(newSelectorFlag(&request.Labels), "label", "l", "only VMs with this `key=value`; repeatable")
 	addChoiceFlag(command, &state, "state", "", "only VMs in this state", append([]string{""}, listEnumNames(evacv1.VMState_name)...)...)
 	registerCompletion(command, "host", completeHosts)
 	return command
@@ -232,7 +232,7 @@ func newVMUpdateCommand() *cobra.Command {
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	flags.Var(newBytesFlag(&changes.MemoryBytes), "memory", "memory size")
 	flags.Var(newBytesFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")
-	flags.StringToStringVar(&changes.DriverOptions, "option", nil, "driver option as `key=value`; repeatable")
+	flags.Var(newPairsFlag(&changes.DriverOptions), "option", "driver option as `key=value`; repeatable")
 	flags.StringSliceVar(&removedOptions, "remove-option", nil, "`key` of a driver option to remove; repeatable")
 	command.MarkFlagsOneRequired("memory", "disk", "option", "remove-option", "priority", "label", "anti-affinity", "remove-label", "probe-port", "probe-http-path", "probe-failure-timeout", "probe-start-timeout", "failover-timeout", "ingress", "address",
 		"snapshot-interval", "snapshot-keep")

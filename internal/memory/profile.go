@@ -1,11 +1,16 @@
 package memory
 
 import (
+	"time"
+
 	"github.com/klauspost/compress/s2"
 )
 
 // compressionSamplePages is the number of pages from which the compression ratio is estimated.
 const compressionSamplePages = 128
+
+// compressionSampleInterval is the age at which the sample of a guest that writes is replaced.
+const compressionSampleInterval = 30 * time.Second
 
 // Profile is an estimate as of the last scan.
 type Profile struct {
@@ -25,6 +30,7 @@ type compressionSample struct {
 	ratio float64
 	// populatedCount is the number of populated pages when the sample was taken.
 	populatedCount int
+	time           time.Time
 }
 
 // GetProfile returns the current estimate without a system call.
@@ -45,13 +51,14 @@ func (r *Region) GetProfile() Profile {
 }
 
 // updateProfile decays the scores, and samples the compression ratio again whenever the number
-// of populated pages has grown by a tenth.
+// of populated pages has grown by a tenth, or the guest has rewritten pages and the sample is old.
 func (r *Region) updateProfile() {
 	r.decayScores()
 	r.mu.Lock()
 	populatedCount := r.populated.GetCount()
 	var pages []uint32
-	if populatedCount*10 > r.history.compression.populatedCount*11 {
+	isOutdated := r.history.workingSetPageCount > 0 && time.Since(r.history.compression.time) >= compressionSampleInterval
+	if isOutdated || populatedCount*10 > r.history.compression.populatedCount*11 {
 		pages = r.samplePopulatedLocked(compressionSamplePages)
 	}
 	r.mu.Unlock()
@@ -68,5 +75,5 @@ func (r *Region) updateProfile() {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.history.compression = compressionSample{float64(compressedBytes) / float64(len(pages)*PageSize), populatedCount}
+	r.history.compression = compressionSample{float64(compressedBytes) / float64(len(pages)*PageSize), populatedCount, time.Now()}
 }

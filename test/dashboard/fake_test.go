@@ -29,6 +29,9 @@ type fakeCluster struct {
 	// failure is the text of the calls' error.
 	failure string
 	isDown  atomic.Bool
+	// hiddenVMCount is the number of vms, from the first on, that are not listed.
+	hiddenVMCount     atomic.Int32
+	unavailableShards []int32
 }
 
 func (f *fakeCluster) getError() error {
@@ -47,11 +50,11 @@ func (f *fakeCluster) GetStatus(context.Context, *evacv1.GetStatusRequest) (*eva
 }
 
 func (f *fakeCluster) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
-	return &evacv1.ListVMsResponse{Vms: f.vms}, f.getError()
+	return &evacv1.ListVMsResponse{Vms: f.vms[f.hiddenVMCount.Load():], UnavailableCatalogShards: f.unavailableShards}, f.getError()
 }
 
 func (f *fakeCluster) ListEvents(_ context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
-	response := &evacv1.ListEventsResponse{NextCursor: "end"}
+	response := &evacv1.ListEventsResponse{NextCursor: "end", UnavailableCatalogShards: f.unavailableShards}
 	if request.Cursor == "" {
 		response.Events = f.events
 	}

@@ -27,6 +27,8 @@ const (
 	// fileName holds the version as one line of decimal text, which every release must be able to read.
 	fileName     = "cluster-version"
 	pollInterval = time.Second
+	// joinPollInterval applies until a new node knows a version. It gets VMs and replicas as soon as it has joined.
+	joinPollInterval = 20 * time.Millisecond
 )
 
 // SaveVersion stores the cluster version in a data directory.
@@ -74,7 +76,7 @@ func (f Follower) RestoreVersion() (err error) {
 // FollowVersion returns nil when ctx ends, or version.ErrUnsupported when the node must stop.
 func (f Follower) FollowVersion(ctx context.Context) error {
 	var unsavedVersion version.Number
-	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = workqueue.AlignDelay(pollInterval) {
+	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = getPollDelay(max(f.Tracker.GetClusterVersion(), unsavedVersion)) {
 		latest := findLatestVersion(f.Members.ListMembers())
 		if latest <= f.Tracker.GetClusterVersion() {
 			continue
@@ -95,6 +97,13 @@ func (f Follower) FollowVersion(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func getPollDelay(seenVersion version.Number) time.Duration {
+	if seenVersion == 0 {
+		return joinPollInterval
+	}
+	return workqueue.AlignDelay(pollInterval)
 }
 
 func (f Follower) saveVersion(number version.Number) error {

@@ -2,7 +2,6 @@ package evacuation
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -211,7 +210,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 		e.Liveness.SetMigrating(false)
 		e.reservations.keepForRestarts()
 		e.recordStoppedVMs()
-		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, fmt.Sprintf("the deadline of host %s came before the migration ended", e.Supervisor.Local.Name))
+		e.Supervisor.StopInstances(vmrecord.CauseMissedDeadline, e.describeMissedDeadline)
 		return false
 	}
 	instances := e.Supervisor.ListInstances()

@@ -40,6 +40,15 @@ func (e *Evacuator) isUnplaced(key migration.Key) bool {
 	return reported && e.reservations.needsReservation(key.VM)
 }
 
+func (e *Evacuator) describeMissedDeadline(key migration.Key) string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, reported := e.shortages[key]; reported {
+		return fmt.Sprintf("the deadline of host %s came while no other host had room", e.Supervisor.Local.Name)
+	}
+	return fmt.Sprintf("the deadline of host %s came before the migration ended", e.Supervisor.Local.Name)
+}
+
 // commitShortage makes the VM's record agree with e.shortages.
 func (e *Evacuator) commitShortage(ctx context.Context, key migration.Key) error {
 	e.mu.Lock()

@@ -168,9 +168,10 @@ type tracker struct {
 func (t *tracker) advanceTick(current *symptom, now time.Time, isWidespread func(Kind) bool) {
 	wasAvoided := t.Severity >= SeverityAvoided
 	if current == nil {
+		// The fault may persist: a symptom also ends when gossip gives up on its targets.
 		t.isConfirmed, t.confirmedTickCount = false, 0
 		if t.Severity, t.Detail = SeverityNone, ""; wasAvoided && now.Sub(t.symptomTime) < t.holdTime {
-			t.Severity, t.Detail = SeverityAvoided, "ended less than "+t.holdTime.String()+" ago"
+			t.Severity, t.Detail = SeverityAvoided, "last observed less than "+t.holdTime.String()+" ago"
 		}
 		return
 	}

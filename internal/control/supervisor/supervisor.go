@@ -208,9 +208,9 @@ func (s *Supervisor) ListInstances() []InstanceStatus {
 
 // StopInstances ends every guest and releases its epoch with cause, so that the VMs restart
 // elsewhere without waiting for failure detection or route leases.
-func (s *Supervisor) StopInstances(cause vmrecord.Cause, message string) {
+func (s *Supervisor) StopInstances(cause vmrecord.Cause, formatMessage func(migration.Key) string) {
 	for _, listed := range s.listInstances() {
-		listed.stop(&stopReason{cause: cause, message: message})
+		listed.stop(&stopReason{cause: cause, message: formatMessage(listed.key)})
 	}
 }
 

@@ -83,6 +83,9 @@ func New(config Config) *Server {
 		refusalLimiter: rate.NewLimiter(rate.Every(refusalInterval), refusalBurst),
 	}
 	s.changeEvents = workqueue.New(config.Logger, s.storeChangeEvent)
+	if config.Transport != nil {
+		optionsMethod.Handle(config.Transport, s.handleOptions)
+	}
 	return s
 }
 

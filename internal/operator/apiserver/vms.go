@@ -59,8 +59,8 @@ func (s *Server) parseSpec(ctx context.Context, message *evacv1.VMSpec) (vmrecor
 	if spec.Driver == defaultDriver && !spec.Boot.IsZero() {
 		return spec, fmt.Errorf("%w: SSH keys, user data and DNS servers need the qemu driver", vmrecord.ErrInvalidSpec)
 	}
-	if err := guestDriver.ValidateOptions(spec.MemoryBytes, spec.DriverOptions); err != nil {
-		return spec, fmt.Errorf("%w: %w", vmrecord.ErrInvalidSpec, err)
+	if err := s.validateOptions(ctx, guestDriver, spec); err != nil {
+		return spec, err
 	}
 	return spec, s.validateSchedulable(ctx, spec)
 }

@@ -27,7 +27,8 @@ type Snapshot struct {
 	// ReadyCount counts the agents that accept new VMs and replicas without restriction.
 	ReadyCount int
 
-	hostsByID map[ids.HostID]*Host
+	stayingCount int
+	hostsByID    map[ids.HostID]*Host
 }
 
 func (s *Snapshot) setHosts(hosts []Host) {
@@ -35,6 +36,9 @@ func (s *Snapshot) setHosts(hosts []Host) {
 	for index, host := range hosts {
 		if s.hostsByID[host.Member.ID] = &hosts[index]; host.IsStaying() && !host.Status.Cordoned && !host.Status.Load.IsDegraded {
 			s.ReadyCount++
+		}
+		if host.IsStaying() {
+			s.stayingCount++
 		}
 		if host.Member.Role == membership.RoleAgent && host.Member.Alive && !host.IsReachable {
 			s.HasSilentAgent = true
@@ -71,9 +75,14 @@ func (s *Snapshot) SelectSilent(hosts []ids.HostID) []ids.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(id ids.HostID) bool { return s.hostsByID[id] != nil && s.hostsByID[id].IsReachable })
 }
 
-// isShort reports whether fewer of hosts are staying than both targetCount and the ready hosts allow.
+// isShort reports whether fewer of hosts are staying than both targetCount and the size of the fleet allow. Three or
+// four ready hosts are a complete fleet with smaller groups. Fewer are not, so they lower no target.
 func (s *Snapshot) isShort(hosts []ids.HostID, targetCount int) bool {
-	return len(s.SelectStaying(hosts)) < min(targetCount, s.ReadyCount)
+	fleetSize := s.ReadyCount
+	if fleetSize < placement.DiskReplicaCount {
+		fleetSize = max(s.stayingCount, placement.DiskReplicaCount)
+	}
+	return len(s.SelectStaying(hosts)) < min(targetCount, fleetSize)
 }
 
 // isVoterChangeDue reports whether voters are too few, or include silent hosts that raise the quorum.

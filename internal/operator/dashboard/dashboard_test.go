@@ -70,3 +70,22 @@ func TestViewersShareOneFetch(t *testing.T) {
 		}
 	})
 }
+
+// The page polls one second after each answer, and marks data that is older than 10 s.
+func TestSlowAnswersDoNotBecomeOutdated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDocument(func(context.Context) ([]byte, error) {
+			time.Sleep(6 * time.Second)
+			return nil, nil
+		})
+		shown := d.getSnapshot(t.Context())
+		for range 10 {
+			time.Sleep(time.Second)
+			next := d.getSnapshot(t.Context())
+			if age := time.Since(shown.fetchTime); age > 10*time.Second {
+				t.Fatalf("the page has shown data of age %v", age)
+			}
+			shown = next
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -14,16 +15,30 @@ const (
 	fetchTimeout = 8 * time.Second
 	// A document is cached for cacheTimeFactor times the duration of its fetch, within these
 	// bounds, so that the listings of a large catalog keep an agent busy for a tenth of the time.
+	// maxCacheTime includes the next fetch, so that slow answers do not count as outdated on the page.
 	cacheTimeFactor = 10
 	minCacheTime    = 500 * time.Millisecond
 	maxCacheTime    = 5 * time.Second
 	// ageHeader lets the page correct its countdowns for the time spent in the cache.
 	ageHeader = "Evac-Age-Milliseconds"
+	// partialHeader is set if the document lacks the part of an unavailable catalog shard.
+	partialHeader = "Evac-Partial"
 )
+
+// errPartial accompanies a valid body that lacks the part of an unavailable catalog shard.
+var errPartial = errors.New("the listing is incomplete")
+
+func checkShards(unavailableShards []int32) error {
+	if len(unavailableShards) > 0 {
+		return errPartial
+	}
+	return nil
+}
 
 type snapshot struct {
 	body, compressedBody []byte
 	err                  error
+	isPartial            bool
 	fetchTime, expiry    time.Time
 }
 
@@ -55,11 +70,11 @@ func (d *document) getSnapshot(ctx context.Context) (current snapshot) {
 	defer cancel()
 	body, err := d.fetch(ctx)
 	now := time.Now()
-	if err != nil {
+	if err != nil && !errors.Is(err, errPartial) {
 		return snapshot{err: err, expiry: now.Add(minCacheTime)}
 	}
-	cacheTime := min(max(cacheTimeFactor*now.Sub(start), minCacheTime), maxCacheTime)
-	return snapshot{body: body, compressedBody: compressBody(body), fetchTime: now, expiry: now.Add(cacheTime)}
+	cacheTime := max(min(cacheTimeFactor*now.Sub(start), maxCacheTime-now.Sub(start)), minCacheTime)
+	return snapshot{body: body, compressedBody: compressBody(body), isPartial: err != nil, fetchTime: now, expiry: now.Add(cacheTime)}
 }
 
 func compressBody(body []byte) []byte {
@@ -91,6 +106,9 @@ func (s snapshot) writeResponse(w http.ResponseWriter, request *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set(ageHeader, strconv.FormatInt(time.Since(s.fetchTime).Milliseconds(), 10))
+	if s.isPartial {
+		w.Header().Set(partialHeader, "true")
+	}
 	body := s.body
 	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")

@@ -13,14 +13,11 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/catalog"
-	"evac/internal/cluster/ownership/vmrecord"
 )
 
 const (
-	maxEventCount = catalog.ShardCount * catalog.EventRetentionCount
-	// missedDeadlineRetention is how long the table of evacuations lists a host after it has stopped a VM.
-	missedDeadlineRetention = time.Hour
-	hostFilterPrefix        = "host:"
+	maxEventCount    = catalog.ShardCount * catalog.EventRetentionCount
+	hostFilterPrefix = "host:"
 )
 
 // eventLog follows the cluster's history, so that a filter covers all of it without a call to the API.
@@ -34,7 +31,8 @@ type eventLog struct {
 
 	mu sync.RWMutex
 	// events is ordered by time.
-	events []*eventRow
+	events      []*eventRow
+	evacuations evacuationHistory
 }
 
 type eventRow struct {
@@ -50,9 +48,9 @@ type eventRow struct {
 }
 
 type eventSelection struct {
-	Events          []*eventRow         `json:"events"`
-	MatchCount      int                 `json:"matchCount"`
-	MissedDeadlines map[string][]string `json:"missedDeadlines"`
+	Events     []*eventRow `json:"events"`
+	MatchCount int         `json:"matchCount"`
+	evacuationHistory
 }
 
 func newEventLog(cluster Cluster, vms *vmIndex) *eventLog {
@@ -83,7 +81,8 @@ func (l *eventLog) fetchEvents(ctx context.Context) ([]byte, error) {
 	for ; len(l.events) > maxEventCount; l.events = l.events[1:] {
 		delete(l.isListed, l.events[0].id)
 	}
-	return nil, nil
+	l.evacuations = summarizeEvacuations(l.events)
+	return nil, checkShards(response.UnavailableCatalogShards)
 }
 
 // ServeHTTP answers with an eventSelection for the parameters limit, and vm or filter.
@@ -114,17 +113,14 @@ func (l *eventLog) parseFilter(parameters url.Values) func(*eventRow) bool {
 }
 
 func (l *eventLog) selectEvents(matchesFilter func(*eventRow) bool, limit int) eventSelection {
-	selection, cutoff := eventSelection{Events: []*eventRow{}, MissedDeadlines: map[string][]string{}}, time.Now().Add(-missedDeadlineRetention)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	selection := eventSelection{Events: []*eventRow{}, evacuationHistory: l.evacuations}
 	for _, event := range slices.Backward(l.events) {
 		if matchesFilter(event) {
 			if selection.MatchCount++; selection.MatchCount <= limit {
 				selection.Events = append(selection.Events, event)
 			}
-		}
-		if event.Type == string(vmrecord.EventEvicted) && event.Cause == string(vmrecord.CauseMissedDeadline) && event.Time.After(cutoff) {
-			selection.MissedDeadlines[event.PreviousHost] = append(selection.MissedDeadlines[event.PreviousHost], event.VM)
 		}
 	}
 	return selection

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -65,7 +66,8 @@ func (i *vmIndex) fetchRows(ctx context.Context) ([]byte, error) {
 		rows[index], byName[row.Name] = row, vm
 	}
 	i.byName.Store(&byName)
-	return json.Marshal(rows)
+	body, err := json.Marshal(rows)
+	return body, cmp.Or(err, checkShards(response.UnavailableCatalogShards))
 }
 
 // serveDetail answers with the VM that the parameter name selects, or with an empty one. It omits the

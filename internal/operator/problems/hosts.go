@@ -38,7 +38,6 @@ func (f *finder) checkFleet() {
 	if gatewayCount == 0 {
 		f.addProblem(KindNoGateway, SubjectCluster, "", "no gateway answers and forwards packets, so clients cannot reach VMs")
 	}
-	// Shortages of copies and voters are relative to what these hosts allow.
 	if f.ReadyCount < placement.DiskReplicaCount {
 		f.addProblem(KindTooFewHosts, SubjectCluster, "", "ready hosts: %d, but the copies of a disk need %d", f.ReadyCount, placement.DiskReplicaCount)
 	}
@@ -77,7 +76,7 @@ func (f *finder) checkAdmissions() {
 // checkHost finds the problems in a host's own report. They show even while the catalog is unavailable.
 func (f *finder) checkHost(host *clusterstate.Host) {
 	name, status := host.Member.Name, &host.Status
-	if isUnexpectedlySilent(host) {
+	if isUnexpectedlySilent(host) || !host.IsReachable && host.DownTime.IsZero() && f.isOwner[host.Member.ID] {
 		f.addProblem(KindHostUnreachable, SubjectHost, name, "the %s does not answer %s", host.Member.Role, f.Observer)
 	}
 	for _, condition := range host.ListConditions() {

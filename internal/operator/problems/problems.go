@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/operator/clusterstate"
@@ -27,11 +28,16 @@ type Problem struct {
 type finder struct {
 	*clusterstate.Snapshot
 	found map[Kind][]Problem
+	// isOwner is the set of the hosts that own a VM.
+	isOwner map[ids.HostID]bool
 }
 
 // ListProblems returns the problems in the order of Definitions, and by subject within a kind.
 func ListProblems(snapshot *clusterstate.Snapshot) (problems []Problem) {
-	f := finder{Snapshot: snapshot, found: map[Kind][]Problem{}}
+	f := finder{Snapshot: snapshot, found: map[Kind][]Problem{}, isOwner: map[ids.HostID]bool{}}
+	for vm := range f.ListVMs() {
+		f.isOwner[vm.Record.Owner.Host] = true
+	}
 	f.checkFleet()
 	f.checkAdmissions()
 	f.checkAccess()

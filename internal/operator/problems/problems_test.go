@@ -385,3 +385,25 @@ func TestStartThatWaitsForItsDiskIsPending(t *testing.T) {
 		}
 	})
 }
+
+func TestShortagesAreCountedAlsoIfNoHostCanRepairThem(t *testing.T) {
+	runCluster(t, simulation.Options{HostCount: 6, GroupSize: 5}, func(c *testCluster) {
+		c.AllowRestart(vmName)
+		c.cordonHosts(c.listOtherHosts(c.holders...)...)
+		time.Sleep(2 * time.Second)
+		c.RequireNoError(c.holders[2].Revoke(time.Hour))
+		time.Sleep(time.Minute)
+		c.waitUntilProblem(problems.KindDiskShortOfCopies, vmName)
+		c.waitUntilProblem(problems.KindGroupShortOfVoters, vmName)
+	})
+}
+
+func TestHostThatDiesWithVMsUnderNoticeIsAProblem(t *testing.T) {
+	runCluster(t, simulation.Options{}, func(c *testCluster) {
+		c.cordonHosts(c.listOtherHosts(c.owner)...)
+		c.RequireNoError(c.owner.Revoke(time.Hour))
+		time.Sleep(5 * time.Second)
+		c.owner.Crash()
+		c.waitUntilProblem(problems.KindHostUnreachable, c.owner.Name)
+	})
+}

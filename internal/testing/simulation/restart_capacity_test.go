@@ -64,13 +64,18 @@ func TestConcurrentRestartsDoNotCountOnTheSameRoom(t *testing.T) {
 	})
 }
 
+// fillEachHost creates one VM per host, of five times DefaultMemoryBytes.
+func fillEachHost(c *Cluster) {
+	for index := range c.ListHosts() {
+		c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: fmt.Sprint("vm-", index), MemoryBytes: 5 * DefaultMemoryBytes}))
+	}
+	c.WaitUntilConverged()
+}
+
 func TestDrainedVMWithoutRoomBlocksNoOtherVM(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
 		host := getAPIHost(c)
-		for index := range 4 {
-			c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: fmt.Sprint("vm-", index), MemoryBytes: 5 * DefaultMemoryBytes}))
-		}
-		c.WaitUntilConverged()
+		fillEachHost(c)
 		c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).DrainHost, &evacv1.DrainHostRequest{Name: getVMHosts(c, subjectVM).owner.Name})))
 		time.Sleep(5 * time.Second)
 		c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: "small"}))

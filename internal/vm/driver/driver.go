@@ -19,6 +19,12 @@ const BlockSize = 4096
 // it fits a 1,460-byte link.
 const MTU = 1340
 
+// HostError is a failure of Driver.ValidateOptions that is due to the local host, so that another may accept the options.
+type HostError struct{ Err error }
+
+func (e HostError) Error() string { return e.Err.Error() }
+func (e HostError) Unwrap() error { return e.Err }
+
 // ErrPoweredOff is the Instance.Err of a guest that has shut itself down.
 var ErrPoweredOff = errors.New("the guest powered off")
 

@@ -71,7 +71,18 @@
  * @typedef {object} EventSelection
  * @property {ClusterEvent[]} events The newest of the matches, newest first.
  * @property {number} matchCount
- * @property {Record<string, string[]>} missedDeadlines The VMs that each host's deadline has recently stopped.
+ * @property {Loss[]} losses
+ * @property {string[]} leavingHosts The hosts with a notice or a drain that have not been released.
+ */
+
+/**
+ * The VMs that one evacuation has recently failed to save.
+ * @typedef {object} Loss
+ * @property {string} host
+ * @property {string} time
+ * @property {string[]} causes
+ * @property {string[]} vms
+ * @property {boolean} isCurrent Whether it belongs to the present notice or drain of the host.
  */
 
 /**
@@ -106,6 +117,10 @@ export class PolledDocument {
   fetchTime = 0;
   /** The failure of the latest poll, or "". */
   error = "";
+  /** Whether value lacks the part of an unavailable catalog shard. */
+  isPartial = false;
+  /** The parameters with which value was fetched. */
+  valueParameters = new URLSearchParams();
   #text = "";
   /** @type {string | undefined} */
   #query;
@@ -173,9 +188,10 @@ export class PolledDocument {
       const text = await response.text();
       if (query !== this.#query) return false;
       if (!response.ok) throw new Error(text.trim());
-      const hasChanged = text !== this.#text;
+      const [isPartial, parameters] = [response.headers.has("Evac-Partial"), new URLSearchParams(query)];
+      const hasChanged = text !== this.#text || isPartial !== this.isPartial || String(parameters) !== String(this.valueParameters);
       if (hasChanged) this.value = JSON.parse(text);
-      this.#text = text;
+      [this.#text, this.isPartial, this.valueParameters] = [text, isPartial, parameters];
       this.fetchTime = performance.now() - Number(response.headers.get("Evac-Age-Milliseconds"));
       this.error = "";
       return hasChanged;

@@ -37,12 +37,35 @@ export function createBar(fraction) {
 
 /**
  * Makes parent's children equal to children. It keeps the existing nodes where it can, so that
- * focus, text selection, tooltips and scroll positions survive a refresh.
+ * focus, text selection, tooltips and scroll positions survive a refresh. The focus follows its VM or host to another row.
  * @param {Node} parent
  * @param {Node[]} children
  * @returns {void}
  */
 export function patchChildren(parent, children) {
+  const focused = document.activeElement;
+  const selector = parent.contains(focused) && getLinkSelector(focused);
+  patchNodes(parent, children);
+  if (!selector || getLinkSelector(document.activeElement) === selector) return;
+  if (focused instanceof HTMLElement) focused.blur();
+  const successor = parent instanceof Element && parent.querySelector(selector);
+  if (successor instanceof HTMLElement) successor.focus({ preventScroll: true });
+}
+
+/**
+ * @param {Element | null} element
+ * @returns {string} A selector for the links to the same VM or host, or "".
+ */
+function getLinkSelector(element) {
+  return ["data-vm", "data-host"].map((name) => (element?.hasAttribute(name) ? `[${name}="${CSS.escape(element.getAttribute(name) ?? "")}"]` : "")).join("");
+}
+
+/**
+ * @param {Node} parent
+ * @param {Node[]} children
+ * @returns {void}
+ */
+function patchNodes(parent, children) {
   children.forEach((expected, index) => {
     const current = parent.childNodes[index];
     if (!current) {
@@ -70,7 +93,7 @@ function patchElement(current, expected) {
     if (name === "style") current.style.cssText = value;
     else if (current.getAttribute(name) !== value) current.setAttribute(name, value);
   }
-  patchChildren(current, [...expected.childNodes]);
+  patchNodes(current, [...expected.childNodes]);
 }
 
 /**

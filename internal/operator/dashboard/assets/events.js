@@ -35,6 +35,7 @@ export class EventTable {
     if (JSON.stringify(query) === JSON.stringify(this.#query)) return;
     this.#query = query;
     this.#setLimit(MAX_ROW_COUNT);
+    this.renderRows();
   }
 
   /**
@@ -48,8 +49,10 @@ export class EventTable {
 
   /** @returns {void} */
   renderRows() {
-    const { events = [], matchCount = 0 } = this.polledDocument.value ?? {};
-    const emptyText = !this.polledDocument.value ? "Loading…" : this.#query?.filter ? "No event matches the filter." : "No event has been recorded.";
+    const isForQuery = Object.entries(this.#query ?? {}).every(([name, value]) => this.polledDocument.valueParameters.get(name) === value);
+    const selection = isForQuery ? this.polledDocument.value : undefined;
+    const { events = [], matchCount = 0 } = selection ?? {};
+    const emptyText = !selection ? "Loading…" : this.#query?.filter ? "No event matches the filter." : "No event has been recorded.";
     renderTable(this.id, { Time: 3, Event: 2.5, VM: 3, Host: 4, Detail: 7 }, events, (event) => [
       formatTime(event.time), createElement("span", SEVERITIES.get(event.type) ?? "", event.type), createVMLink(event.vm),
       [event.previousHost, event.host].filter(Boolean).join(" → "), [event.cause, event.message].filter(Boolean).join(": "),

@@ -1,6 +1,6 @@
 // @ts-check
 // The sections about hosts.
-/** @import { Host, Migration } from "./data.js" */
+/** @import { EventSelection, Host, Loss, Migration } from "./data.js" */
 import { formatBytes, formatCount, formatEnum, formatSeconds, formatTime, parseSeconds, sumValues } from "./data.js";
 import { createBar, createElement, getElement, patchChildren, renderTable } from "./dom.js";
 import { createHostLink, createVMLink, createVMLinks } from "./selection.js";
@@ -41,8 +41,10 @@ export function listMigrations(hosts) {
 export function renderMigrations(hosts) {
   renderTable("migrations", { VM: 3, From: 2, To: 2, Phase: 2, Progress: 2, Sent: 2, Remaining: 2 }, listMigrations(hosts), (migration) => {
     const sentBytes = Number(migration.sentBytes);
-    const progress = createBar(sentBytes / (sentBytes + Number(migration.remainingBytes)));
-    return [createVMLink(migration.vm), createHostLink(migration.source), createHostLink(migration.target), formatEnum(migration.phase), progress, formatBytes(sentBytes), formatBytes(migration.remainingBytes)];
+    const isFromSource = hosts.some((host) => host.name === migration.source && host.migrations.includes(migration));
+    const progress = isFromSource ? [createBar(sentBytes / (sentBytes + Number(migration.remainingBytes))), formatBytes(sentBytes), formatBytes(migration.remainingBytes)]
+      : ["unknown", "unknown", "unknown"];
+    return [createVMLink(migration.vm), createHostLink(migration.source), createHostLink(migration.target), formatEnum(migration.phase), ...progress];
   }, "No VM is migrating.");
 }
 
@@ -68,18 +70,21 @@ function isLate(host) {
 
 /**
  * @param {string[]} stoppedVMs
+ * @param {string[]} causes
  * @returns {HTMLElement}
  */
-function createMissedDeadline(stoppedVMs) {
-  return createElement("span", "bad", createElement("b", "", "missed deadline: "), ...createVMLinks(stoppedVMs));
+function createLoss(stoppedVMs, causes) {
+  return createElement("span", "bad", createElement("b", "", `${causes.join(", ").replaceAll("_", " ")}: `), ...createVMLinks(stoppedVMs));
 }
 
 /**
  * @param {Host} host
+ * @param {Loss | undefined} loss
  * @returns {HTMLElement}
  */
-function createOutlook(host) {
-  if (host.stoppedVms.length > 0) return createMissedDeadline(host.stoppedVms);
+function createOutlook(host, loss) {
+  if (loss) return createLoss([...new Set([...loss.vms, ...host.stoppedVms])], loss.causes);
+  if (host.stoppedVms.length > 0) return createLoss(host.stoppedVms, ["missed_deadline"]);
   if (host.released) return createElement("span", "good", "released");
   if (host.vmsEvacuated) return createElement("span", "good", "VMs evacuated");
   if (host.timeToDeadline === undefined) return createElement("span", "", "draining");
@@ -93,23 +98,28 @@ function createOutlook(host) {
  * Lists the hosts that have missed or will miss their deadline first, and those without VMs last.
  * @param {Host[]} hosts
  * @param {number} ageSeconds The age of hosts.
- * @param {Record<string, string[]>} missedDeadlines It covers the hosts that are gone.
+ * @param {EventSelection | undefined} history It covers the hosts that do not answer, and what a host cannot know.
  * @returns {void}
  */
-export function renderEvacuations(hosts, ageSeconds, missedDeadlines) {
+export function renderEvacuations(hosts, ageSeconds, history) {
+  const { losses = [], leavingHosts = [] } = history ?? {};
+  /** @type {(host: Host) => Loss | undefined} */
+  const findLoss = (host) => losses.find((loss) => loss.isCurrent && loss.host === host.name);
   /** @type {(host: Host) => number} */
-  const getRank = (host) => (isLate(host) || host.stoppedVms.length > 0 ? 0 : 1 + Number(host.vmsEvacuated) + Number(host.released));
+  const getRank = (host) => (isLate(host) || host.stoppedVms.length > 0 || findLoss(host) ? 0 : 1 + Number(host.vmsEvacuated) + Number(host.released));
   /** @type {(host: Host) => number} */
   const getDeadline = (host) => (host.timeToDeadline === undefined ? Number.MAX_VALUE : parseSeconds(host.timeToDeadline));
   const leaving = hosts.filter(isLeaving).sort((a, b) => getRank(a) - getRank(b) || getDeadline(a) - getDeadline(b));
   const leavingRows = leaving.map((host) => [
-    createHostLink(host.name), createOutlook(host), createCountdown(host, ageSeconds), host.zone, String(host.vmCount), String(host.diskReplicaCount),
+    createHostLink(host.name), createOutlook(host, findLoss(host)), createCountdown(host, ageSeconds), host.zone, String(host.vmCount), String(host.diskReplicaCount),
     host.vmsEvacuated ? "" : formatSeconds(parseSeconds(host.projectedEvacuationTime)),
   ]);
-  const endedRows = Object.entries(missedDeadlines).filter(([name]) => !leaving.some((host) => host.name === name))
-    .map(([name, stoppedVMs]) => [createHostLink(name), createMissedDeadline(stoppedVMs), "passed", "", "", "", ""]);
+  const endedRows = losses.filter((loss) => !loss.isCurrent || !leaving.some((host) => host.name === loss.host))
+    .map((loss) => [createHostLink(loss.host), createLoss(loss.vms, loss.causes), formatTime(loss.time), "", "", "", ""]);
+  const silentRows = hosts.filter((host) => formatEnum(host.state) === "unreachable" && leavingHosts.includes(host.name) && !findLoss(host))
+    .map((host) => [createHostLink(host.name), createElement("b", "bad", "does not answer"), "", host.zone, "", "", ""]);
   const urgentCount = leaving.filter((host) => getRank(host) === 0).length;
-  const rows = [...leavingRows.slice(0, urgentCount), ...endedRows, ...leavingRows.slice(urgentCount)];
+  const rows = [...leavingRows.slice(0, urgentCount), ...silentRows, ...endedRows, ...leavingRows.slice(urgentCount)];
   renderTable("evacuations", { Host: 3, Outlook: 4.5, Deadline: 2, Zone: 2.5, "VMs left": 2, "Disks left": 2, Needs: 1.5 }, rows, (cells) => cells, "No host is under notice or draining.");
 }
 

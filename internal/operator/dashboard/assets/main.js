@@ -8,7 +8,7 @@ import { EventTable } from "./events.js";
 import { describeHost, renderEvacuations, renderFleet, renderMigrations } from "./hosts.js";
 import { renderProblems } from "./problems.js";
 import { HOST_FILTER_PREFIX, loadSelection, parseHostFilter, saveSelection } from "./selection.js";
-import { renderSummary } from "./summary.js";
+import { renderSummary, renderTitle } from "./summary.js";
 import { renderDisks, renderVMDetail, renderVMs } from "./vms.js";
 
 const CLOCK_INTERVAL_MS = 250;
@@ -48,6 +48,8 @@ function renderBanner() {
   const cause = outdated.find((polled) => polled.error)?.error ?? "The server does not answer.";
   patchChildren(getElement("errors"), outdated.length > 0 ? [createElement("p", "", createElement("b", "", text), cause)] : []);
   getElement("problems").classList.toggle("outdated", statusDocument.isOutdated());
+  for (const { id, polledDocument } of [{ id: "vms", polledDocument: vmDocument }, eventTable, historyTable]) getElement(`${id}-partial`).hidden = !polledDocument.isPartial;
+  renderTitle(hostDocument.value?.hosts, statusDocument.value, outdated.length > 0);
 }
 
 /**
@@ -56,7 +58,7 @@ function renderBanner() {
  * @returns {void}
  */
 function renderClocks() {
-  if (hostDocument.value) renderEvacuations(hostDocument.value.hosts, hostDocument.getAgeSeconds(), eventTable.polledDocument.value?.missedDeadlines ?? {});
+  if (hostDocument.value) renderEvacuations(hostDocument.value.hosts, hostDocument.getAgeSeconds(), eventTable.polledDocument.value);
   renderBanner();
 }
 
@@ -75,7 +77,6 @@ function openVM(name) {
   historyTable.setQuery({ vm: name });
   getElement("vm-name").textContent = name;
   renderVMDetail(undefined);
-  historyTable.renderRows();
   section.focus({ preventScroll: true });
 }
 

@@ -69,8 +69,17 @@ function createStatusTiles(status) {
 export function renderSummary(hosts, status) {
   patchChildren(getElement("summary"), [...(hosts ? createHostTiles(hosts) : []), ...(status ? createStatusTiles(status) : [])]);
   if (status) patchChildren(getElement("cluster"), [document.createTextNode(`cluster ${status.clusterId}`)]);
+}
+
+/**
+ * @param {Host[] | undefined} hosts
+ * @param {Status | undefined} status
+ * @param {boolean} isOutdated
+ * @returns {void}
+ */
+export function renderTitle(hosts, status, isOutdated) {
   const problemCount = sumValues(Object.values(status?.problemCounts ?? {}), Number);
   const leavingCount = hosts?.filter(isLeaving).length;
-  const news = [problemCount && formatCount(problemCount, "problem"), leavingCount && `${leavingCount} leaving`].filter(Boolean);
+  const news = [isOutdated && "out of date", problemCount && formatCount(problemCount, "problem"), leavingCount && `${leavingCount} leaving`].filter(Boolean);
   document.title = news.length > 0 ? `evac: ${news.join(", ")}` : "evac";
 }

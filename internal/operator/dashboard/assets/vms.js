@@ -70,5 +70,5 @@ export function renderDisks(status, hosts, vms) {
   renderTable("disks", { VM: 3, "Safe copies": 2.2, On: 3, "Leaving or down": 3, "Copying to": 2.5 }, disks, ({ name, vm, safe, unsafe }) => [
     createVMLink(name), vm ? createElement("b", safe.length < 2 ? "bad" : "", vm.state === "disk_lost" ? "lost" : String(safe.length)) : "unknown",
     safe.join(", "), unsafe.join(", "), vm?.rebuilds?.join(", ") ?? "",
-  ], "No disk is short of copies.");
+  ], status.availableCatalogShardCount < status.catalogShardCount ? "Not known for the VMs of the unavailable catalog shards." : "No disk is short of copies.");
 }

@@ -96,7 +96,10 @@ func (d *qemuDriver) ValidateOptions(memoryBytes int64, values map[string]string
 	if _, err := d.parseOptions(memoryBytes, values); err != nil {
 		return err
 	}
-	return d.verifyVersion()
+	if err := d.verifyVersion(); err != nil {
+		return driver.HostError{Err: err}
+	}
+	return nil
 }
 
 func (d *qemuDriver) CheckHost() error {
@@ -160,7 +163,7 @@ func (d *qemuDriver) findImage(name string) (string, error) {
 	}
 	path := filepath.Join(d.ImageDirectory, name)
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return "", fmt.Errorf("the agent's --qemu-image-dir %s has no such file", d.ImageDirectory)
+		return "", driver.HostError{Err: fmt.Errorf("the agent's --qemu-image-dir %s has no such file", d.ImageDirectory)}
 	}
 	return path, nil
 }

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// pairsFlag collects key=value pairs. Unlike pflag's type, it keeps the closing quote of a value.
+type pairsFlag struct {
+	pairs *map[string]string
+	// isSelector refuses a second value for a key, which would otherwise replace the first.
+	isSelector bool
+}
+
+func newPairsFlag(pairs *map[string]string) pairsFlag { return pairsFlag{pairs: pairs} }
+func newSelectorFlag(pairs *map[string]string) pairsFlag {
+	return pairsFlag{pairs: pairs, isSelector: true}
+}
+
+func (pairsFlag) Type() string { return "stringToString" }
+
+func (f pairsFlag) String() string {
+	var texts []string
+	for _, key := range slices.Sorted(maps.Keys(*f.pairs)) {
+		texts = append(texts, key+"="+(*f.pairs)[key])
+	}
+	return strings.Join(texts, ",")
+}
+
+// Set reads text as a CSV record if it starts with a quote or has several equals signs, and otherwise as one pair.
+func (f pairsFlag) Set(text string) error {
+	fields := []string{text}
+	if strings.HasPrefix(text, `"`) || strings.Count(text, "=") > 1 {
+		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+		if err != nil {
+			return err
+		}
+		fields = slices.Concat(records...)
+	}
+	if *f.pairs == nil {
+		*f.pairs = map[string]string{}
+	}
+	for _, field := range fields {
+		key, value, ok := strings.Cut(field, "=")
+		if !ok {
+			return fmt.Errorf("%s must be formatted as key=value", field)
+		}
+		if previous, exists := (*f.pairs)[key]; exists && previous != value && f.isSelector {
+			return fmt.Errorf("a VM must have all selected labels, but label %s cannot be both %q and %q", key, previous, value)
+		}
+		(*f.pairs)[key] = value
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"maps"
+	"strings"
+	"testing"
+)
+
+func TestPairsKeepTheirValues(t *testing.T) {
+	for text, expected := range map[string]map[string]string{
+		`motd=say "hello"`: {"motd": `say "hello"`}, `zones=a,b`: {"zones": "a,b"}, `a=1,b=2`: {"a": "1", "b": "2"},
+		`"append=console=ttyS0,115200"`: {"append": "console=ttyS0,115200"}, `"a=1"`: {"a": "1"},
+	} {
+		var pairs map[string]string
+		if err := newPairsFlag(&pairs).Set(text); err != nil || !maps.Equal(pairs, expected) {
+			t.Errorf("%s yields %v and the error %v, expected %v", text, pairs, err, expected)
+		}
+	}
+}
+
+func TestSelectorWithTwoValuesOfOneLabelIsRefused(t *testing.T) {
+	for _, command := range []string{"list", "stop"} {
+		if _, stderr := runCommand(t, 2, "vm", command, "-l", "app=x", "-l", "app=y"); !strings.Contains(stderr, "cannot be both") {
+			t.Errorf("vm %s printed %q", command, stderr)
+		}
+	}
+}
+
+func FuzzPairsFlag(f *testing.F) {
+	f.Add(`a=1,"b=2,3"`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var pairs map[string]string
+		if newSelectorFlag(&pairs).Set(text) == nil && len(pairs) == 0 {
+			t.Errorf("%q is accepted as a selector of every VM", text)
+		}
+	})
+}
