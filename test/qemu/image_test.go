@@ -82,9 +82,8 @@ func TestImportAndExportAreExactAndFenced(t *testing.T) {
 		f.runEvac(0, "vm", "disk", "import", "vm", imagePath)
 		requireDisk(content)
 
-		// Zeros replace data, the last block is padded, and the rest of the disk stays.
+		// Zeros replace data, and the rest of the disk stays, also that of the last block.
 		clear(content[:1<<20])
-		clear(content[2<<20+100 : 2<<20+4096])
 		requireNoError(t, os.WriteFile(imagePath, content[:2<<20+100], 0o600))
 		f.runEvac(0, "vm", "disk", "import", "vm", imagePath)
 		requireDisk(content)

@@ -75,7 +75,7 @@ func (s *Server) ImportImage(ctx context.Context, stream *connect.ClientStream[e
 	sizeBytes := roundUpToBlock(request.SizeBytes)
 	imported, err := s.Provisioner.Images.ImportImage(ctx, request.Name, sizeBytes, func(store *objectstore.Store, prefix string) (string, error) {
 		writer := checkpoint.NewImageWriter(ctx, store, prefix, sizeBytes)
-		if err := writeImage(ctx, imageDestination{writer}, 1, stream); err != nil {
+		if err := writeImage(ctx, imageDestination{writer}, 1, stream, nil); err != nil {
 			writer.Abort()
 			return "", err
 		}

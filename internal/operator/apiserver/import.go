@@ -13,6 +13,7 @@ import (
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
+	"evac/internal/vm/driver"
 )
 
 const (
@@ -50,7 +51,11 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 		return nil, err
 	}
 	defer device.Close()
-	if err := writeImage(ctx, device, maxPendingRequests, stream); err != nil {
+	padding, err := readPadding(ctx, device, stream.Msg().SizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeImage(ctx, device, maxPendingRequests, stream, padding); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -60,6 +65,21 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 	}
 	s.publishRecord(ctx, record)
 	return &evacv1.ImportDiskResponse{}, nil
+}
+
+// readPadding returns the disk's bytes from imageBytes to the end of their block, which an import must keep.
+func readPadding(ctx context.Context, device *blockstore.Device, imageBytes int64) ([]byte, error) {
+	tailBytes := imageBytes % driver.BlockSize
+	if tailBytes == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, diskRequestTimeout)
+	defer cancel()
+	block := make([]byte, driver.BlockSize)
+	if err := device.ReadAt(ctx, block, imageBytes-tailBytes); err != nil {
+		return nil, fmt.Errorf("read the block in which the image of %d bytes ends: %w", imageBytes, err)
+	}
+	return block[tailBytes:], nil
 }
 
 // beginImport records the import before its first write.
@@ -92,8 +112,8 @@ type importMessage[Message any] interface {
 	GetZeroBytes() int64
 }
 
-// writeImage returns when the current message of stream and all later ones are durable.
-func writeImage[Message any, Pointer importMessage[Message]](ctx context.Context, device importDestination, concurrency int, stream *connect.ClientStream[Message]) (err error) {
+// writeImage returns when the current message of stream and all later ones are durable. padding, or else zeros, fills the last block.
+func writeImage[Message any, Pointer importMessage[Message]](ctx context.Context, device importDestination, concurrency int, stream *connect.ClientStream[Message], padding []byte) (err error) {
 	writer := &imageWriter{device: device}
 	writer.requests, writer.ctx = errgroup.WithContext(ctx)
 	writer.requests.SetLimit(concurrency)
@@ -111,7 +131,8 @@ func writeImage[Message any, Pointer importMessage[Message]](ctx context.Context
 		writer.appendZeros(zeroBytes)
 	}
 	if remainingBytes == 0 {
-		writer.appendZeros(roundUpToBlock(imageBytes) - imageBytes)
+		writer.appendData(padding)
+		writer.appendZeros(roundUpToBlock(imageBytes) - imageBytes - int64(len(padding)))
 		writer.flushExtent()
 		writer.flushHole()
 	}

@@ -81,7 +81,7 @@ func TestImportsWithHolesOverwriteEarlierData(t *testing.T) {
 		random, expected := c.NewRandom(0), make([]byte, transferDiskBytes)
 		for round := range 8 {
 			sizeBytes := 1 + random.IntN(transferDiskBytes)
-			clear(expected[:(sizeBytes+driver.BlockSize-1)/driver.BlockSize*driver.BlockSize])
+			clear(expected[:sizeBytes])
 			var parts []*evacv1.ImportDiskRequest
 			for offset := 0; offset < sizeBytes; {
 				data := bytes.Repeat([]byte{byte(random.IntN(4))}, min(random.IntN(1<<random.IntN(20)), sizeBytes-offset))

@@ -1,0 +1,16 @@
+# An import that wrote past its image
+
+**Found by** an independent test of the API (a model). It imported a boot sector of 512 bytes, and the next 3,584 bytes, where a GPT would be, became zeros.
+
+## Cause
+
+A disk takes whole blocks, so the import padded the last one with zeros. Two of our tests expected that, although the documents say only that an import
+overwrites the start of the disk.
+
+## Fix
+
+The import reads that block first, under its own epoch, and pads with the disk's bytes. A new image in the store has no earlier bytes and is still padded with zeros.
+
+**Cost.** One read for an unaligned image. Such an import fails if that block is unreadable.
+
+**Test.** `TestImportAndExportAreExactAndFenced` now expects the earlier bytes.
