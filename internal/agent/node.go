@@ -103,8 +103,9 @@ type NodeConfig struct {
 	// Webhook is nil unless events are posted to a receiver.
 	Webhook *webhook.Config
 	Logger  *slog.Logger
-	// ReadBoot is that of hostcontrol.Config.
-	ReadBoot func() hostcontrol.Boot
+	// HasNoticeSource and ReadBoot are those of hostcontrol.Config.
+	HasNoticeSource bool
+	ReadBoot        func() hostcontrol.Boot
 }
 
 // Node is a running agent without its listeners.
@@ -290,8 +291,8 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 	backups := backup.Start(backup.Config{Transport: t, Provisioner: provisioner, Objects: n.Objects, Logger: logger})
 	n.cleanup.pushCloser(backups.Close)
 	n.Controller = hostcontrol.Start(hostcontrol.Config{
-		GetBackupFailure: backups.GetFailure,
-		FS:               config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
+		GetBackupFailure: backups.GetFailure, HasNoticeSource: config.HasNoticeSource,
+		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
 		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,

@@ -198,7 +198,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		CPUCapacity:     int(math.Ceil(config.CPUOvercommit * float64(runtime.NumCPU()))),
 		ReserveFraction: config.ReserveFraction, ExpectedNotice: config.ExpectedNotice, MigrationOptions: config.MigrationOptions, Logger: logger,
 		Keys:    config.getJoinConfig().NewKeysConfig(authority, files, authorityPath),
-		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger}, ReadBoot: hostcontrol.ReadBoot,
+		Webhook: config.Webhook, Removals: removal.Gate{Logger: logger}, ReadBoot: hostcontrol.ReadBoot, HasNoticeSource: config.Notices != nil,
 	}
 	if config.EnableFailpoints {
 		nodeConfig.Failpoints = &failpoint.Set{}

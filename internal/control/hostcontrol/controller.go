@@ -71,6 +71,8 @@ type Config struct {
 	SetDiscarded func(bool)
 	// CanRestart reports whether the data directory has an identity. It must not block.
 	CanRestart func() bool
+	// HasNoticeSource is set if the agent polls a cloud, which alone can end its saved drain or cordon.
+	HasNoticeSource bool
 	// ReadBoot may be nil if the wall clock is never set.
 	ReadBoot func() Boot
 	Logger   *slog.Logger
@@ -153,6 +155,9 @@ func (c *Controller) restoreState() {
 	if err != nil {
 		c.Logger.Error("the saved host state is unreadable; repeat any cordon, drain or notice", "error", err)
 	}
+	if !c.HasNoticeSource {
+		saved.isCordonedByCloud, saved.isDrainedByCloud = false, false
+	}
 	c.outbox.addEvents(saved.pendingEvents)
 	for _, disk := range saved.recordedDisks {
 		c.recordedDisks.followDisk(disk)
@@ -173,6 +178,8 @@ func (c *Controller) saveState() {
 	c.mu.Unlock()
 	if c.Transport.GetVersions().IsEnabled(version.V3) {
 		current.boot = c.ReadBoot()
+	} else {
+		current.isCordonedByCloud, current.isDrainedByCloud = false, false
 	}
 	if current.getState().IsLeaving() {
 		current.recordedDisks = c.recordedDisks.listDisks()

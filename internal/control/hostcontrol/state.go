@@ -79,7 +79,7 @@ type stateInputs struct {
 	CloudDeadline    time.Time     `json:"cloud_deadline,omitzero"`
 	Reported         reportedState `json:"reported,omitzero"`
 
-	// The cloud repeats these after a restart.
+	// stateFile stores the first two.
 	isCordonedByCloud, isDrainedByCloud bool
 	exitDeadline                        time.Time
 	// lacksIdentity is set from the end of a release until the host has an identity again. A restart of the agent would lose its guests.
@@ -152,8 +152,10 @@ type stateFile struct {
 	PendingEvents []byte `json:"pending_events,omitempty"`
 	// RecordedDisks holds the disks whose records may name the host while it is leaving.
 	RecordedDisks []ids.VMID `json:"recorded_disks,omitempty"`
-	// Boot is set from cluster version 3 on.
-	Boot Boot `json:"boot,omitzero"`
+	// The remaining fields are set from cluster version 3 on.
+	IsCordonedByCloud bool `json:"cloud_cordon,omitempty"`
+	IsDrainedByCloud  bool `json:"cloud_drain,omitempty"`
+	Boot              Boot `json:"boot,omitzero"`
 }
 
 // loadState drops deadlines that have passed: a host that starts after one has outlived it.
@@ -173,6 +175,7 @@ func loadState(files vfs.FS, directory string, now time.Time, boot Boot) (savedS
 	if content.Version < 1 || content.Version > stateFileVersion {
 		return savedState{}, fmt.Errorf("%s has version %d, expected 1 to %d", path, content.Version, stateFileVersion)
 	}
+	content.isCordonedByCloud, content.isDrainedByCloud = content.IsCordonedByCloud, content.IsDrainedByCloud
 	saved := savedState{stateInputs: content.rebaseTimes(now, boot.measureClockStep(content.Boot)).dropPastDeadlines(now)}
 	if saved.getState().IsLeaving() {
 		saved.recordedDisks = content.RecordedDisks
@@ -186,6 +189,7 @@ func loadState(files vfs.FS, directory string, now time.Time, boot Boot) (savedS
 // saveState replaces the state file atomically and durably.
 func saveState(files vfs.FS, directory string, state savedState) error {
 	content := stateFile{stateInputs: state.stateInputs, RecordedDisks: state.recordedDisks, Boot: state.boot}
+	content.IsCordonedByCloud, content.IsDrainedByCloud = state.isCordonedByCloud, state.isDrainedByCloud
 	if content.Version = stateFileVersion; len(state.pendingEvents) > 0 {
 		content.PendingEvents = wire.Encode(state.pendingEvents)
 	}

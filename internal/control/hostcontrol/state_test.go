@@ -54,6 +54,8 @@ func TestStateSurvivesPowerLoss(t *testing.T) {
 		"cordon and drain": {Change{Cordon: true, Drain: true}, addSeconds(9999), State{Cordoned: true, Draining: true}},
 		"injected notice":  {Change{Revoke: true, Notice: time.Minute}, addSeconds(10), State{Deadline: addSeconds(60)}},
 		"cloud notice":     {Change{Cloud: &notice.Notice{Deadline: addSeconds(30)}}, addSeconds(10), State{Deadline: addSeconds(30)}},
+		"cloud drain":      {Change{Cloud: &notice.Notice{Drain: true}}, addSeconds(10), State{Draining: true}},
+		"cloud cordon":     {Change{Cloud: &notice.Notice{Cordon: true}}, addSeconds(10), State{Cordoned: true, IsLastResort: true}},
 		"past deadline":    {Change{Cordon: true, Revoke: true, Notice: time.Minute}, addSeconds(61), State{Cordoned: true}},
 		"shutdown":         {Change{exitDeadline: addSeconds(600)}, addSeconds(10), State{}},
 	} {
