@@ -34,7 +34,7 @@ type Listing struct {
 	Digest uint64 `cbor:"1,keyasint"`
 	// VMs is left out if the request had the same Digest.
 	VMs []ListedVM `cbor:"2,keyasint,omitempty"`
-	// Leader is zero if the voter knows none.
+	// Leader is zero if the voter knows none, or has not caught up with it.
 	Leader ids.HostID `cbor:"3,keyasint,omitempty"`
 }
 
@@ -59,7 +59,9 @@ func (c *Client) serveListings() {
 		c.Groups.ViewLocal(request.Shard.GetGroup(), func(info multiraft.GroupInfo, state *multiraft.State) {
 			if slices.Contains(info.Voters, c.Transport.GetHost()) && !(shardState{State: state}).needsRebuild() {
 				listing, err = caches[request.Shard%ShardCount].buildListing(state)
-				listing.Leader = info.Leader
+				if info.IsLeader || info.Settled {
+					listing.Leader = info.Leader
+				}
 			}
 		})
 		if listing.Digest == request.Digest {
@@ -104,7 +106,7 @@ func listEntry(data []byte) (Listing, error) {
 }
 
 // ReadListing returns the successor of known. It asks known.Leader, or any voter if that is zero. It needs no
-// quorum and wakes no group, so the result can be outdated.
+// quorum and wakes no group, so the result can be outdated. A voter without a leader may be far behind, so it never replaces known.
 func ReadListing(ctx context.Context, t *transport.Transport, members membership.Directory, shard Shard, known Listing) (Listing, error) {
 	host := known.Leader
 	if hosts := listShardHosts(members, shard); !slices.Contains(hosts, host) {
@@ -114,6 +116,10 @@ func ReadListing(ctx context.Context, t *transport.Transport, members membership
 		host = hosts[ids.New[uint64]()%uint64(len(hosts))]
 	}
 	listing, err := listingMethod.Call(ctx, t, host, listingRequest{shard, known.Digest})
+	if err == nil && listing.Leader == 0 && known.Digest != 0 {
+		known.Leader = 0
+		return known, nil
+	}
 	if listing.Digest == known.Digest {
 		listing.VMs = known.VMs
 	}

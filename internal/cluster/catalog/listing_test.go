@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/network/transport/simnet"
 )
 
 // newListedShard returns one shard's part of 6,000 VMs.
@@ -13,6 +17,29 @@ func newListedShard() shardState {
 		shard.putEntry(Entry{State: EntryActive, Summary: newTestSummary(id + 1)})
 	}
 	return shard
+}
+
+func TestVoterWithoutLeaderDoesNotReplaceKnownListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New(1)
+		defer network.Close()
+		peers, err := network.NewTransport(1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		members := membership.NewStatic().Join(membership.Member{ID: 1, CatalogShards: 0b11})
+		listingMethod.Handle(peers, func(_ context.Context, _ ids.HostID, request listingRequest) (Listing, error) {
+			return Listing{Digest: 3, Leader: ids.HostID(request.Shard)}, nil // Shard 0 has no leader.
+		})
+		for _, test := range []struct {
+			shard           Shard
+			known, expected uint64
+		}{{0, 0, 3}, {0, 5, 5}, {1, 5, 3}} {
+			if listing, err := ReadListing(t.Context(), peers, members, test.shard, Listing{Digest: test.known}); err != nil || listing.Digest != test.expected {
+				t.Errorf("%+v: the digest is %d with error %v", test, listing.Digest, err)
+			}
+		}
+	})
 }
 
 func TestListingChangesOnlyWithWhatItShows(t *testing.T) {
