@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -36,6 +37,8 @@ type Listing struct {
 	VMs []ListedVM `cbor:"2,keyasint,omitempty"`
 	// Leader is zero if the voter knows none, or has not caught up with it.
 	Leader ids.HostID `cbor:"3,keyasint,omitempty"`
+	// IsPartial is set if VMs omits a VM whose address is not confirmed since a recovery.
+	IsPartial bool `cbor:"4,keyasint,omitempty" since:"3"`
 }
 
 type listingRequest struct {
@@ -64,6 +67,9 @@ func (c *Client) serveListings() {
 				}
 			}
 		})
+		if listing.IsPartial = listing.IsPartial && c.Transport.GetVersions().IsEnabled(version.V3); listing.IsPartial {
+			listing.Digest += 2 // The digest must differ, and stay odd.
+		}
 		if listing.Digest == request.Digest {
 			listing.VMs = nil
 		}
@@ -83,6 +89,7 @@ func (l *listingCache) buildListing(state *multiraft.State) (listing Listing, er
 		}
 		if err == nil {
 			entries[key], listing.VMs, listing.Digest = part, append(listing.VMs, part.VMs...), listing.Digest+part.Digest
+			listing.IsPartial = listing.IsPartial || part.IsPartial
 		}
 		return err == nil
 	})
@@ -95,7 +102,7 @@ func listEntry(data []byte) (Listing, error) {
 	entry, err := wire.Decode[Entry](data)
 	record := entry.Record
 	if err != nil || entry.State != EntryActive || entry.IsUnconfirmed || !record.Address.Is4() {
-		return Listing{}, err
+		return Listing{IsPartial: entry.State == EntryActive && entry.IsUnconfirmed}, err
 	}
 	vm := ListedVM{record.Spec.Name, record.Address, record.Spec.Labels, record.Booted && record.Intent == vmrecord.IntentRunning}
 	text := fmt.Appendf(nil, "%s %s %t", vm.Name, vm.Address, vm.IsRunning)

@@ -59,6 +59,8 @@ func TestListingChangesOnlyWithWhatItShows(t *testing.T) {
 		shard.putEntry(entry)
 		if listing, err := cache.buildListing(shard.State); err != nil || (listing.Digest != original.Digest) != test.isVisible {
 			t.Errorf("%s: digest %x after %x and error %v, expected a change: %t", name, listing.Digest, original.Digest, err, test.isVisible)
+		} else if listing.IsPartial != entry.IsUnconfirmed {
+			t.Errorf("%s: IsPartial is %t", name, listing.IsPartial)
 		}
 	}
 }

@@ -117,7 +117,7 @@ func (s *Server) forwardQuery(query *dns.Msg, protocol string) *dns.Msg {
 	return new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
 }
 
-// answerQuestion denies a name only if it knows every shard.
+// answerQuestion denies a name only if it knows every VM of every shard.
 func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	labels := decodeLabels(question.Name)
 	labels = labels[:max(len(labels)-dns.CountLabel(Zone), 0)]
@@ -126,7 +126,7 @@ func (d *Directory) answerQuestion(question dns.Question, reply *dns.Msg) {
 	for shard := range catalog.Shard(catalog.ShardCount) {
 		index := d.getShard(shard)
 		addresses, isPresent := index.byDomain[domain]
-		if exists, isComplete = exists || isPresent, isComplete && index.Digest != 0; question.Qtype != dns.TypeA {
+		if exists, isComplete = exists || isPresent, isComplete && index.Digest != 0 && !index.IsPartial; question.Qtype != dns.TypeA {
 			continue
 		}
 		for _, address := range addresses {

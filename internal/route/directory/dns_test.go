@@ -76,6 +76,10 @@ func TestServerAnswersNamesAndLabels(t *testing.T) {
 	if addresses := d.FindAddresses([]vmrecord.Label{{Key: "group", Value: "g0"}, {Key: "half", Value: "1"}}); fmt.Sprint(addresses) != "[10.9.0.17]" {
 		t.Errorf("two labels select %v, expected 10.9.0.17", addresses)
 	}
+	d.storeListing(3, catalog.Listing{Digest: 1, IsPartial: true})
+	if reply := exchange("udp", "absent.vm."+Zone, dns.TypeA); reply.Rcode != dns.RcodeServerFailure {
+		t.Errorf("a partial listing gives %v, expected a failure", reply)
+	}
 	d.shards[3].Store(nil)
 	if reply := exchange("udp", "absent.vm."+Zone, dns.TypeA); reply.Rcode != dns.RcodeServerFailure {
 		t.Errorf("an incomplete directory gives %v, expected a failure", reply)
