@@ -52,9 +52,11 @@ func (i *instance) getMissingWords() []uint64 {
 
 // startFirewall precedes the guest's first packet, and follows the assignment of i.kept.
 func (i *instance) startFirewall() {
-	if offset := getFlowsOffset(i.getRecord()); i.kept != nil && len(i.kept.GetWords()) >= offset+firewall.FlowTableWordCount {
+	i.mu.Lock()
+	if offset := getFlowsOffset(i.record); i.kept != nil && len(i.kept.GetWords()) >= offset+firewall.FlowTableWordCount {
 		i.firewall.Flows = i.kept.GetWords()[offset:][:firewall.FlowTableWordCount]
 	}
+	i.mu.Unlock()
 	current := &ingress{}
 	i.applyIngress(current)
 	i.watchers.Go(func() {
@@ -91,22 +93,28 @@ func (i *instance) applyIngress(current *ingress) {
 	case len(texts) == 0:
 		i.firewall.SetRules(nil)
 	default:
-		if i.firewall.Flows == nil {
-			i.firewall.Flows = make(firewall.FlowTable, firewall.FlowTableWordCount)
-		}
+		i.mu.Lock()
+		i.ensureFlowTableLocked()
+		i.mu.Unlock()
 		i.firewall.SetRules(firewall.CompileRules(current.rules, i.directory.FindAddresses))
 	}
 }
 
-// sendNetworkState follows the guest's last packet. It sends nothing if there is no state.
+func (i *instance) ensureFlowTableLocked() {
+	if i.firewall.Flows == nil {
+		i.firewall.Flows = make(firewall.FlowTable, firewall.FlowTableWordCount)
+	}
+}
+
+// sendNetworkState follows the guest's last packet. It sends nothing if there is no state. Flows outlast the rules, which may return.
 func (o *outgoingMigration) sendNetworkState() {
 	state := networkState{Key: o.targetKey, WarningRequests: o.prober.Warnings.ExportRequests()}
-	if len(state.WarningRequests) == 0 && !o.firewall.HasRules() {
-		return
-	}
 	o.operations.Go(func() {
-		if o.firewall.HasRules() {
-			state.Flows = o.firewall.Flows.ExportFlows()
+		o.mu.Lock()
+		flows := o.firewall.Flows
+		o.mu.Unlock()
+		if state.Flows = flows.ExportFlows(); len(state.Flows)+len(state.WarningRequests) == 0 {
+			return
 		}
 		// The call outlives the instance, which can end one round trip after the commit.
 		o.group.Go(func() {
@@ -126,7 +134,8 @@ func (s *Supervisor) handleNetworkState(_ context.Context, _ ids.HostID, state n
 	// The table is unmapped only after the end of the instance's state.
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if i.ctx.Err() == nil && i.firewall.HasRules() {
+	if i.ctx.Err() == nil && len(state.Flows) > 0 {
+		i.ensureFlowTableLocked()
 		i.firewall.Flows.ImportFlows(state.Flows)
 	}
 	return struct{}{}, nil

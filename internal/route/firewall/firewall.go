@@ -34,9 +34,6 @@ type Firewall struct {
 // SetRules replaces the rules. Nil admits everything.
 func (f *Firewall) SetRules(rules *RuleSet) { f.rules.Store(rules) }
 
-// HasRules reports whether the firewall drops anything.
-func (f *Firewall) HasRules() bool { return f.rules.Load() != nil }
-
 // FilterInput returns the admitted packets. It does not change packets.
 func (f *Firewall) FilterInput(packets [][]byte) [][]byte {
 	rules := f.rules.Load()
