@@ -40,7 +40,7 @@ ends all new connections after a day. Identities therefore expire by a *signing 
 The registry only grows, so it needs no consensus, and revocations work without a signing node. Spot hosts do not store other hosts'
 revoked identities, because they fetch them with the secrets anyway: a wave causes them no `fsync`.
 
-Each dead hub costs a node 1 s, until gossip reports it. If many on-demand agents fail at once, a revocation can therefore exceed 5 s.
+Each dead hub costs a node 1 s, until gossip reports it. If many on-demand agents fail at once, a revocation can therefore exceed 5 s; [dead-hubs.md](dead-hubs.md) has the fix.
 
 ## Rotation
 

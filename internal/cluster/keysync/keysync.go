@@ -19,6 +19,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -32,8 +33,10 @@ import (
 const (
 	syncInterval    = time.Second
 	exchangeTimeout = time.Second
-	// hubAttemptCount bounds the nodes that one round tries.
+	// hubAttemptCount bounds the signing nodes that one request tries.
 	hubAttemptCount = 4
+	// A round asks one hub, and after each failure hubGrowthFactor times as many at once, up to maxHubBatchSize.
+	hubGrowthFactor, maxHubBatchSize = 8, 64
 	// failureRetention is how long a node that has not answered comes last in the order of hubs.
 	failureRetention = 15 * time.Second
 	// resumeInterval is the time between two calls of Config.Resume.
@@ -213,7 +216,21 @@ func (s *Service) listHubs() []*membership.Member {
 // syncWithHub reports whether a node has answered.
 func (s *Service) syncWithHub(ctx context.Context) bool {
 	hubs := s.listHubs()
-	return slices.ContainsFunc(hubs[:min(len(hubs), hubAttemptCount)], func(hub *membership.Member) bool { return s.exchangeWith(ctx, hub.ID) == nil })
+	var hasAnswer atomic.Bool
+	for batchSize := 1; batchSize <= maxHubBatchSize && len(hubs) > 0 && !hasAnswer.Load() && ctx.Err() == nil; batchSize *= hubGrowthFactor {
+		batch := hubs[:min(len(hubs), batchSize)]
+		hubs = hubs[len(batch):]
+		var exchanges sync.WaitGroup
+		for _, hub := range batch {
+			exchanges.Go(func() {
+				if s.exchangeWith(ctx, hub.ID) == nil {
+					hasAnswer.Store(true)
+				}
+			})
+		}
+		exchanges.Wait()
+	}
+	return hasAnswer.Load()
 }
 
 func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {

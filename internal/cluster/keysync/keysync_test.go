@@ -224,6 +224,24 @@ func TestHostsThatMissedRotationTogetherRefuseRetiredCredentials(t *testing.T) {
 	}, 4, 5)
 }
 
+func TestOneRoundPassesManyDeadHubs(t *testing.T) {
+	c := startCluster(t)
+	const firstDeadHost, deadCount, lastHost = 10, 20, 100
+	c.requireNoError(c.joinNode(pki.Node{Host: lastHost, IsStable: true}, 1))
+	for _, host := range []ids.HostID{1, 2, 3, lastHost} {
+		c.getNode(host).stop()
+	}
+	c.getNode(2).Transport.Close()
+	for index := range ids.HostID(deadCount) {
+		c.members.Join(membership.Member{ID: firstDeadHost + index, OnDemand: true})
+	}
+	signer := c.getNode(1)
+	signer.syncWithHub(t.Context())
+	if _, wasAsked := signer.cursors[lastHost]; !wasAsked {
+		t.Errorf("one round has not reached the hub after %d dead ones", deadCount)
+	}
+}
+
 func TestSigningNodeDemandsAdminToken(t *testing.T) {
 	c := startCluster(t)
 	readOnly, err := c.getNode(1).authority.CreateCredentials(pki.RoleReadOnly, time.Hour)
