@@ -98,6 +98,29 @@ func requireBlocks(t *testing.T, store *objectstore.Store, name string, expected
 	}
 }
 
+func TestListedExtentsOmitDiscardedOnes(t *testing.T) {
+	const extentCount, dataExtent, corruptExtent = 5000, 7, 3000
+	store, stamp := objectstoretest.NewBucket().OpenStore(nil), diskrecord.Stamp{Epoch: 1, Sequence: 1}
+	writer := NewWriter(t.Context(), Destination{Store: store, Prefix: GetDiskPrefix(1), Version: 1, Priority: testPriority, ObjectBytes: 8 << 10})
+	defer writer.Abort()
+	for extent := range int64(extentCount) {
+		block := replicastore.Block{Index: extent * replicastore.ExtentBlockCount, Stamp: stamp, Corrupt: extent == corruptExtent}
+		if extent == dataExtent {
+			block.Data = bytes.Repeat([]byte{1}, blockSize)
+		}
+		requireNoError(t, writer.AddExtent(diskrecord.Stamp{}, []replicastore.Block{block}))
+	}
+	objects, err := writer.Flush()
+	requireNoError(t, err)
+	name, err := writer.PutManifest(Manifest{SizeBytes: extentCount * extentBytes, Stamp: stamp, Objects: objects})
+	requireNoError(t, err)
+	reader, err := Open(t.Context(), store, name, testPriority)
+	requireNoError(t, err)
+	if extents, err := reader.ListExtents(t.Context()); !slices.Equal(extents, []int64{dataExtent, corruptExtent}) {
+		t.Errorf("%d extents are listed with error %v, expected only %d and %d", len(extents), err, dataExtent, corruptExtent)
+	}
+}
+
 func TestCheckpointsEqualTheDiskAndStayBounded(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -70,15 +70,22 @@ func (f *frameBuilder) appendFrame(object []byte) ([]byte, frameEntry) {
 	return object[:len(object)+len(compressed)], entry
 }
 
+func parseFrame(compressed []byte) (header frameHeader, blocks []replicastore.Block, err error) {
+	message, err := decompressData(compressed)
+	if err == nil {
+		header, blocks, err = replicastore.DecodeMessage[frameHeader](message)
+	}
+	if err != nil {
+		return frameHeader{}, nil, fmt.Errorf("%w: %w", objectstore.ErrDamaged, err)
+	}
+	return header, blocks, nil
+}
+
 // decodeFrame returns the blocks of the extents from first up to end, in no particular order.
 func decodeFrame(compressed []byte, first, end int64) ([]replicastore.Block, error) {
-	message, err := decompressData(compressed)
+	header, blocks, err := parseFrame(compressed)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", objectstore.ErrDamaged, err)
-	}
-	header, blocks, err := replicastore.DecodeMessage[frameHeader](message)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", objectstore.ErrDamaged, err)
+		return nil, err
 	}
 	isOutside := func(index int64) bool {
 		return index < first*replicastore.ExtentBlockCount || index >= end*replicastore.ExtentBlockCount

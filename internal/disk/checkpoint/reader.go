@@ -187,12 +187,18 @@ func (r *Reader) ListExtents(ctx context.Context) (extents []int64, err error) {
 	for _, object := range r.Manifest.Objects {
 		reads.Go(func() error {
 			index, err := r.loadIndex(ctx, object)
-			mu.Lock()
-			defer mu.Unlock()
 			for _, frame := range index {
-				for extent := max(frame.First, 0); extent < min(frame.End, r.Manifest.getExtentCount()); extent++ {
-					listed.Set(uint(extent))
+				frameExtents, err := r.listFrameExtents(ctx, object, frame)
+				if err != nil {
+					return err
 				}
+				mu.Lock()
+				for _, extent := range frameExtents {
+					if extent >= 0 && extent < r.Manifest.getExtentCount() {
+						listed.Set(uint(extent))
+					}
+				}
+				mu.Unlock()
 			}
 			return err
 		})
@@ -200,6 +206,31 @@ func (r *Reader) ListExtents(ctx context.Context) (extents []int64, err error) {
 	err = reads.Wait()
 	for extent := range listed.EachSet() {
 		extents = append(extents, int64(extent))
+	}
+	return extents, err
+}
+
+// listFrameExtents returns at least the extents in which frame has data or a corrupt block. It reads only a frame
+// whose range must include holes or discarded extents.
+func (r *Reader) listFrameExtents(ctx context.Context, object Object, frame frameEntry) (extents []int64, _ error) {
+	if frame.End <= frame.First+minFrameDataBytes/blockSize {
+		for extent := frame.First; extent < frame.End; extent++ {
+			extents = append(extents, extent)
+		}
+		return extents, nil
+	}
+	compressed, err := r.store.GetRange(ctx, object.Name, frame.Offset, frame.LengthBytes, r.priority)
+	if err != nil {
+		return nil, err
+	}
+	header, blocks, err := parseFrame(compressed)
+	for _, block := range blocks {
+		extents = append(extents, block.Index/replicastore.ExtentBlockCount)
+	}
+	for _, discard := range header.Discards {
+		if discard.Corrupt {
+			extents = append(extents, discard.First/replicastore.ExtentBlockCount)
+		}
 	}
 	return extents, err
 }
