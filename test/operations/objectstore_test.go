@@ -48,14 +48,17 @@ var storeAddress = testbed.ListClientAddresses()[0].String() + ":8333"
 
 var storeURL = "http://" + storeAddress + "/" + s3server.BucketName + "/prefix"
 
-func (c *cluster) startEmbeddedStore() {
-	handler, err := s3server.NewHandler(c.TempDir(), 0)
+// startEmbeddedStore returns the server's directory.
+func (c *cluster) startEmbeddedStore() string {
+	directory := c.TempDir()
+	handler, err := s3server.NewHandler(directory, 0)
 	c.requireNoError(err)
 	listener, err := net.Listen("tcp", storeAddress)
 	c.requireNoError(err)
 	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	c.Cleanup(func() { _ = server.Close() })
+	return directory
 }
 
 func (c *cluster) startSeaweedFS() {
@@ -288,6 +291,30 @@ func TestImagesSnapshotsAndRecoveryOfALostCluster(t *testing.T) {
 		c := startCluster(t, 3)
 		c.startEmbeddedStore()
 		c.checkImagesSnapshotsAndRecovery()
+	}
+}
+
+// testdata/record-bucket describes the bucket.
+func TestRestoreFromABucketOfVersion2(t *testing.T) {
+	if !enterSandbox(t) {
+		return
+	}
+	c := startCluster(t, 3)
+	directory := c.startEmbeddedStore()
+	c.requireNoError(exec.Command("tar", "--extract", "--no-same-owner", "--file", "testdata/bucket-version2.tar.gz", "-C", directory).Run())
+	c.addObjectStore()
+	const requestedAddress = "10.200.0.77"
+	c.runEvac(0, "vm", "create", "holder", "--address", requestedAddress, "--stopped")
+	restore := []string{"cluster", "restore", "--object-store", storeURL, "--object-store-key", filepath.Join(directory, "key")}
+	for range 2 {
+		c.expectOutput(1, "1 of 4 restores failed", restore...)
+	}
+	c.expectOutput(0, requestedAddress+" is taken", append(restore, "db")...)
+	c.runEvac(0, "vm", "create", "second", "--from-image", "base", "--disk", "4MiB", "--stopped")
+	for name, letter := range map[string]byte{"clone": 'a', "second": 'a', "damaged": 'b', "db": 'c'} {
+		if !bytes.Equal(c.exportFile("vm", "disk", "export", name), append(bytes.Repeat([]byte{letter}, 1<<20), make([]byte, 3<<20)...)) {
+			t.Errorf("the disk of %s differs from 1 MiB of %q and 3 MiB of zeros", name, letter)
+		}
 	}
 }
 

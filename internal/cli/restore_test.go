@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/objectstore"
+)
+
+// backupService records the IDs of the restored VMs and the names of the created snapshots.
+type backupService struct {
+	evacv1connect.UnimplementedEvacServiceHandler
+	mu    sync.Mutex
+	calls []string
+}
+
+func (f *backupService) recordCall(subject string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.calls = append(f.calls, subject)
+}
+
+func (f *backupService) listCalls() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.calls)
+}
+
+func (*backupService) ListBackups(context.Context, *evacv1.ListBackupsRequest) (*evacv1.ListBackupsResponse, error) {
+	return &evacv1.ListBackupsResponse{VmErrors: map[string]string{"3": "status 500"}, ImagesError: "damaged index", Vms: []*evacv1.VM{
+		{Id: "1", Spec: &evacv1.VMSpec{Name: "chat", Priority: 9}}, {Id: "2", Spec: &evacv1.VMSpec{Name: "db", Address: "10.200.0.20"}}, {Id: "3"},
+	}}, nil
+}
+
+func (f *backupService) RestoreBackup(_ context.Context, request *evacv1.RestoreBackupRequest) (*evacv1.RestoreBackupResponse, error) {
+	f.recordCall(request.SourceVmId)
+	return &evacv1.RestoreBackupResponse{Restored: true, Vm: &evacv1.VM{Address: "10.9.0." + request.SourceVmId}}, nil
+}
+
+func (*backupService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Id: "2", Spec: &evacv1.VMSpec{Name: "db"}}}}, nil
+}
+
+func (f *backupService) CreateSnapshot(_ context.Context, request *evacv1.CreateSnapshotRequest) (*evacv1.CreateSnapshotResponse, error) {
+	f.recordCall(request.Snapshot)
+	return &evacv1.CreateSnapshotResponse{Snapshot: &evacv1.Snapshot{Name: request.Snapshot}}, vmrecord.ValidateName("snapshot", request.Snapshot)
+}
+
+func TestClusterRestoreOrdersAndReportsItsRows(t *testing.T) {
+	service := &backupService{}
+	startService(t, service)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	arguments := []string{"cluster", "restore", "--parallel", "1", "--object-store", "http://store.invalid/bucket", "--object-store-key", writeFile(t, "key", objectstore.FormatKey(objectstore.GenerateKey()))}
+	stdout, _ := runCommand(t, exitUnavailable, arguments...)
+	if calls := service.listCalls(); !slices.Equal(calls, []string{"2", "1"}) {
+		t.Errorf("the restored IDs are %v, expected the VM with a requested address first", calls)
+	}
+	for _, expected := range []string{"status 500", "damaged index", "10.200.0.20 is taken"} {
+		if !strings.Contains(stdout, expected) {
+			t.Errorf("the output lacks %q:\n%s", expected, stdout)
+		}
+	}
+	runCommand(t, 0, append(arguments, "db")...)
+	runCommand(t, exitUnavailable, append(arguments, "lobby")...)
+}
+
+func TestDefaultSnapshotNamesDiffer(t *testing.T) {
+	service := &backupService{}
+	startService(t, service)
+	const commandCount = 3
+	for range commandCount {
+		runCommand(t, 0, "vm", "snapshot", "create", "db")
+	}
+	if names := slices.Compact(service.listCalls()); len(names) != commandCount {
+		t.Errorf("%d commands used the names %v", commandCount, names)
+	}
+}
