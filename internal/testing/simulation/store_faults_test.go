@@ -14,6 +14,7 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/wire"
+	"evac/internal/memory/standby"
 	"evac/internal/operator/apiserver"
 	"evac/internal/operator/problems"
 )
@@ -122,8 +123,15 @@ func TestObjectsOfADeletedVMAreCollectedAlthoughEveryHostRestarts(t *testing.T) 
 		}
 		c.bucket.SetFaults(objectstoretest.Faults{})
 		c.WaitUntil(2*time.Minute, func() error {
-			if names := listObjectNames(c, ""); len(names) != 2 {
-				return fmt.Errorf("the bucket has %v, expected only the cluster's ID and the index of the images", names)
+			if names := listObjectNames(c, ""); len(names) != 2+len(listObjectNames(c, standby.PackPrefix)) {
+				return fmt.Errorf("the bucket has %v, expected only the cluster's ID, the index of the images and standby packs", names)
+			}
+			return nil
+		})
+		// The outage can interrupt a standby fill, whose pack names no VM and expires.
+		c.WaitUntil(standby.PackLifetime+time.Minute, func() error {
+			if names := listObjectNames(c, standby.PackPrefix); len(names) > 0 {
+				return fmt.Errorf("the bucket has the standby packs %v, expected none", names)
 			}
 			return nil
 		})
