@@ -29,6 +29,8 @@ func TestDNSReturnsAfterPortConflictAndLossOfAddress(t *testing.T) {
 
 	link, err := netlink.LinkByName("evac0")
 	c.requireSuccess(err)
+	// The deletion of the last address would also delete the route, and so cause a repair by itself.
+	c.requireSuccess(netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(192, 0, 2, 77))}))
 	c.requireSuccess(netlink.AddrDel(link, &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(10, 200, 0, 2))}))
 	waitUntilAnswered("DNS answers after the deletion of its address")
 }

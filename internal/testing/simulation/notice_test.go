@@ -12,7 +12,7 @@ func TestStalledVolumeDoesNotBlockNextCloudNotice(t *testing.T) {
 	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
 		host := c.ListHosts()[0]
 		controller := host.GetNode().Controller
-		host.SetDiskStalled(true)
+		host.SetStorageFault(StorageFault{IsHostStateStalled: true})
 		go func() {
 			controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Cordon: true}})
 			controller.ApplyChange(hostcontrol.Change{Cloud: &notice.Notice{Deadline: time.Now().Add(time.Minute)}})
@@ -20,7 +20,7 @@ func TestStalledVolumeDoesNotBlockNextCloudNotice(t *testing.T) {
 		if time.Sleep(time.Second); controller.GetState().Deadline.IsZero() {
 			t.Error("the host has no deadline")
 		}
-		host.SetDiskStalled(false)
+		host.SetStorageFault(StorageFault{})
 		time.Sleep(time.Second)
 		host.Crash()
 		host.Start()

@@ -17,6 +17,8 @@ import (
 
 // StorageFault describes the storage of a host. The zero value is healthy.
 type StorageFault struct {
+	// IsHostStateStalled blocks every operation on host-state.json.
+	IsHostStateStalled bool
 	// AreReplicasStalled and IsLogStalled block the syncs of the disk replicas and of the Raft log.
 	AreReplicasStalled, IsLogStalled bool
 	// SyncDelay is added to both kinds of sync.
@@ -61,11 +63,12 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 		p.removedIndexes = nil
 		p.mu.Unlock()
 	}
+	isHostState := strings.Contains(operation.Path, "host-state.json")
 	fault := p.storageFault.Load()
 	if fault.SyncDelay > 0 && (isLogSync || isReplicaSync) {
 		time.Sleep(fault.SyncDelay)
 	}
-	for ; p.ctx.Err() == nil && (isLogSync && fault.IsLogStalled || isReplicaSync && fault.AreReplicasStalled); fault = p.storageFault.Load() {
+	for ; p.ctx.Err() == nil && (isLogSync && fault.IsLogStalled || isReplicaSync && fault.AreReplicasStalled || isHostState && fault.IsHostStateStalled); fault = p.storageFault.Load() {
 		time.Sleep(50 * time.Millisecond)
 	}
 	isWrite := kind == errorfs.OpFileWriteAt || kind == errorfs.OpCreate
