@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -14,6 +13,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/evacuation"
 )
 
@@ -26,6 +26,10 @@ const (
 	// admissionRetryDelay is the mean delay between two attempts of waitUntilAdmitted.
 	admissionRetryDelay = 400 * time.Millisecond
 	shutdownLogInterval = 5 * time.Second
+	// signalSpreadTime is the time in which the signals of one command are expected to reach all agents.
+	signalSpreadTime = time.Second
+	// clusterStopTimeout is the longest wait for the second signal of a cluster that is being stopped.
+	clusterStopTimeout = 30 * time.Second
 )
 
 // DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
@@ -87,19 +91,41 @@ func (c *Config) listOtherAgents() []membership.Member {
 func (c *Controller) waitUntilAdmitted(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	minStayingCount := c.waitForClusterStop(ctx, min(clusterStopTimeout, timeout/2))
 	for attempt := 0; !c.GetState().IsLeaving(); attempt++ {
 		c.isRequestingExit.Store(true)
-		if requiredCount := c.countRequiredAgents(); c.countStayingAgents(ctx) >= requiredCount && c.hasRedundancy(requiredCount) {
+		copyCount := c.countRequiredAgents()
+		requiredCount := max(copyCount, minStayingCount)
+		if stayingCount, _ := c.countAgents(ctx, requiredCount); stayingCount >= requiredCount && c.hasRedundancy(copyCount) {
 			return
 		}
 		c.isRequestingExit.Store(false)
 		if attempt == 0 {
-			c.Logger.Info("delaying the drain until enough other agents stay and hold complete disk copies", "required", c.countRequiredAgents(), "timeout", timeout)
+			c.Logger.Info("delaying the drain until enough other agents stay and hold complete disk copies", "required", requiredCount, "timeout", timeout)
 		}
 		if workqueue.Sleep(ctx, rand.N(2*admissionRetryDelay)) != nil {
 			return
 		}
 	}
+}
+
+// waitForClusterStop delays the drain while so many agents exit that the groups would shrink. After a stop in that
+// state, every group would depend on the same few hosts. If all agents exit, it returns the number that must stay
+// when they take turns, and otherwise zero.
+func (c *Controller) waitForClusterStop(ctx context.Context, timeout time.Duration) (minStayingCount int) {
+	c.isRequestingExit.Store(true)
+	deadline := time.Now().Add(timeout)
+	for !c.GetState().IsLeaving() && time.Until(deadline) >= signalSpreadTime && workqueue.Sleep(ctx, signalSpreadTime) == nil {
+		stayingCount, exitingCount := c.countAgents(ctx, placement.DefaultGroupSize)
+		if stayingCount == 0 {
+			minStayingCount = max(minStayingCount, min(exitingCount, placement.DefaultGroupSize))
+		}
+		hasFullGroups := 1+stayingCount+exitingCount >= placement.DefaultGroupSize
+		if exitingCount == 0 || stayingCount >= placement.DefaultGroupSize || stayingCount > 0 && !hasFullGroups {
+			break
+		}
+	}
+	return minStayingCount
 }
 
 // countRequiredAgents is less than minStayingHostCount only if the cluster never had that many other
@@ -134,22 +160,39 @@ func (c *Controller) hasRedundancy(requiredCount int) bool {
 	})
 }
 
-func (c *Controller) countStayingAgents(ctx context.Context) int {
+// countAgents asks a sample of the other agents, until sufficientCount of them stay. One that leaves for another
+// reason than its agent's exit is in neither count.
+func (c *Controller) countAgents(ctx context.Context, sufficientCount int) (stayingCount, exitingCount int) {
 	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
 	defer cancel()
-	agents := slices.DeleteFunc(c.listOtherAgents(), func(member membership.Member) bool { return member.Leaving })
-	var stayingCount atomic.Int32
-	var calls sync.WaitGroup
-	for _, index := range rand.Perm(len(agents))[:min(len(agents), maxPeerQueryCount)] {
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+	)
+	agents, queryCounts := c.listOtherAgents(), map[bool]int{}
+	for _, index := range rand.Perm(len(agents)) {
+		// Leaving agents have their own limit, so that they displace no others from the sample.
+		agent := agents[index]
+		if queryCounts[agent.Leaving]++; queryCounts[agent.Leaving] > maxPeerQueryCount {
+			continue
+		}
 		calls.Go(func() {
-			status, err := StatusMethod.Call(ctx, c.Transport, agents[index].ID, StatusRequest{})
-			if err == nil && !status.RequestingExit && !status.Draining && !status.Revoked && stayingCount.Add(1) >= minStayingHostCount {
-				cancel()
+			status, err := StatusMethod.Call(ctx, c.Transport, agent.ID, StatusRequest{})
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err != nil || status.Revoked:
+			case status.RequestingExit:
+				exitingCount++
+			case !status.Draining && !agent.Leaving:
+				if stayingCount++; stayingCount >= sufficientCount {
+					cancel()
+				}
 			}
 		})
 	}
 	calls.Wait()
-	return int(stayingCount.Load())
+	return stayingCount, exitingCount
 }
 
 func (c *Controller) countVoters() (voterCount int) {

@@ -101,12 +101,16 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 	})
 }
 
-func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summary) (diskrecord.Record, error) {
+func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summary) (disk diskrecord.Record, err error) {
 	var attachedEpoch ids.Epoch
 	if summary.Record.Booted {
 		attachedEpoch = summary.Record.Epoch
 	}
-	disk, err := p.Disks.ReconstructRecord(ctx, summary.Record.ID, summary.Record.GetDesiredSpec().DiskBytes, attachedEpoch)
+	if record := summary.Record; record.BootID == 0 && (record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportAwaited) {
+		disk, err = p.Disks.ReconstructUnusedRecord(ctx, record.ID, record.GetDesiredSpec().DiskBytes)
+	} else {
+		disk, err = p.Disks.ReconstructRecord(ctx, record.ID, record.GetDesiredSpec().DiskBytes, attachedEpoch)
+	}
 	if err != nil {
 		return disk, fmt.Errorf("%w; start one of the hosts %v with its data directory", err, membership.ListNames(p.Placer.Members, summary.ListCompleteHosts()))
 	}

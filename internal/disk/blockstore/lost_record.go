@@ -3,6 +3,7 @@ package blockstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,15 +21,29 @@ const recoverySetVersionGap = 1024
 // advanced whole copy on any agent, and a rebuilding replica that has the later batches. A copy that has
 // missed attachedEpoch, or a batch that another replica knows to be acknowledged, is old and is not used alone.
 func (s *Store) ReconstructRecord(ctx context.Context, disk ids.VMID, sizeBytes int64, attachedEpoch ids.Epoch) (diskrecord.Record, error) {
+	return s.reconstructFromCopies(ctx, disk, sizeBytes, attachedEpoch, isWholeCopy)
+}
+
+// ReconstructUnusedRecord is ReconstructRecord for a disk that is not known to have had a writer. It also accepts
+// a replica that is as it was created, unless another one knows of an acknowledged batch.
+func (s *Store) ReconstructUnusedRecord(ctx context.Context, disk ids.VMID, sizeBytes int64) (diskrecord.Record, error) {
+	if record, err := s.ReconstructRecord(ctx, disk, sizeBytes, 0); !errors.Is(err, ErrDiskLost) {
+		return record, err
+	}
+	return s.reconstructFromCopies(ctx, disk, sizeBytes, 0, func(status replicastore.Status) bool { return !status.Rebuilding })
+}
+
+func (s *Store) reconstructFromCopies(ctx context.Context, disk ids.VMID, sizeBytes int64, attachedEpoch ids.Epoch, isCopy func(replicastore.Status) bool) (diskrecord.Record, error) {
+	isUsable := func(status replicastore.Status) bool { return isCopy(status) && status.Fence.Epoch >= attachedEpoch }
 	agents := membership.ListAgents(s.config.Members)
 	statuses := s.fetchStatuses(ctx, disk, agents)
-	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch); ok {
+	if record, ok := buildRecord(sizeBytes, statuses, isUsable); ok {
 		return record, nil
 	}
 	_, err := s.salvageReplicas(ctx, disk, sizeBytes, func(_ ids.HostID, status replicastore.Status) bool {
-		return status.Fence.Epoch >= attachedEpoch && !status.Progress.IsBefore(getCommittedStamp(statuses))
+		return isUsable(status) && !status.Progress.IsBefore(getCommittedStamp(statuses))
 	})
-	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), attachedEpoch); ok || err != nil {
+	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), isUsable); ok || err != nil {
 		return record, err
 	}
 	return diskrecord.Record{}, fmt.Errorf("no reachable host has a copy of disk %s of epoch %d or later with batch %s: %w",
@@ -44,14 +59,14 @@ func isBetterCopy(a, b replicastore.Status) bool {
 	return cmp.Or(a.Progress.Compare(b.Progress), cmp.Compare(b.DamagedExtentCount, a.DamagedExtentCount)) > 0
 }
 
-func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, attachedEpoch ids.Epoch) (record diskrecord.Record, ok bool) {
+func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, isUsable func(replicastore.Status) bool) (record diskrecord.Record, ok bool) {
 	var bestHost ids.HostID
 	var fence diskrecord.Version
 	for host, status := range statuses {
 		if status.Fence.Compare(fence) > 0 {
 			fence = status.Fence
 		}
-		if isWholeCopy(status) && status.Fence.Epoch >= attachedEpoch && isBetterCopy(status, statuses[bestHost]) {
+		if isUsable(status) && (bestHost == 0 || isBetterCopy(status, statuses[bestHost])) {
 			bestHost = host
 		}
 	}

@@ -55,7 +55,7 @@ func (s *Store) salvageReplicas(ctx context.Context, disk ids.VMID, sizeBytes in
 		case errors.Is(err, replicastore.ErrNotFound):
 		case err != nil:
 			return false, fmt.Errorf("inspect the quarantined files of disk %s on host %s: %w", disk, host, err)
-		case !isWholeCopy(status) || !isUsable(host, status):
+		case !isUsable(host, status):
 		case latest.IsBefore(status.Progress):
 			hosts, latest = []ids.HostID{host}, status.Progress
 		case latest == status.Progress:

@@ -350,6 +350,39 @@ func TestNetworkCanBeFilledAndRefilled(t *testing.T) {
 	})
 }
 
+// startWithOnlyDisks starts crashed hosts under new IDs, with nothing but their disk replicas.
+func startWithOnlyDisks(c *Cluster, holders []*Host) {
+	for _, host := range holders {
+		data := host.CopyData()
+		names, err := data.List(dataDirectory)
+		for _, name := range names {
+			if name != "disks" {
+				err = errors.Join(err, data.RemoveAll(data.PathJoin(dataDirectory, name)))
+			}
+		}
+		c.RequireNoError(errors.Join(err, durable.SyncDirectory(data, dataDirectory)))
+		host.ReplaceData(data)
+		host.Start()
+	}
+}
+
+func TestVMThatNeverRanIsRecoveredFromUnwrittenReplicas(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(_ *testing.T, c *Cluster) {
+		spec := &evacv1.VMSpec{Name: subjectVM, Driver: driverName, MemoryBytes: DefaultMemoryBytes, DiskBytes: DefaultDiskBytes}
+		c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).CreateVM, &evacv1.CreateVMRequest{Spec: spec, Stopped: true})))
+		time.Sleep(5 * time.Second)
+		holders := c.ListHosts()[5:]
+		crashAndCopyData(holders)
+		time.Sleep(gossipTimeout)
+		startWithOnlyDisks(c, holders)
+		time.Sleep(5 * time.Minute)
+		requireRecovery(c, subjectVM)
+		c.RequireNoError(getAPIHost(c).StartVM(subjectVM))
+		waitUntilBootCount(c, subjectVM, 1, time.Minute)
+		c.WaitUntilConverged()
+	})
+}
+
 // The hosts of the VM's groups lose their Raft stores, and return under new IDs with their disk replicas.
 func TestVMWithoutGroupsIsRecoveredFromCatalogAndDiskCopies(t *testing.T) {
 	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
@@ -362,18 +395,7 @@ func TestVMWithoutGroupsIsRecoveredFromCatalogAndDiskCopies(t *testing.T) {
 		if groups, err := recoverGroups(c, subjectVM); err == nil || len(groups) > 0 {
 			t.Fatalf("groups %v were rebuilt without a copy of the disk, error %v", groups, err)
 		}
-		for _, host := range holders {
-			data := host.CopyData()
-			names, err := data.List(dataDirectory)
-			for _, name := range names {
-				if name != "disks" {
-					err = errors.Join(err, data.RemoveAll(data.PathJoin(dataDirectory, name)))
-				}
-			}
-			c.RequireNoError(errors.Join(err, durable.SyncDirectory(data, dataDirectory)))
-			host.ReplaceData(data)
-			host.Start()
-		}
+		startWithOnlyDisks(c, holders)
 		time.Sleep(time.Minute)
 		requireRecovery(c, subjectVM)
 		waitUntilEvent(c, subjectVM, vmrecord.EventRecovered, vmrecord.CauseRecovery)

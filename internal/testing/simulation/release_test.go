@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -129,6 +130,39 @@ func TestClusterRecoversFromSimultaneousShutdown(t *testing.T) {
 					})
 				}
 				shutdowns.Wait()
+				restoreCluster(c)
+			})
+		})
+	}
+}
+
+func TestStoppedClusterStartsWithoutOneHost(t *testing.T) {
+	for _, hostCount := range []int{5, 6} {
+		t.Run(fmt.Sprint("hosts=", hostCount), func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: hostCount, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+				names, hosts := createVMs(c, 3), c.ListHosts()
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				var shutdowns sync.WaitGroup
+				for _, host := range hosts {
+					host.AllowRestarts()
+					shutdowns.Go(func() { _ = host.GetNode().Controller.DrainForShutdown(ctx, 10*time.Minute) })
+					time.Sleep(100 * time.Millisecond)
+				}
+				time.Sleep(5 * time.Second)
+				lost := hosts[slices.IndexFunc(hosts, func(host *Host) bool { return !host.GetNode().Controller.GetState().IsLeaving() })]
+				for _, host := range hosts {
+					host.Crash()
+				}
+				shutdowns.Wait()
+				for _, host := range hosts {
+					if host != lost {
+						host.Start()
+					}
+				}
+				for _, name := range names {
+					waitUntilBootCount(c, name, 2, time.Minute)
+				}
 				restoreCluster(c)
 			})
 		})
