@@ -48,9 +48,9 @@ func TestCallErrorsKeepTheirClass(t *testing.T) {
 			})
 			_, err = method.Call(t.Context(), c.hosts[1], to, 0)
 			requireError(t, err, sentinel)
-			_, err = method.Call(t.Context(), c.hosts[1], to, transport.MaxPayloadBytes)
+			_, err = method.Call(t.Context(), c.hosts[1], to, transport.MaxVersion2PayloadBytes)
 			requireError(t, err, transport.ErrTooLarge)
-			_, err = echoMethod.Call(t.Context(), c.hosts[1], to, make([]byte, transport.MaxPayloadBytes))
+			_, err = echoMethod.Call(t.Context(), c.hosts[1], to, make([]byte, transport.MaxVersion2PayloadBytes))
 			requireError(t, err, transport.ErrTooLarge)
 		}
 		_, err := echoMethod.Call(t.Context(), c.hosts[1], 99, nil)

@@ -11,7 +11,10 @@ import (
 
 const (
 	// MaxPayloadBytes limits an encoded request, an encoded response and a message.
-	MaxPayloadBytes = 16 << 20
+	// It holds a catalog shard of 2,000 VMs that have the largest labels.
+	MaxPayloadBytes = 256 << 20
+	// MaxVersion2PayloadBytes replaces it for a sender before version.V3.
+	MaxVersion2PayloadBytes = 16 << 20
 
 	maxNameBytes    = 255
 	frameHeaderSize = 14

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 )
@@ -63,7 +64,7 @@ func (t *Transport) callPeer(ctx context.Context, to ids.HostID, class linksched
 
 // startCall never blocks.
 func (t *Transport) startCall(ctx context.Context, to ids.HostID, class linksched.Class, request frame, onResult resultHandler) {
-	if err := cmp.Or(validateRequest(request, class), ctx.Err()); err != nil {
+	if err := cmp.Or(t.validateRequest(request, class), ctx.Err()); err != nil {
 		onResult(nil, err)
 	} else if to == t.config.Host {
 		t.startLocalCall(ctx, request, onResult)
@@ -74,9 +75,16 @@ func (t *Transport) startCall(ctx context.Context, to ids.HostID, class linksche
 	}
 }
 
-func validateRequest(request frame, class linksched.Class) error {
-	if len(request.payload) > MaxPayloadBytes {
-		return fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), MaxPayloadBytes)
+func (t *Transport) getPayloadLimit() int {
+	if t.config.Versions.IsEnabled(version.V3) {
+		return MaxPayloadBytes
+	}
+	return MaxVersion2PayloadBytes
+}
+
+func (t *Transport) validateRequest(request frame, class linksched.Class) error {
+	if len(request.payload) > t.getPayloadLimit() {
+		return fmt.Errorf("%w: request of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(request.payload), t.getPayloadLimit())
 	}
 	return validateNameAndClass(request.name, class)
 }
@@ -107,8 +115,8 @@ func (t *Transport) runHandler(ctx context.Context, from ids.HostID, request fra
 		return newErrorFrame(request.value, fmt.Errorf("%w %q on host %s", ErrUnknownMethod, request.name, t.config.Host))
 	}
 	response, err := handler(ctx, from, request.payload)
-	if len(response) > MaxPayloadBytes {
-		err = fmt.Errorf("%w: response of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(response), MaxPayloadBytes)
+	if len(response) > t.getPayloadLimit() {
+		err = fmt.Errorf("%w: response of %s has %d bytes, limit %d", ErrTooLarge, request.name, len(response), t.getPayloadLimit())
 	}
 	if err != nil {
 		return newErrorFrame(request.value, err)
@@ -140,8 +148,8 @@ func decodeResponse(response frame) ([]byte, error) {
 // Send queues a copy of payload for the handler name on host to, in ClassControl. It never blocks.
 // The message is dropped if it is too large, the queue is full or the connection fails.
 func (t *Transport) Send(to ids.HostID, name string, payload []byte) {
-	if len(payload) > MaxPayloadBytes || len(name) > maxNameBytes {
-		t.config.Logger.Error("dropped oversized message", "name", name, "bytes", len(payload), "limit", MaxPayloadBytes)
+	if len(payload) > t.getPayloadLimit() || len(name) > maxNameBytes {
+		t.config.Logger.Error("dropped oversized message", "name", name, "bytes", len(payload), "limit", t.getPayloadLimit())
 		return
 	}
 	message := frame{kind: frameMessage, name: name, payload: bytes.Clone(payload)}

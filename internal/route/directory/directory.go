@@ -7,6 +7,8 @@ package directory
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -25,12 +27,35 @@ import (
 
 const (
 	catalogPollInterval = 500 * time.Millisecond
-	callTimeout         = time.Second
+	// The timeout of a poll doubles between these bounds while it expires, because a listing can be large.
+	callTimeout, maxCallTimeout = time.Second, 8 * time.Second
+	// pageBytes is the size of the labels after which an answer of changesMethod has no further shard.
+	pageBytes = 2 << 20
 )
+
+// computeNextTimeout returns the timeout of the poll after one that had timeout and returned err.
+func computeNextTimeout(timeout time.Duration, err error) time.Duration {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return min(2*timeout, maxCallTimeout)
+	}
+	return callTimeout
+}
+
+func isFullPage(changes map[catalog.Shard]catalog.Listing) bool {
+	labelBytes := 0
+	for _, listing := range changes {
+		for _, vm := range listing.VMs {
+			for key, value := range vm.Labels {
+				labelBytes += len(key) + len(value)
+			}
+		}
+	}
+	return labelBytes >= pageBytes
+}
 
 type digests [catalog.ShardCount]uint64
 
-// changesMethod returns the shards that the gateway knows with other digests.
+// changesMethod returns one page of the shards that the gateway knows with other digests.
 var changesMethod = transport.Method[digests, map[catalog.Shard]catalog.Listing]{Name: "directory.changes", Class: linksched.ClassControl}
 
 // Directory is safe for concurrent use. The zero value knows no shard.
@@ -112,10 +137,11 @@ func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, m
 	defer polls.Wait()
 	for shard := range catalog.Shard(catalog.ShardCount) {
 		polls.Go(func() {
-			var known catalog.Listing
+			known, timeout := catalog.Listing{}, callTimeout
 			for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = catalogPollInterval {
-				callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+				callCtx, cancel := context.WithTimeout(ctx, timeout)
 				listing, err := catalog.ReadListing(callCtx, t, members, shard, known)
+				timeout = computeNextTimeout(timeout, err)
 				if cancel(); err != nil {
 					known.Leader = 0
 					continue
@@ -132,8 +158,10 @@ func (d *Directory) FollowCatalog(ctx context.Context, t *transport.Transport, m
 func (d *Directory) serveChanges(t *transport.Transport) {
 	changesMethod.Handle(t, func(_ context.Context, _ ids.HostID, known digests) (map[catalog.Shard]catalog.Listing, error) {
 		changes := map[catalog.Shard]catalog.Listing{}
-		for shard := range catalog.Shard(catalog.ShardCount) {
-			if listing := d.getShard(shard).Listing; listing.Digest != 0 && listing.Digest != known[shard] {
+		// The random order keeps shards that change often from filling every page.
+		for _, index := range rand.Perm(catalog.ShardCount) {
+			shard := catalog.Shard(index)
+			if listing := d.getShard(shard).Listing; listing.Digest != 0 && listing.Digest != known[shard] && !isFullPage(changes) {
 				changes[shard] = listing
 			}
 		}

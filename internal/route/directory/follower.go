@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
 	"evac/internal/network/transport"
 )
@@ -20,6 +21,9 @@ type Follower struct {
 	Directory
 	Transport *transport.Transport
 	Members   membership.Directory
+
+	// timeout is accessed only by the running poll. It is zero before the first.
+	timeout time.Duration
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -60,16 +64,21 @@ func (f *Follower) pollGateway(ctx context.Context, gateway ids.HostID) (ids.Hos
 		}
 		gateway = gateways[rand.N(len(gateways))].ID
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	changes, err := changesMethod.Call(ctx, f.Transport, gateway, f.getDigests())
-	if err != nil {
-		return 0, 0
-	}
-	for shard, listing := range changes {
-		if int(shard) < len(f.shards) {
-			f.storeListing(shard, listing)
+	changedCount := 0
+	for hasNextPage := true; hasNextPage && changedCount < catalog.ShardCount; {
+		timeout := max(f.timeout, callTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		changes, err := changesMethod.Call(callCtx, f.Transport, gateway, f.getDigests())
+		cancel()
+		if f.timeout = computeNextTimeout(timeout, err); err != nil {
+			return 0, changedCount
 		}
+		for shard, listing := range changes {
+			if int(shard) < len(f.shards) {
+				f.storeListing(shard, listing)
+			}
+		}
+		hasNextPage, changedCount = isFullPage(changes), changedCount+len(changes)
 	}
-	return gateway, len(changes)
+	return gateway, changedCount
 }
