@@ -12,6 +12,39 @@ import (
 	"evac/internal/operator/apiserver"
 )
 
+// planPartialFaults draws a lasting fault under which every host keeps sending heartbeats.
+func (e *episode) planPartialFaults() []string {
+	plans := []string{e.drawPlan(e.planZonePairPartition, e.planStalledRaftVolume)}
+	for range 1 + e.random.IntN(4) {
+		plans = append(plans, e.drawPlan(e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planUpdates))
+	}
+	return plans
+}
+
+// planZonePairPartition permits only the restarts of VMs that have most of their voters in one of the zones at its start.
+func (e *episode) planZonePairPartition() {
+	hosts, outage := e.drawHostOrder(), e.drawDuration(2*maxOutage)
+	zones := []string{hosts[0].Zone, hosts[slices.IndexFunc(hosts, func(host *Host) bool { return host.Zone != hosts[0].Zone })].Zone}
+	e.addAction(func() {
+		for _, zone := range zones {
+			e.allowEvictionsBy(listHostIDs(e.listZoneHosts(zone)))
+		}
+		e.BlockZonePair(zones[0], zones[1])
+		time.Sleep(outage)
+		e.Heal()
+	})
+}
+
+func (e *episode) planStalledRaftVolume() {
+	host, outage := e.drawHost(), e.drawDuration(maxOutage)
+	e.addAction(func() {
+		host.SetStorageFault(StorageFault{IsLogStalled: true})
+		time.Sleep(outage)
+		host.SetStorageFault(StorageFault{})
+	})
+	e.drawPlan(e.planNoHostFault, e.planRevocation)
+}
+
 func TestPartitionBetweenTwoZonesRestartsNoVM(t *testing.T) {
 	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
 		names, hosts := createVMs(c, 12), c.ListHosts()

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	episodeCount   = 4
+	// The last of episodeCount episodes is that of planPartialFaults.
+	episodeCount   = 5
 	initialVMCount = 4
 	// nameCount VMs would need more memory than the hosts offer to new VMs.
 	nameCount = 14
@@ -133,6 +134,23 @@ func (e *episode) runEpisode(index int) {
 			e.backups[host] = host.CopyData()
 		}
 	}
+	planActions := e.planMixedFaults
+	if index == episodeCount-1 {
+		planActions = e.planPartialFaults
+	}
+	plans := planActions()
+	// A short window makes the actions meet within one protocol run.
+	window := drawElement(e, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxWindow})
+	e.t.Logf("episode %d at %s: %v within %v", index, formatTime(time.Now()), plans, window)
+	e.Logf("episode %d: %v", index, plans)
+	e.runActions(window)
+	if e.finish != nil {
+		e.finish()
+	}
+	e.restoreHosts()
+}
+
+func (e *episode) planMixedFaults() []string {
 	plans := []string{e.drawPlan(
 		e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, e.planNoHostFault,
 		e.planSilentDamage, e.planDamageAndCrashes, e.planDamageAndDataLoss, e.planWave, e.planWave, e.planRecovery, e.planRecovery,
@@ -149,15 +167,7 @@ func (e *episode) runEpisode(index int) {
 	if e.options.HasObjectStore {
 		plans = append(plans, e.drawPlan(e.planNoStoreFault, e.planStoreFaults, e.planStoreFaults, e.planLostObjects))
 	}
-	// A short window makes the actions meet within one protocol run.
-	window := drawElement(e, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxWindow})
-	e.t.Logf("episode %d at %s: %v within %v", index, formatTime(time.Now()), plans, window)
-	e.Logf("episode %d: %v", index, plans)
-	e.runActions(window)
-	if e.finish != nil {
-		e.finish()
-	}
-	e.restoreHosts()
+	return plans
 }
 
 // drawPlan calls one of plans, and returns its name.
