@@ -18,6 +18,8 @@ const (
 	maxEarlyCampaignCount = 5
 	// splitVoteTicks lets the remaining voters decide between two candidates before one tries again.
 	splitVoteTicks = 3
+	// electionSyncCount covers the syncs of a candidate and then of a voter, each of which may follow another batch.
+	electionSyncCount = 4
 	// probeIntervalTicks is the period at which a replica without a leader requests reports.
 	probeIntervalTicks = 10
 	// idleTicks must pass without a request before a leader quiesces.
@@ -32,7 +34,7 @@ func (r *replica) handleTick() {
 	if r.verification.countTick() || r.verification == nil && r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
 		r.probeMembers()
 	}
-	if !r.isActive() || r.isLeader() && r.quiesceLeader() {
+	if !r.isActive() || r.isLeader() && r.quiesceLeader() || r.skipElectionTick() {
 		return
 	}
 	r.raw.Tick()
@@ -48,6 +50,21 @@ func (r *replica) handleTick() {
 			r.startCampaign()
 		}
 	}
+}
+
+// skipElectionTick stretches the timeouts of an election in which r has voted, so that they outlast the syncs of
+// the candidate and the voters. The local writes stand for those.
+func (r *replica) skipElectionTick() bool {
+	s := &r.storage
+	isElecting := r.leaderID == 0 && s.Vote != 0 && s.replicaRecord.Term > s.getLastPosition().Term
+	if r.skippedTicks++; !isElecting || r.skippedTicks > int(electionSyncCount*r.node.getWriteLatency()/(electionTicks*tickInterval)) {
+		r.skippedTicks = 0
+		return false
+	}
+	if s.Vote != r.id {
+		r.campaignTicks = 0
+	}
+	return true
 }
 
 // observeLeader updates leaderID and leadership from the RawNode.

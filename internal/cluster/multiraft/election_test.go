@@ -181,3 +181,30 @@ func TestMassWakeUpHasBoundedTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestElectionFinishesAlthoughSyncsOutlastItsTimeout(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		runCluster(t, 5, seed, func(c *testCluster) {
+			c.createRegister(0, 1, 2, 3, 4)
+			c.incrementRegister(0, 0)
+			leader := c.findLeader(0, 1, 2, 3, 4)
+			c.crashHost(leader)
+			for index := range c.hosts {
+				// Each volume completes its syncs once per period, at its own offset.
+				const period = 3 * time.Second
+				offset := time.Duration(index*int(seed)) * 130 * time.Millisecond
+				c.setFaultInjector(index, func(operation errorfs.Op) error {
+					if now := time.Now().Add(offset); isSync(operation) {
+						time.Sleep(now.Truncate(period).Add(period).Sub(now))
+					}
+					return nil
+				})
+			}
+			_, err := register.Propose(c.newContext(time.Minute), c.getNode((leader+1)%5), testVM, swapCommand{1, 2})
+			if !IsRejected(err) { // A repeated delivery is rejected.
+				c.requireSuccess(err)
+			}
+		})
+	}
+}

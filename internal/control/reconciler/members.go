@@ -209,11 +209,11 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 		return info.Voters, errShortOfVoters
 	}
 	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
-	// for one of them beside an even number of running voters. A leaving one returns only during its notice.
+	// for one of them beside an even number of running voters. A leaving one stays only as the third, during its notice.
 	runningCount := len(voters)
 	for _, host := range info.Voters {
 		status := r.Liveness.GetStatus(host)
-		mayReturn := !status.Leaving || time.Until(status.Deadline) > voteReleaseMargin
+		mayReturn := !status.Leaving || len(voters) < placement.MinVoterCount && time.Until(status.Deadline) > voteReleaseMargin
 		if !slices.Contains(voters, host) && mayReturn && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}
