@@ -4,9 +4,14 @@
 
 **Cause.** An election needs a sync of the candidate and then one of each voter. Its timeout was 1 to 2 s, so the candidates began the next term before the votes arrived.
 
-**Fix.** A replica that has voted in a term without a leader stretches its timeouts by four times the latency of its own writes. One that has voted
-for another also drops its early campaigns. Nothing changes below 250 ms per sync, or before the first vote, so one old slow sync delays no failover.
+**First attempt.** Stretching the timeouts of every replica that had voted passed a unit test, but left 11, 1 and 0 of 16 VMs down on real processes.
+A vote request leaves only after the candidate's sync, so every voter had become a candidate by then, and each split vote now took 13 to 26 s.
 
-**Cost.** If a candidate crashes during such an election, the next one starts after 13 to 26 s at 3 s per sync.
+**Fix.** A pre-vote request needs no sync. A replica that receives an acceptable one, or campaigns itself, stops its election timers for the syncs that remain,
+measured by its own writes (`multiraft/election_wait.go`). It yields once per term, so a candidate that cannot win blocks nobody for good. Nothing changes below 250 ms per sync.
+In 1 of 24 simulated runs, one host's writes always arrived just before its volume's next sync, so it saw no delay and ended 18 terms. A replica
+therefore uses its longest sync of the last 20 s, and waits longer from its third candidacy on.
+
+**Cost.** If the candidate crashes during such an election, the next one starts up to six syncs later.
 
 **Test.** `TestElectionFinishesAlthoughSyncsOutlastItsTimeout`.

@@ -18,8 +18,6 @@ const (
 	maxEarlyCampaignCount = 5
 	// splitVoteTicks lets the remaining voters decide between two candidates before one tries again.
 	splitVoteTicks = 3
-	// electionSyncCount covers the syncs of a candidate and then of a voter, each of which may follow another batch.
-	electionSyncCount = 4
 	// probeIntervalTicks is the period at which a replica without a leader requests reports.
 	probeIntervalTicks = 10
 	// idleTicks must pass without a request before a leader quiesces.
@@ -34,7 +32,7 @@ func (r *replica) handleTick() {
 	if r.verification.countTick() || r.verification == nil && r.leaderID == 0 && r.awakeTicks%probeIntervalTicks == 0 {
 		r.probeMembers()
 	}
-	if !r.isActive() || r.isLeader() && r.quiesceLeader() || r.skipElectionTick() {
+	if !r.isActive() || r.isLeader() && r.quiesceLeader() || r.isElectionSyncing() {
 		return
 	}
 	r.raw.Tick()
@@ -50,21 +48,6 @@ func (r *replica) handleTick() {
 			r.startCampaign()
 		}
 	}
-}
-
-// skipElectionTick stretches the timeouts of an election in which r has voted, so that they outlast the syncs of
-// the candidate and the voters. The local writes stand for those.
-func (r *replica) skipElectionTick() bool {
-	s := &r.storage
-	isElecting := r.leaderID == 0 && s.Vote != 0 && s.replicaRecord.Term > s.getLastPosition().Term
-	if r.skippedTicks++; !isElecting || r.skippedTicks > int(electionSyncCount*r.node.getWriteLatency()/(electionTicks*tickInterval)) {
-		r.skippedTicks = 0
-		return false
-	}
-	if s.Vote != r.id {
-		r.campaignTicks = 0
-	}
-	return true
 }
 
 // observeLeader updates leaderID and leadership from the RawNode.
@@ -83,7 +66,7 @@ func (r *replica) observeLeader() {
 	r.leaderID = status.Lead
 	r.wakeReplica()
 	if r.leaderID != 0 {
-		r.campaignTicks = 0
+		r.campaignTicks, r.electionWait = 0, electionWait{}
 		r.wakeSiblings()
 	}
 }
@@ -184,6 +167,7 @@ func (r *replica) resolveSplitVote(request *pb.Message) {
 	last, rivalLast := r.storage.getLastPosition(), logPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	if rivalLast.isBefore(last) || rivalLast == last && r.id < request.GetFrom() {
 		r.splitVoteTerm, r.campaignTicks = status.GetTerm(), splitVoteTicks
+		r.awaitElectionSteps(status.GetTerm(), 0)
 	}
 }
 

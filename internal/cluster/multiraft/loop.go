@@ -53,6 +53,9 @@ type loopState struct {
 	writeStart time.Time
 	// lastSyncDuration is the time that the last synced batch took.
 	lastSyncDuration time.Duration
+	// peakSyncDuration is that of the longest recent sync, which ended at peakSyncTime.
+	peakSyncDuration time.Duration
+	peakSyncTime     time.Time
 	leaving          bool
 	auditTicker      *time.Ticker
 
@@ -232,6 +235,9 @@ func (n *Node) runWriter() {
 				if w.mustSync {
 					n.syncedSequence++
 					n.lastSyncDuration = time.Since(n.writeStart)
+					if n.lastSyncDuration >= n.peakSyncDuration || time.Since(n.peakSyncTime) > slowSyncValidity {
+						n.peakSyncDuration, n.peakSyncTime = n.lastSyncDuration, time.Now()
+					}
 				}
 				n.writeStart = time.Time{}
 				for _, callback := range w.callbacks {

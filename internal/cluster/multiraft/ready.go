@@ -61,7 +61,11 @@ func (r *replica) processReady() {
 				r.persistAppend(m, ready.MustSync)
 			case pb.MsgStorageApply:
 				r.applyEntries(m)
+			case pb.MsgPreVote:
+				r.awaitElectionSteps(m.GetTerm(), preVoteStepCount)
+				r.sendRaftMessage(m)
 			case pb.MsgVote:
+				r.awaitVotes(m.GetTerm())
 				// A candidate must not win a term that it could forget in a crash.
 				r.deliverAfterWrite([]*pb.Message{m})
 			case pb.MsgSnap:

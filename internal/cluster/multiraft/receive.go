@@ -176,6 +176,7 @@ func (r *replica) handleVoteRequest(from ids.HostID, e *envelope) {
 	r.wakeReplica()
 	request := e.message
 	if request.GetTerm() > r.abstentionTerm && r.canSupportCandidate(logPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}) {
+		r.awaitCandidate(request)
 		if request.GetType() == pb.MsgPreVote {
 			// Raft sends the pre-vote after this term is synced.
 			r.raiseTerm(request.GetTerm() - 1)

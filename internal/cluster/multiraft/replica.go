@@ -43,8 +43,7 @@ type replica struct {
 	awakeTicks int
 	// campaignTicks is the number of ticks until the next early campaign, or 0 if none is scheduled.
 	campaignTicks, campaignCount int
-	// skippedTicks counts the consecutive ticks that skipElectionTick has withheld.
-	skippedTicks int
+	electionWait                 electionWait
 	// splitVoteTerm is the last term in which r may give up its candidacy for a new campaign.
 	splitVoteTerm uint64
 
