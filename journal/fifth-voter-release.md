@@ -1,11 +1,8 @@
-# A revoked host was released late when four hosts stayed
+# A revoked host is released late when four hosts stay
 
-**Found by** an independent test (a model): the release came 5 s before the deadline, although docs/consensus.md promises it once three voters stay.
+**Found by** an independent test (a model): the release came 5 s before the deadline, although docs/consensus.md said that three staying voters suffice.
 
-**Cause.** A voter that may return is kept beside an even number of running ones, because it does not raise the quorum. That rule also kept a revoked host as the fifth.
+**Cause.** A voter that may return is kept beside an even number of running ones, because it does not raise the quorum. That keeps a revoked host as the fifth.
 
-**Fix.** A leaving host is kept only as the third voter.
-
-**Cost.** Such a group has four voters during the notice, as it has after the deadline.
-
-**Test.** `TestRevokedHostIsReleasedEarlyWhenFourHostsStay`.
+**Tried.** Keeping a leaving host only as the third voter released it at once. It also left the group unable to survive two crashes, or a restart beside one, during the
+notice, and `TestHostEventsAreComplete` expects the vote to stay. The change was undone, and the document now describes the behaviour.

@@ -13,6 +13,8 @@ zone c, and the new majority confirmed its view. A migration also committed thro
 - Before it replaces a silent voter, the leader asks the others for their contacts. A voter that any of them hears stays, and the
   leader then only fills vacancies.
 - It gives the leadership to a voter with strictly more contacts. Without that, a leader in b could replace leaving voters of c only by hosts of a and b.
+- Voters follow the disk replicas, so even a leader that hears everybody could give one zone the majority. Before such a change it checks
+  for a cut link among the voters. This was added after one failure of the test with three voters; that cause is inferred, because the log was not kept.
 - A target must get fresh heartbeats from half of the voters before the pause.
 
 | Tried or considered | Result |

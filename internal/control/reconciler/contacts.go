@@ -80,3 +80,28 @@ func (r *Reconciler) listDisputedVoters(ctx context.Context, info multiraft.Grou
 	contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, failed)
 	return slices.DeleteFunc(failed, func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) == 0 })
 }
+
+// givesZoneMajority reports whether one zone has a majority of next, but not of current.
+func (r *Reconciler) givesZoneMajority(current, next []ids.HostID) bool {
+	getZone := func(host ids.HostID) string {
+		member, _ := r.Placer.Members.GetMember(host)
+		return member.Zone
+	}
+	hasMajority := func(zone string, voters []ids.HostID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(host ids.HostID) bool { return getZone(host) != zone })) > len(voters)
+	}
+	return slices.ContainsFunc(next, func(host ids.HostID) bool {
+		return !slices.Contains(current, host) && hasMajority(getZone(host), next) && !hasMajority(getZone(host), current)
+	})
+}
+
+// hasCutLink reports whether two voters that both answer lack contact with each other.
+func (r *Reconciler) hasCutLink(ctx context.Context, info multiraft.GroupInfo) bool {
+	contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, info.Voters)
+	for voter := range contacts {
+		if len(contacts.ListWitnesses(voter)) < len(contacts) {
+			return true
+		}
+	}
+	return false
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -28,7 +27,10 @@ const voteReleaseMargin = 5 * time.Second
 
 const contactTimeout = 600 * time.Millisecond
 
-var errShortOfVoters = errors.New("no usable host can replace a voter")
+var (
+	errShortOfVoters = errors.New("no usable host can replace a voter")
+	errCutLink       = errors.New("two running voters have no contact with each other")
+)
 
 var vmGroupKinds = []ids.GroupKind{ids.KindVM, ids.KindDisk, ids.KindAddress}
 
@@ -171,14 +173,17 @@ func (r *Reconciler) classifyVoters(info multiraft.GroupInfo) placement.VoterReq
 func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
 	disputed := r.listDisputedVoters(ctx, info)
 	if len(disputed) == 0 {
-		return r.replaceUnhealthyVoters(ctx, request, info)
+		voters, err := r.replaceUnhealthyVoters(ctx, request, info)
+		if !r.givesZoneMajority(info.Voters, voters) || !r.hasCutLink(ctx, info) {
+			return voters, err
+		}
 	}
-	// A leader with a partial view only fills vacancies. The error makes it ask the other voters again.
+	// During a partial partition the leader only fills vacancies. The error makes it ask the other voters again.
 	request.Current = slices.Concat(request.Current, disputed)
 	request.Excluded = slices.DeleteFunc(slices.Clone(request.Excluded), func(host ids.HostID) bool { return slices.Contains(disputed, host) })
 	request.Required = slices.DeleteFunc(slices.Clone(request.Current), func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })
 	voters, err := r.replaceUnhealthyVoters(ctx, request, info)
-	return voters, errors.Join(err, fmt.Errorf("voters %v have contact with other voters, but not with the leader", disputed))
+	return voters, errors.Join(err, errCutLink)
 }
 
 func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placement.VoterRequest, info multiraft.GroupInfo) ([]ids.HostID, error) {
@@ -209,11 +214,11 @@ func (r *Reconciler) replaceUnhealthyVoters(ctx context.Context, request placeme
 		return info.Voters, errShortOfVoters
 	}
 	// A failed voter may return, so it stays if that does not raise the quorum, which is the case
-	// for one of them beside an even number of running voters. A leaving one stays only as the third, during its notice.
+	// for one of them beside an even number of running voters. A leaving one returns only during its notice.
 	runningCount := len(voters)
 	for _, host := range info.Voters {
 		status := r.Liveness.GetStatus(host)
-		mayReturn := !status.Leaving || len(voters) < placement.MinVoterCount && time.Until(status.Deadline) > voteReleaseMargin
+		mayReturn := !status.Leaving || time.Until(status.Deadline) > voteReleaseMargin
 		if !slices.Contains(voters, host) && mayReturn && len(voters) < min(request.Count, runningCount|1) {
 			voters = append(voters, host)
 		}

@@ -169,15 +169,6 @@ func TestStoppedClusterStartsWithoutOneHost(t *testing.T) {
 	}
 }
 
-func TestRevokedHostIsReleasedEarlyWhenFourHostsStay(t *testing.T) {
-	runParallelCluster(t, Options{HostCount: 5}, func(_ *testing.T, c *Cluster) {
-		createVMs(c, 2)
-		revoked := c.ListHosts()[4]
-		c.RequireNoError(revoked.Revoke(2 * time.Minute))
-		waitUntilReleased(c, time.Minute, revoked)
-	})
-}
-
 // Two hosts stay, and one of them crashes before a successor arrives.
 func TestRevokedHostIsThirdVoter(t *testing.T) {
 	for name, prepareGroups := range map[string]func(*Cluster, *Host){

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -100,7 +101,13 @@ func TestRouteIsSuspendedOnlyByMajorityAndOncePerSilence(t *testing.T) {
 					c.BlockLink(hosts.owner, hosts.voters[(leaderIndex+offset)%len(hosts.voters)])
 				}
 				time.Sleep(2500 * time.Millisecond)
-				if address := getAddressRecord(leader); address.Suspended || address.Revision != initialRevision+expectedChangeCount {
+				// The first leader can have lost its vote together with the disk replica that the owner cannot reach.
+				addresses := []addressrecord.Record{}
+				for _, host := range c.ListHosts() {
+					addresses = append(addresses, getAddressRecord(host))
+				}
+				address := slices.MaxFunc(addresses, func(a, b addressrecord.Record) int { return cmp.Compare(a.Revision, b.Revision) })
+				if address.Suspended || address.Revision != initialRevision+expectedChangeCount {
 					t.Errorf("address is %+v, expected %d changes since revision %d and no suspension", address, expectedChangeCount, initialRevision)
 				}
 				restoreCluster(c)
