@@ -144,11 +144,12 @@ func (s *session) validateChanges(ctx context.Context, changes []manifest.Change
 		if err == nil && refusals[index] != "" {
 			err = newExitError(exitConflict, "%s", refusals[index])
 		}
-		if flag := options.getMissingFlag(change); err != nil {
+		if flag := options.getMissingFlag(change); flag != "" {
+			report.Result, report.Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
+		}
+		if err != nil {
 			report.Result, report.Error = "refused", formatError(err)
 			outcome = cmp.Or(outcome, fmt.Errorf("nothing was changed, because of VM %s: %w", report.VM, err))
-		} else if flag != "" {
-			report.Result, report.Error, missingFlags = "refused", "needs "+flag, append(missingFlags, flag)
 		}
 	}
 	if slices.Sort(missingFlags); len(missingFlags) > 0 {

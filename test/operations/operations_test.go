@@ -159,7 +159,7 @@ func TestCommandsOperateCluster(t *testing.T) {
 	applyManifest(web+database, 0, "Unchanged VMs: 0")
 	applyManifest(web+database, 0, "Unchanged VMs: 2")
 	applyManifest(web+"{name: db, memory: 32MiB, disk: 1GiB, driver: missing}", 4, "--allow-replace")
-	applyManifest(web+"{name: db, memory: 32MiB, disk: 1GiB, driver: missing}", 2, "failed", "--allow-replace")
+	applyManifest(web+"{name: db, memory: 32MiB, disk: 1GiB, driver: missing}", 2, "nothing was changed", "--allow-replace")
 	c.runEvac(4, "vm", "create", "db")
 	applyManifest(web+"{name: db, memory: 32MiB, disk: 1GiB, state: stopped, labels: {app: x}}", 0, "done", "--allow-stop")
 	c.expectOutput(0, "db", "vm", "list", "--state", "stopped")

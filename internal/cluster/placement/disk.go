@@ -124,16 +124,20 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 		load, err := DiskLoadMethod.Call(ctx, p.Transport, host.ID, DiskLoadRequest{Disk: request.Disk, Keep: request.Keep})
 		return diskCandidate{host, load}, err
 	}
-	var fallbacks []diskCandidate
+	// Gossip lacks the cordons of newlyCordoned, so they are in too good a class.
+	var newlyCordoned, fallbacks []diskCandidate
 	for _, hosts := range p.listDiskClasses(request) {
 		for size := diskSampleSize; len(hosts) > 0; size *= 4 {
 			sample := hosts[:min(size, len(hosts))]
 			hosts = hosts[len(sample):]
 			var suitable []diskCandidate
 			for _, candidate := range fetchAnswers(ctx, sample, fetchLoad, request.isSuitable) {
-				if request.isSuitable(candidate) {
+				switch isSuitable := request.isSuitable(candidate); {
+				case isSuitable && candidate.load.IsCordoned && !candidate.Cordoned:
+					newlyCordoned = append(newlyCordoned, candidate)
+				case isSuitable:
 					suitable = append(suitable, candidate)
-				} else if request.isFallback(candidate) {
+				case request.isFallback(candidate):
 					fallbacks = append(fallbacks, candidate)
 				}
 			}
@@ -141,6 +145,9 @@ func (p *Placer) rankDiskCandidates(ctx context.Context, request DiskRequest) []
 				return p.sortDiskCandidates(suitable, request)
 			}
 		}
+	}
+	if len(newlyCordoned) > 0 {
+		fallbacks = newlyCordoned
 	}
 	return p.sortDiskCandidates(fallbacks, request)
 }

@@ -5,26 +5,57 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/supervisor"
+	"evac/internal/format/version"
 )
 
 // UpdateSpec makes spec the desired one of a VM whose record precondition accepts. The disk grows first, so
 // a failure can leave it larger than the spec says, but never smaller.
 func (p *Provisioner) UpdateSpec(ctx context.Context, entry catalog.Entry, spec vmrecord.Spec, precondition Precondition) (vmrecord.Record, error) {
-	return p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		current := record.GetDesiredSpec()
-		err := cmp.Or(precondition(record), current.ValidateUpdate(spec))
-		if err == nil && spec.DiskBytes > current.DiskBytes {
-			if err = p.validateDiskRisk(ctx, entry.ListCompleteHosts(), spec.DiskBytes); err == nil {
-				err = p.Disks.GrowDisk(ctx, record.ID, spec.DiskBytes)
-			}
+	record, err := vmrecord.Type.Read(ctx, p.Groups, entry.Record.ID)
+	if err == nil && spec.DiskBytes > record.GetDesiredSpec().DiskBytes {
+		if err = cmp.Or(precondition(record), record.GetDesiredSpec().ValidateUpdate(spec)); err == nil {
+			precondition, err = p.growDisk(ctx, entry, spec.DiskBytes, precondition)
 		}
-		return vmrecord.UpdateSpec(record.Revision, spec), err
+	}
+	if err != nil {
+		return record, err
+	}
+	return p.ChangeRecord(ctx, record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+		return vmrecord.UpdateSpec(record.Revision, spec), cmp.Or(precondition(record), record.GetDesiredSpec().ValidateUpdate(spec))
 	})
+}
+
+// growDisk claims the VM's revision when the space is reserved, and then commits the growth. It returns the
+// precondition for the rest of the update, whose failure is no longer a refusal without effect.
+func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeBytes int64, precondition Precondition) (Precondition, error) {
+	if err := p.validateDiskRisk(ctx, entry.ListCompleteHosts(), sizeBytes); err != nil {
+		return nil, err
+	}
+	var claimCount uint64
+	if err := p.Disks.GrowDisk(ctx, entry.Record.ID, sizeBytes, sync.OnceValue(func() (err error) {
+		if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+			claimCount = 1
+			_, err = p.ChangeRecord(ctx, entry.Record.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
+				return vmrecord.ClaimRevision(record.Revision), precondition(record)
+			})
+		}
+		return err
+	})); err != nil {
+		return nil, err
+	}
+	noteEffect(ctx)
+	return func(record vmrecord.Record) error {
+		if record.ChangeCount -= claimCount; precondition(record) != nil {
+			return fmt.Errorf("the disk of VM %s has grown, but the VM changed before its spec was stored; repeat the update", record.Spec.Name)
+		}
+		return nil
+	}, nil
 }
 
 // BeginRestart restarts the guest of observed, if precondition accepts the VM's record and the next guest fits on some
@@ -34,7 +65,9 @@ func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record
 		return observed, nil, fmt.Errorf("VM %s keeps running, because its pending change fits on no host: %w", observed.Spec.Name, err)
 	}
 	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
-		return vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout), precondition(record)
+		command := vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout)
+		command.AppliesNextSpec = p.Placer.Transport.GetVersions().IsEnabled(version.V3)
+		return command, precondition(record)
 	})
 	if err != nil {
 		releaseRoom()

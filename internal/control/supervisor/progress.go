@@ -30,6 +30,8 @@ func (o *outgoingMigration) monitorTarget() {
 			suspected.Notify()
 		}
 	})()
+	// The silence of an outage that has just ended would otherwise count until the next heartbeat.
+	o.Liveness.ProbeHost(target.Host)
 	// A ticker drops the ticks that a frozen process has missed.
 	ticker := time.NewTicker(lifecycle.TickInterval)
 	defer ticker.Stop()

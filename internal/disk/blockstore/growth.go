@@ -27,14 +27,18 @@ type growthRequest struct {
 }
 
 // GrowDisk makes disk at least sizeBytes large. It returns placement.ErrNoCapacity if a host of a replica lacks the space.
-func (s *Store) GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64) error {
+// confirmGrowth runs before each attempt to commit, while the space is reserved. Its error leaves the disk unchanged.
+func (s *Store) GrowDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, confirmGrowth func() error) error {
 	if err := replicastore.ValidateSize(sizeBytes); err != nil {
 		return err
 	}
 	record, err := s.readRecord(ctx, disk)
 	for err == nil && record.SizeBytes < sizeBytes {
 		hosts := record.ListHosts()
-		if err = callHosts(ctx, s, reserveGrowthMethod, hosts, growthRequest{disk, sizeBytes}); err != nil {
+		if err = callHosts(ctx, s, reserveGrowthMethod, hosts, growthRequest{disk, sizeBytes}); err == nil {
+			err = confirmGrowth()
+		}
+		if err != nil {
 			_ = callHosts(ctx, s, reserveGrowthMethod, hosts, growthRequest{Disk: disk}) // The reservations also expire.
 		} else if record, err = s.proposeCommand(ctx, disk, diskrecord.Grow(record.GetVersion(), sizeBytes)); errors.Is(err, diskrecord.ErrVersionMismatch) {
 			err = nil

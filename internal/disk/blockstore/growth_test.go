@@ -16,7 +16,7 @@ const (
 )
 
 func (c *testCluster) growDisk(sizeBytes int64) error {
-	return c.getObserver().GrowDisk(c.newContext(time.Minute), testDisk, sizeBytes)
+	return c.getObserver().GrowDisk(c.newContext(time.Minute), testDisk, sizeBytes, func() error { return nil })
 }
 
 func (c *testCluster) attachGrownDisk(sizeBytes int64, epoch ids.Epoch) *Device {

@@ -71,11 +71,11 @@ func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 	if entry.Record = record; err != nil {
 		return nil, err
 	}
-	if observed.Booted && record.Booted && record.BootID == observed.BootID {
+	if record.Intent != vmrecord.IntentRunning || observed.Booted && record.Booted && record.BootID == observed.BootID {
 		return nil, newError(connect.CodeAborted, "a stop or a deletion has canceled the restart of VM %s", request.Name)
 	}
-	if observed.NextSpec != nil && observed.Booted && record.NextSpec != nil && record.GetDesiredSpec().HasEqualResources(observed.GetDesiredSpec()) {
-		return nil, newError(connect.CodeResourceExhausted, "VM %s has restarted with its former resources, because the room for its pending change was gone after the shutdown", request.Name)
+	if observed.NextSpec != nil && record.Booted && record.NextSpec != nil && record.GetDesiredSpec().HasEqualResources(observed.GetDesiredSpec()) {
+		return nil, newError(connect.CodeResourceExhausted, "VM %s has restarted with its former resources, because its pending change found no room, or a failover came first", request.Name)
 	}
 	return &evacv1.RestartVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut}, nil
 }

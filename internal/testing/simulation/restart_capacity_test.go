@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/placement"
 	"evac/internal/operator/apiserver"
@@ -79,5 +82,54 @@ func TestDrainedVMWithoutRoomBlocksNoOtherVM(t *testing.T) {
 		c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).DrainHost, &evacv1.DrainHostRequest{Name: getVMHosts(c, subjectVM).owner.Name})))
 		time.Sleep(5 * time.Second)
 		c.RequireNoError(host.CreateVM(&evacv1.VMSpec{Name: "small"}))
+	})
+}
+
+func TestRestartAppliesPendingResourcesOfWaitingVM(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
+		fillEachHost(c)
+		updateMemory(c, subjectVM, DefaultMemoryBytes)
+		getVMHosts(c, subjectVM).owner.Crash()
+		time.Sleep(30 * time.Second)
+		c.RequireNoError(getError(CallAPI(getAPIHost(c), (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})))
+		requireBootCount(c, subjectVM, 2)
+	})
+}
+
+func TestRestartThatAForcedStopCancelsIsAborted(t *testing.T) {
+	runParallelCluster(t, singleVMHosts, func(_ *testing.T, c *Cluster) {
+		host, _ := createSlowShutdownVM(c)
+		for round := range 5 { // The stop falls at different times between two polls of the restart.
+			c.AllowRestart(subjectVM)
+			result := startCall(host, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})
+			time.Sleep(time.Second + time.Duration(4*round)*time.Millisecond)
+			c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM, Force: true})))
+			requireErrorCode(c, connect.CodeAborted, <-result)
+			c.RequireNoError(getError(CallAPI(host, (*apiserver.Server).StartVM, &evacv1.StartVMRequest{Name: subjectVM})))
+		}
+	})
+}
+
+func TestGrowthThatLosesARaceAllocatesNothing(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 3, DiskBytes: 1 << 30, ConfigureNode: disableStandby}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		host := getAPIHost(c)
+		for round := range 10 {
+			growing, err := host.GetVM(subjectVM)
+			c.RequireNoError(err)
+			other := proto.CloneOf(growing.Spec)
+			growing.Spec.DiskBytes += 1 << 20
+			other.Priority++
+			result := startCall(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: growing.Spec, Revision: growing.Revision})
+			time.Sleep(time.Duration(round) * time.Millisecond / 2)
+			otherErr := getError(CallAPI(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: other, Revision: growing.Revision}))
+			requireErrorCode(c, connect.CodeAborted, errors.Join(<-result, otherErr))
+			time.Sleep(time.Second)
+			vm, err := host.GetVM(subjectVM)
+			status, statusErr := CallAPI(host, (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
+			if c.RequireNoError(errors.Join(err, statusErr)); status.DiskUsedBytes != placement.DiskReplicaCount*vm.Spec.DiskBytes {
+				t.Fatalf("round %d: the hosts count %d bytes for a disk of %d", round, status.DiskUsedBytes, vm.Spec.DiskBytes)
+			}
+		}
 	})
 }

@@ -51,6 +51,8 @@ func (r *Record) dispatchCommand(command Command) error {
 		return r.setIntent(command)
 	case operationUpdateSpec:
 		return r.updateSpec(command)
+	case operationClaimRevision:
+		return r.requireRevision(command)
 	case operationRestart:
 		return r.beginRestart(command)
 	case operationExpectShutdown:

@@ -44,6 +44,7 @@ const (
 	operationRestart          operation = 200
 	operationExpectShutdown   operation = 201
 	operationDeferResources   operation = 202
+	operationClaimRevision    operation = 210
 )
 
 // operationVersions holds the version that introduced each operation. No other can be proposed.
@@ -73,6 +74,7 @@ var operationVersions = map[operation]version.Number{
 	operationBeginImport:      version.V2,
 	operationFinishImport:     version.V2,
 	operationDeferResources:   version.V3,
+	operationClaimRevision:    version.V3,
 }
 
 // GetVersion implements wire.Enum.
@@ -119,6 +121,8 @@ type Command struct {
 	Successor       ids.VMID  `cbor:"301,keyasint,omitempty" since:"3"`
 	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
 	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty" since:"3"`
+	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.
+	AppliesNextSpec bool `cbor:"303,keyasint,omitempty" since:"3"`
 }
 
 // Assign gives a VM that has no owner at epoch to owner, under a new epoch. See Record.FenceAge.

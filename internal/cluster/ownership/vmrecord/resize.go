@@ -59,6 +59,13 @@ func (r *Record) beginRestart(command Command) error {
 		return r.shortenShutdown(command)
 	case r.Intent != IntentRunning:
 		return newStateError("VM %s is not running; run evac vm start %[1]s", r.Spec.Name)
+	case !r.HasOwner() && r.NextSpec != nil && command.AppliesNextSpec:
+		err := r.requireRevision(command)
+		if err == nil {
+			r.applyNextSpec(true)
+			r.WaitReason, r.FailureCount = "", 0
+		}
+		return err
 	case !r.Booted || r.BootID != command.BootID:
 		return errNoChange
 	case r.Revision != command.Revision:
@@ -81,10 +88,7 @@ func (r *Record) prepareNextGuest(command Command) {
 	}
 	if r.Intent != IntentRunning || command.Cause.IsGuestFailure() ||
 		command.Cause == CauseStartFailure && (!r.isFailingOver() || r.FailureCount >= maxFailoverStartFailures) {
-		if command.KeepsFormerSpec && r.NextSpec != nil {
-			r.FormerSpec = new(Spec{}.WithResources(r.Spec))
-		}
-		r.Spec, r.NextSpec = r.GetDesiredSpec(), nil
+		r.applyNextSpec(command.KeepsFormerSpec)
 	}
 	if r.IsRestarting {
 		r.Intent, r.IsRestarting, r.RestartCause = IntentRunning, false, CauseRequested
@@ -93,6 +97,26 @@ func (r *Record) prepareNextGuest(command Command) {
 		r.FormerSpec = nil
 	}
 	r.Platform = Platform{}
+}
+
+func (r *Record) applyNextSpec(keepsFormerSpec bool) {
+	if keepsFormerSpec && r.NextSpec != nil {
+		r.FormerSpec = new(Spec{}.WithResources(r.Spec))
+	}
+	r.Spec, r.NextSpec = r.GetDesiredSpec(), nil
+}
+
+// ClaimRevision changes only the counters, so that every other request for the same revision is refused.
+// It precedes a step that cannot be undone.
+func ClaimRevision(revision uint64) Command {
+	return Command{Operation: operationClaimRevision, Time: time.Now(), Revision: revision, IsCounted: true}
+}
+
+func (r *Record) requireRevision(command Command) error {
+	if r.Revision != command.Revision {
+		return r.newConflict("revision %d is not current", command.Revision)
+	}
+	return nil
 }
 
 // DeferResources gives a VM that has no owner at epoch the resources of its previous guest. Those that a restart

@@ -1,0 +1,21 @@
+# A host took a replica just after its cordon
+
+## How it showed
+
+A test of test/operations that cordons a host and creates a VM at once failed once, before its uncordon. The simulation test below shows the likely cause.
+
+## Cause
+
+A cordoned host is the last choice for a second copy, but the order came from gossip. The host's own answer only excluded it from third copies.
+
+## Fix
+
+A host that reports a cordon is used only if no other is suitable.
+
+## Test
+
+`TestFreshlyCordonedHostTakesNoReplica` in the simulation.
+
+## Cost
+
+None.
