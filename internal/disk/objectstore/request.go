@@ -21,7 +21,8 @@ const (
 	// stallTimeout ends an attempt that makes no progress. Waiting for the host's link does not count.
 	stallTimeout = 10 * time.Second
 	// fetchBurstBytes exceeds the largest quantum of the link scheduler.
-	fetchBurstBytes = 1 << 20
+	fetchBurstBytes       = 1 << 20
+	fetchRatePollInterval = time.Second
 )
 
 var (
@@ -119,10 +120,12 @@ type pacedReader struct {
 	source    io.Reader
 	// remainingBytes have not been granted yet. grantedBytes have been, but are unread.
 	remainingBytes, grantedBytes int
+	// fetchRateTime is when BackgroundFetchRate was read.
+	fetchRateTime time.Time
 }
 
 func (r *request) paceReader(direction linksched.Direction, source io.Reader, sizeBytes int) io.Reader {
-	return &pacedReader{request: r, direction: direction, flow: r.store.scheduler.NewFlow(direction, 0, 0), source: source, remainingBytes: sizeBytes}
+	return &pacedReader{request: r, direction: direction, flow: r.store.scheduler.NewFlow(direction, 0, 0), source: source, remainingBytes: sizeBytes, fetchRateTime: time.Now()}
 }
 
 func (p *pacedReader) Read(buffer []byte) (int, error) {
@@ -141,15 +144,36 @@ func (p *pacedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// waitForFetchQuota follows changes of the fetch rate and of the priority while it waits.
+func (p *pacedReader) waitForFetchQuota(byteCount int) error {
+	for p.direction == linksched.Ingress && p.BackgroundFetchRate > 0 && p.priority.isBackground() {
+		if time.Since(p.fetchRateTime) >= fetchRatePollInterval {
+			if connection, err := p.store.connect(); err == nil {
+				p.BackgroundFetchRate = connection.BackgroundFetchRate
+			}
+			p.fetchRateTime = time.Now()
+		}
+		p.store.fetchLimiter.SetLimit(rate.Limit(p.BackgroundFetchRate))
+		reservation := p.store.fetchLimiter.ReserveN(time.Now(), byteCount)
+		if delay := reservation.Delay(); delay == 0 {
+			return nil
+		} else if delay <= fetchRatePollInterval {
+			return workqueue.Sleep(p.ctx, delay)
+		}
+		reservation.Cancel()
+		if err := workqueue.Sleep(p.ctx, fetchRatePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *pacedReader) acquireQuantum() error {
 	class, rank := p.priority()
 	p.flow.SetPriority(class, rank)
 	quantumBytes := min(p.flow.GetLimits().QuantumBytes, p.remainingBytes)
-	if p.direction == linksched.Ingress && p.BackgroundFetchRate > 0 && p.priority.isBackground() {
-		p.store.fetchLimiter.SetLimit(rate.Limit(p.BackgroundFetchRate))
-		if err := p.store.fetchLimiter.WaitN(p.ctx, quantumBytes); err != nil {
-			return err
-		}
+	if err := p.waitForFetchQuota(quantumBytes); err != nil {
+		return err
 	}
 	wireBytes := linksched.EstimateWireBytes(quantumBytes)
 	select {

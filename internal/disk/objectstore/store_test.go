@@ -157,6 +157,23 @@ func TestTransfersFollowTheLinkAndTheFetchRate(t *testing.T) {
 	})
 }
 
+func TestRunningDownloadFollowsARaisedFetchRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, bucket, raiseTime := linksched.New(1<<30), objectstoretest.NewBucket(), time.Now().Add(time.Minute)
+		defer scheduler.Close()
+		store := objectstore.New(scheduler, func() (objectstore.Connection, error) {
+			if time.Now().Before(raiseTime) {
+				return objectstore.Connection{Bucket: bucket, BackgroundFetchRate: 100}, nil
+			}
+			return objectstore.Connection{Bucket: bucket, BackgroundFetchRate: 1 << 30}, nil
+		})
+		putObject(t, store, "a", generateData(4<<20))
+		if _, err := store.Get(t.Context(), "a", background); err != nil || time.Since(raiseTime) < 0 || time.Since(raiseTime) > 3*time.Second {
+			t.Errorf("the download returned %v at %v after the raise, expected success within 3s", err, time.Since(raiseTime))
+		}
+	})
+}
+
 func TestListReturnsAllPagesOfItsKey(t *testing.T) {
 	bucket := objectstoretest.NewBucket()
 	store := bucket.OpenStore(nil)

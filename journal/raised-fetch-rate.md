@@ -1,0 +1,9 @@
+# Downloads that ignored a raised fetch rate
+
+**Found by** an independent test (a model), which saw replicas stay backed long after the rate was raised.
+
+**Cause.** A request kept the rate from its start, and set the host's limiter back to it before each quantum. That also slowed every later request.
+
+**Fix.** A download reads the rate again every second, and reserves at most that far ahead.
+
+**Tests.** `TestRunningDownloadFollowsARaisedFetchRate`.
