@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A test of test/operations that cordons a host and creates a VM at once failed once, before its uncordon. The simulation test below shows the likely cause.
+A test of test/operations that cordons a host and creates a VM at once failed once, before its uncordon. The test below shows the likely cause.
 
 ## Cause
 
@@ -14,7 +14,7 @@ A host that reports a cordon is used only if no other is suitable.
 
 ## Test
 
-`TestFreshlyCordonedHostTakesNoReplica` in the simulation.
+`TestCordonThatGossipLacksMakesAHostTheLastChoice`. A first test in the simulation passed without the fix too, and was dropped.
 
 ## Cost
 

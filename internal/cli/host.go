@@ -23,7 +23,7 @@ const (
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "host", Short: "Inspect and evacuate hosts"}
 	command.AddCommand(newHostListCommand(), newHostShowCommand(), newHostPlanCommand(), newHostRevokeCommand(), newHostDrainCommand(), newHostRemoveCommand(),
-		newCordonCommand(true, &cobra.Command{Use: "cordon NAME...", Short: "Keep new VMs and disk replicas off hosts"}),
+		newCordonCommand(true, &cobra.Command{Use: "cordon NAME...", Short: "Keep new VMs off hosts, and disk replicas unless a disk would have only one"}),
 		newCordonCommand(false, &cobra.Command{Use: "uncordon NAME...", Short: "End a cordon, a drain, or a notice whose deadline has passed"}))
 	return command
 }

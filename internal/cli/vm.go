@@ -229,6 +229,7 @@ func newVMUpdateCommand() *cobra.Command {
 	flags := command.Flags()
 	addPlacementFlags(command, changes)
 	applyFailureFlags, applyScheduleFlags := addFailureFlags(command), addScheduleFlags(command)
+	flags.Lookup("address").Usage = "the VM's current `address`, to keep it reserved for 30 days after its deletion, or empty; only a replacement changes it"
 	flags.StringSliceVar(&removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	flags.Var(newBytesFlag(&changes.MemoryBytes), "memory", "memory size")
 	flags.Var(newBytesFlag(&changes.DiskBytes), "disk", "disk size, which can only grow")

@@ -5792,7 +5792,8 @@ type GetStatusResponse struct {
 	MemoryUsedBytes int64            `protobuf:"varint,6,opt,name=memory_used_bytes,json=memoryUsedBytes,proto3" json:"memory_used_bytes,omitempty"`
 	DiskBytes       int64            `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	DiskUsedBytes   int64            `protobuf:"varint,8,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
-	// VMs with fewer complete replicas, or fewer voters, on usable hosts than the fleet allows.
+	// VMs with fewer than three full replicas, or fewer voters than the fleet allows, on hosts that answer and
+	// are not leaving. A replica that still fetches from the object store is not full.
 	DegradedDisks  []string `protobuf:"bytes,9,rep,name=degraded_disks,json=degradedDisks,proto3" json:"degraded_disks,omitempty"`
 	DegradedGroups []string `protobuf:"bytes,10,rep,name=degraded_groups,json=degradedGroups,proto3" json:"degraded_groups,omitempty"`
 	// VMs whose disks have no complete replica on an on-demand host.

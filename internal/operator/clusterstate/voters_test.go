@@ -9,7 +9,7 @@ import (
 )
 
 func TestSilentVoterThatRaisesQuorumDegradesGroup(t *testing.T) {
-	for hostCount, expected := range map[ids.HostID]bool{2: false, 3: true, 4: false} {
+	for hostCount, expected := range map[ids.HostID]bool{2: true, 3: true, 4: false} {
 		const formerHost = 9
 		voters, hosts := []ids.HostID{formerHost}, []Host{}
 		for index := range hostCount {

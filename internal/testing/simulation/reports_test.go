@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -78,23 +77,5 @@ func TestConditionDoesNotClaimThatSilentGatewaysAreBack(t *testing.T) {
 			t.Errorf("the conditions were %q, expected some and none that has ended", text)
 		}
 		c.Heal()
-	})
-}
-
-func TestFreshlyCordonedHostTakesNoReplica(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 3, HostCount: 6}, func(t *testing.T, c *Cluster) {
-		hosts := c.ListHosts()
-		setCordoned(c, true, hosts[3:]...)
-		for index := range 4 {
-			name := fmt.Sprint("vm-", index)
-			c.RequireNoError(hosts[0].CreateVM(&evacv1.VMSpec{Name: name}))
-			vm, err := hosts[0].GetVM(name)
-			c.RequireNoError(err)
-			for _, replica := range vm.DiskReplicas {
-				if slices.Contains(hosts[3:], c.FindHost(replica.Host)) {
-					t.Errorf("the cordoned host %s has a replica of %s", replica.Host, name)
-				}
-			}
-		}
 	})
 }
