@@ -27,4 +27,4 @@ zone c, and the new majority confirmed its view. A migration also committed thro
 **Cost.** One round trip before each replacement of a failed voter and before each pause, and a poll every 2 s per group while a voter is silent.
 If the only voter in the connecting zone crashes during the partition, the group has no majority until a link returns. It needs cluster version 3.
 
-**Tests.** `TestPartitionBetweenTwoZonesRestartsNoVM`, `TestMigrationRefusesTargetThatMostVotersCannotReach`.
+**Tests.** `TestVotersDoNotFollowReplicasIntoOneZoneDuringPartition`, `TestPartitionBetweenTwoZonesRestartsNoVM`, `TestMigrationRefusesTargetThatMostVotersCannotReach`.

@@ -138,3 +138,26 @@ func TestDeadlineEndsFailoverTimeoutUnderLeaderThatNeverHeardOwner(t *testing.T)
 		restoreCluster(c)
 	})
 }
+
+// The full volumes leave only the owner's zone for the replica that the partition costs the disk.
+func TestVotersDoNotFollowReplicasIntoOneZoneDuringPartition(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		hosts := getVMHosts(c, subjectVM)
+		cut := slices.DeleteFunc(slices.Clone(hosts.voters), func(host *Host) bool { return host == hosts.leader })
+		moveVM(c, subjectVM, cut[0])
+		full := slices.DeleteFunc(listOtherHosts(c, hosts.voters...), func(host *Host) bool { return host.Zone == cut[0].Zone })
+		for _, host := range full {
+			host.SetStorageFault(StorageFault{IsFullAtWrite: true})
+		}
+		c.BlockZonePair(cut[0].Zone, cut[1].Zone)
+		time.Sleep(30 * time.Second)
+		if !slices.Contains(getVMHosts(c, subjectVM).voters, cut[1]) {
+			t.Errorf("%s has lost the only vote of zone %s", cut[1].Name, cut[1].Zone)
+		}
+		for _, host := range full {
+			host.SetStorageFault(StorageFault{})
+		}
+		restoreCluster(c)
+	})
+}
