@@ -15,7 +15,7 @@ gets further. If a request for the next revision still comes before the spec, th
 
 ## Test
 
-`TestGrowthThatLosesARaceAllocatesNothing` in the simulation.
+`TestGrowthThatLosesARaceAllocatesNothing` in the simulation. Its first version passed without the fix, because a helper delayed the second request by a second.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A test of test/operations that cordons a host and creates a VM at once failed once, before its uncordon. The test below shows the likely cause.
+A test of test/operations that cordons a host and creates a VM at once failed twice, before its uncordon. The test below shows the likely cause.
 
 ## Cause
 

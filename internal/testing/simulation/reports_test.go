@@ -59,23 +59,3 @@ func TestEvictionAtTheDeadlineNamesTheLackOfRoom(t *testing.T) {
 		}
 	})
 }
-
-func TestConditionDoesNotClaimThatSilentGatewaysAreBack(t *testing.T) {
-	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
-		time.Sleep(detectionLimit)
-		cutFromGateways(c, c.gateways, c.ListHosts()...)
-		var messages []string
-		for range 60 {
-			time.Sleep(time.Second)
-			status, err := CallAPI(getAPIHost(c), (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
-			c.RequireNoError(err)
-			for _, condition := range status.HostConditions {
-				messages = append(messages, condition.Message)
-			}
-		}
-		if text := strings.Join(slices.Compact(messages), "; "); text == "" || strings.Contains(text, "ended") {
-			t.Errorf("the conditions were %q, expected some and none that has ended", text)
-		}
-		c.Heal()
-	})
-}

@@ -120,8 +120,11 @@ func TestGrowthThatLosesARaceAllocatesNothing(t *testing.T) {
 			other := proto.CloneOf(growing.Spec)
 			growing.Spec.DiskBytes += 1 << 20
 			other.Priority++
-			result := startCall(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: growing.Spec, Revision: growing.Revision})
-			time.Sleep(time.Duration(round) * time.Millisecond / 2)
+			result := make(chan error, 1)
+			go func() {
+				result <- getError(CallAPI(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: growing.Spec, Revision: growing.Revision}))
+			}()
+			time.Sleep(time.Duration(round) * 300 * time.Microsecond)
 			otherErr := getError(CallAPI(host, (*apiserver.Server).UpdateVM, &evacv1.UpdateVMRequest{Spec: other, Revision: growing.Revision}))
 			requireErrorCode(c, connect.CodeAborted, errors.Join(<-result, otherErr))
 			time.Sleep(time.Second)

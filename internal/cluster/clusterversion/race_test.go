@@ -1,0 +1,5 @@
+//go:build race
+
+package clusterversion
+
+import _ "evac/internal/testing/racetest"

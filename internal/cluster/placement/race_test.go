@@ -1,0 +1,5 @@
+//go:build race
+
+package placement
+
+import _ "evac/internal/testing/racetest"
