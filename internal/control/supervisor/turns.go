@@ -10,7 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
-	"evac/internal/cluster/placement"
+	"evac/internal/cluster/membership"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -82,7 +82,8 @@ func (o *outgoingMigration) precopyUntilTurn(precopy func() error) error {
 func (o *outgoingMigration) claimTurn(group string) time.Duration {
 	coordinator, bestScore := o.Transport.GetHost(), uint64(0)
 	for _, member := range o.Members.ListMembers() {
-		if score := xxh3.HashStringSeed(group, uint64(member.ID)); placement.IsUsable(member) && score > bestScore {
+		// A leaving host counts, because the sources of a wave learn of its notices at different times.
+		if score := xxh3.HashStringSeed(group, uint64(member.ID)); member.Role == membership.RoleAgent && member.Alive && score > bestScore {
 			coordinator, bestScore = member.ID, score
 		}
 	}
