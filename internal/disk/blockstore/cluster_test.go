@@ -87,10 +87,8 @@ type testHost struct {
 	// The file systems are separate so that a rollback of replicas is invisible to Raft.
 	groupFS, diskFS                 *vfs.MemFS
 	isStalled, isFull, isUnreadable atomic.Bool
-	// stallsReads extends isStalled from syncs to reads.
-	stallsReads, failsRemovals atomic.Bool
-	damageReportCount          atomic.Int64
-	failpoints                 failpoint.Set
+	damageReportCount               atomic.Int64
+	failpoints                      failpoint.Set
 
 	store     *Store
 	groups    *multiraft.Node
@@ -251,10 +249,7 @@ func (f presizingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 }
 
 func (h *testHost) injectFault(operation errorfs.Op) error {
-	if operation.Kind == errorfs.OpRemove && h.failsRemovals.Load() {
-		return syscall.EIO
-	}
-	for (operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileReadAt && h.stallsReads.Load()) && h.isStalled.Load() {
+	for operation.Kind == errorfs.OpFileSyncData && h.isStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && h.isFull.Load() {

@@ -47,7 +47,6 @@ const (
 	operationRequestRewrite
 	operationSuspendCheckpoints
 	operationGrow
-	operationAttachUnlessLost
 )
 
 // The values are part of the disk and wire formats.
@@ -82,8 +81,6 @@ var operationVersions = map[Operation]version.Number{
 	operationRequestRewrite:       version.V2,
 	operationSuspendCheckpoints:   version.V2,
 	operationGrow:                 version.V2,
-
-	operationAttachUnlessLost: version.V3,
 }
 
 // GetVersion implements wire.Enum.
@@ -111,13 +108,6 @@ type Command struct {
 // and with ErrVersionMismatch unless epoch has had attachCount attachments.
 func Attach(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64) Command {
 	return Command{Operation: operationAttach, Owner: owner, Epoch: epoch, AttachID: attachID, AttachCount: attachCount}
-}
-
-// KeepFinalStamp makes a result of Attach fail with ErrVersionMismatch while Record.Lost and Record.Detached are set.
-// It needs cluster version 3.
-func (c Command) KeepFinalStamp() Command {
-	c.Operation = operationAttachUnlessLost
-	return c
 }
 
 // AddReplicas adds a rebuilding replica on each of hosts.
@@ -203,9 +193,7 @@ func (r *Record) applyCommand(command Command) error {
 	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints,
 		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin:
 		return r.applyCheckpointCommand(command)
-	case command.Operation == operationAttachUnlessLost && r.Lost && r.Detached:
-		return fmt.Errorf("disk is lost after the final batch %s: %w", r.Acknowledged, ErrVersionMismatch)
-	case command.Operation == operationAttach, command.Operation == operationAttachUnlessLost:
+	case command.Operation == operationAttach:
 		return r.attachDevice(command)
 	case command.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)
