@@ -33,9 +33,11 @@ func (i *instance) areChecksSuspended() bool {
 }
 
 // isProbeSuspended includes a guest that was warned of a restart, because a shutdown ends its services first.
+// After the warning has ended, only a shutdown that began before can be in progress.
 func (i *instance) isProbeSuspended() bool {
 	i.mu.Lock()
-	mayShutDown := !i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() || time.Now().Before(i.record.ExpectedShutdownEnd)
+	mayShutDown := !i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() ||
+		time.Now().Before(i.record.ExpectedShutdownEnd) && time.Since(i.warningEndTime) < restartShutdownTime
 	i.mu.Unlock()
 	return mayShutDown || i.areChecksSuspended()
 }

@@ -139,3 +139,25 @@ func TestProbeIsSuspendedWhileGuestMayShutDownForRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeResumesOneShutdownTimeAfterWarningHasEnded(t *testing.T) {
+	for name, endWarning := range map[string]func(*fixture){
+		"warning is withdrawn": func(f *fixture) { f.source.WarnGuest(sourceKey, Warning{}) },
+		"guest moves": func(f *fixture) {
+			f.requireNoError(f.migrateVM())
+			f.source, f.target = f.target, f.source
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
+				const timeout = 10 * time.Second
+				f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: timeout})
+				f.source.WarnGuest(sourceKey, Warning{RestartTime: time.Now().Add(time.Hour)})
+				time.Sleep(2 * restartShutdownTime)
+				f.syncOwner()
+				endWarning(f)
+				f.requireFailureWithin(restartShutdownTime, restartShutdownTime+timeout+5*time.Second, vmrecord.CauseProbeFailure)
+			})
+		})
+	}
+}

@@ -25,6 +25,9 @@ func (i *instance) dispatchEventLocked(event lifecycle.Event) {
 	if previous.GetInterference() != "" {
 		i.interferenceTime = event.Time
 	}
+	if previous.Guest == lifecycle.GuestStarting {
+		i.warningEndTime = event.Time
+	}
 	var effects []lifecycle.Effect
 	i.state, effects = lifecycle.Step(previous, event)
 	for _, effect := range effects {

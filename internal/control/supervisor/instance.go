@@ -88,6 +88,9 @@ type instance struct {
 	warning          Warning
 	// expectedShutdownEnd is the latest end time of expectShutdownLocked, also under earlier agents.
 	expectedShutdownEnd time.Time
+	// warningEndTime is the latest time at which the guest can have read a warning that no longer stands, also on an
+	// earlier host or under an earlier agent.
+	warningEndTime time.Time
 	// restartPressTime is the time of ShutDownForRestart.
 	restartPressTime time.Time
 	// restartProbe makes superviseProbe read the spec again.
@@ -103,6 +106,7 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 		Supervisor: s, key: key, name: record.Spec.Name, record: record, state: lifecycle.State{Guest: lifecycle.GuestStarting},
 		logger:        s.Logger.With("vm", record.Spec.Name, "epoch", key.Epoch),
 		intentChanged: workqueue.NewSignal(), ingressChanged: workqueue.NewSignal(), confirmTime: time.Now(), prober: guestcheck.NewProber(record.Address), restartProbe: func() {},
+		warningEndTime: time.Now(),
 	}
 	i.disk = newLazyDisk(&i.requests)
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)

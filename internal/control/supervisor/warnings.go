@@ -30,6 +30,9 @@ func (s *Supervisor) WarnGuest(key migration.Key, warning Warning) {
 	if i, err := s.getInstance(key); err == nil {
 		i.mu.Lock()
 		defer i.mu.Unlock()
+		if !i.warning.RestartTime.IsZero() {
+			i.warningEndTime = time.Now()
+		}
 		if i.warning = warning; !warning.RestartTime.IsZero() {
 			i.expectShutdownLocked(warning.RestartTime.Add(restartShutdownTime))
 		}
