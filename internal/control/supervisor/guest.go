@@ -128,6 +128,8 @@ func (i *instance) closeGuest() {
 		}
 	}
 	if i.port != nil {
+		// After a release, the next owner waits for no route lease.
+		i.port.RevokePermits()
 		i.port.Close()
 	}
 	i.disk.close()

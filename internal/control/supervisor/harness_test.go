@@ -230,6 +230,8 @@ type fakePort struct{}
 
 func (fakePort) SendPackets([][]byte)                                 {}
 func (fakePort) Deliver(func([][]byte))                               {}
+func (fakePort) ShortenPermits(context.Context) error                 { return nil }
+func (fakePort) RevokePermits()                                       {}
 func (fakePort) Hold()                                                {}
 func (fakePort) Forward(context.Context, ids.HostID, ids.Epoch) error { return nil }
 func (fakePort) Stale() <-chan struct{}                               { return nil }

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,9 +149,12 @@ func (o *outgoingMigration) findLeader(result *lifecycle.Event) error {
 	if o.firstLeaderTime.IsZero() {
 		o.firstLeaderTime = time.Now()
 	}
+	shortened := make(chan error, 1)
+	go func() { shortened <- o.port.ShortenPermits(o.handoffCtx) }()
 	_, err := retryUntilDecided(o.handoffCtx, func(ctx context.Context) (struct{}, error) {
 		return findLeaderMethod.Call(ctx, o.Transport, o.request.Target.Host, o.key.VM)
 	})
+	err = cmp.Or(err, <-shortened)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	maxDelay := maxPauseDelay
@@ -168,6 +172,7 @@ func (o *outgoingMigration) pauseGuest(result *lifecycle.Event) (err error) {
 	defer cancel()
 	o.deviceState, err = o.guest.Pause(ctx)
 	o.sendNetworkState()
+	o.port.RevokePermits()
 	if linkRate := o.Transport.GetScheduler().GetRate(); linkRate > 0 {
 		result.TransferTime = time.Duration(len(o.deviceState)) * time.Second / time.Duration(linkRate)
 	}

@@ -55,6 +55,8 @@ type Port interface {
 	SendPackets(packets [][]byte)
 	Deliver(deliver func(packets [][]byte))
 	Hold()
+	ShortenPermits(ctx context.Context) error
+	RevokePermits()
 	Forward(ctx context.Context, target ids.HostID, epoch ids.Epoch) error
 	Stale() <-chan struct{}
 	Close()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"evac/internal/format/version"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -23,6 +24,7 @@ type forwarder struct {
 	table               *routelease.Table
 	path                *kernelPath
 	guestFilter         *guestfilter.Filter
+	versions            *version.Tracker
 	// packetHeld is ready after a packet was put on hold.
 	packetHeld chan struct{}
 
@@ -75,12 +77,12 @@ func (f *forwarder) retryHeldPackets() bool {
 	hasPackets := false
 	for _, s := range f.shards {
 		s.outboundMu.Lock()
-		hasPackets = s.outboundHeld.retryPackets(s.tryOutboundLocked) || hasPackets
-		s.outboundMu.Unlock()
 		s.inboundMu.Lock()
 		hasPackets = s.inboundHeld.retryPackets(s.retryInboundLocked) || hasPackets
-		s.writer.Flush()
 		s.inboundMu.Unlock()
+		hasPackets = s.outboundHeld.retryPackets(s.tryOutboundLocked) || hasPackets
+		s.flushInbound()
+		s.outboundMu.Unlock()
 	}
 	return hasPackets
 }

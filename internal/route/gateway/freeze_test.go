@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/route/overlay"
 	"evac/internal/route/overlay/tunnel"
@@ -126,10 +127,42 @@ func (m markerClient) requireMarker(expected byte) {
 	}
 }
 
+// pauseSource calls a port as the source of a migration does before its handoff.
+func (c *testCluster) pauseSource(source *overlay.Port, sendLastPacket func()) {
+	c.requireSuccess(source.ShortenPermits(c.Context()))
+	sendLastPacket()
+	source.Hold()
+	source.RevokePermits()
+}
+
 func TestFrozenGatewayPassesNoPacketOfSupersededEpoch(t *testing.T) {
-	for name, fillerCount := range map[string]int{"socket has room": 0, "socket is full": 30000} {
+	for name, isAnnounced := range map[string]bool{"announcement is queued": true, "announcement is lost": false} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
+			runWhileFrozen := c.startGatewayProcess()
+			client, source := c.startMarkerClient()
+			const targetEpoch ids.Epoch = 2
+			target := c.agents[1].openPort(1, targetEpoch)
+			runWhileFrozen(func() {
+				client.sendMarker(source, 1)
+				c.pauseSource(source, func() { client.sendMarker(source, 1) })
+				if isAnnounced {
+					startEchoGuest(target)
+				}
+			})
+			time.Sleep(freezeDuration)
+			startEchoGuest(target)
+			client.sendMarker(target, byte(targetEpoch))
+			client.requireMarker(byte(targetEpoch))
+		})
+	}
+}
+
+// Cluster version 2 has no permits.
+func TestFenceSocketStopsPacketOfSupersededEpoch(t *testing.T) {
+	for name, fillerCount := range map[string]int{"socket has room": 0, "socket is full": 30000} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterAtVersion(t, version.V2)
 			runWhileFrozen := c.startGatewayProcess()
 			client, source := c.startMarkerClient()
 			const targetEpoch ids.Epoch = 2

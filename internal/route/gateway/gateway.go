@@ -10,12 +10,14 @@
 //
 // There is a shard for each processor. Under overload it serves its VMs in round robin.
 //
-// A live migration waits for no gateway, so a gateway with a backlog can hold packets whose sender
-// has been superseded, ahead of the announcement. Each announcement therefore also goes to a fence
-// socket, which the gateway reads before it forwards. No packet of an older epoch passes later than
-// 40 ms after the announcement reached the kernel.
+// A live migration does not wait for the route leases. A guest's packet therefore also needs a permit of its
+// sender (package overlay), which ends before a successor runs. A packet without one is held, and its sender is asked.
 //
-// The lease and the fences are checked for each packet immediately before its write to the device. User
+// Each announcement also goes to a fence socket, which the gateway reads before it forwards, so that a backlog
+// keeps no route on an old owner for more than 40 ms. At cluster version 2, which has no permits, only that
+// stops the delayed packets of a migration's source.
+//
+// The lease, the fences and the permit are checked for each packet immediately before its write to the device. User
 // space cannot make the check and the write atomic: a process that is stopped within those few
 // instructions completes that one write when it continues.
 package gateway
@@ -82,7 +84,7 @@ type Stats struct {
 	StaleAnnouncementsRejected int64
 	// ForwardedPackets and ForwardedBytes count IP packets in both directions.
 	ForwardedPackets, ForwardedBytes int64
-	// UnroutablePackets were dropped from a hold queue by its time or size limit, or because
+	// UnroutablePackets were dropped from a hold queue by its time or size limit, as without a lease or a permit, or because
 	// their sender lost its epoch or its lease during the hold.
 	UnroutablePackets int64
 	// OverloadPackets were dropped because their VM sent more than its share of an overloaded shard.
@@ -164,7 +166,7 @@ func Run(ctx context.Context, config Config) error {
 	defer members.Subscribe(probes.removeAgentIfDead)()
 
 	f := newForwarder(device, socket, fenceSocket, leases, probes, path)
-	f.guestFilter = guestfilter.New(members, config.GuestAllowed)
+	f.guestFilter, f.versions = guestfilter.New(members, config.GuestAllowed), peers.GetVersions()
 	getStats := func() Stats {
 		stats := f.getStats()
 		for _, member := range members.ListMembers() {

@@ -76,8 +76,9 @@ func TestCutoversUnderLoadLoseNoPacket(t *testing.T) {
 		owner := c.agents[(epoch+1)%2]
 		target := owner.openPort(1, epoch)
 		source.Hold()
-		// The pause lasts until the source's output has passed the gateways, however slow they are.
-		c.waitUntilIdle(&windowCount)
+		source.RevokePermits()
+		// The clients' next windows are held, or still in flight when the route changes.
+		time.Sleep(time.Duration(epoch%5) * time.Millisecond)
 		if epoch%4 < 2 {
 			startEchoGuest(target)
 		}
@@ -99,12 +100,6 @@ func TestCutoversUnderLoadLoseNoPacket(t *testing.T) {
 		if stats, err := c.getStats(index); err != nil || stats.StalePacketsRejected != 0 || stats.RouteCount != 1 {
 			t.Errorf("gateway %d has stats %+v, error %v", index, stats, err)
 		}
-	}
-}
-
-func (c *testCluster) waitUntilIdle(progress *atomic.Int64) {
-	for previous := int64(-1); previous != progress.Load(); time.Sleep(50 * time.Millisecond) {
-		previous = progress.Load()
 	}
 }
 

@@ -66,9 +66,16 @@ func (h *holdQueues[Key]) holdPacket(key Key, message tunnel.Message) {
 // retryPackets drops expired packets and offers the others to consume, in order, until it returns
 // false for a key. It reports whether packets remain.
 func (h *holdQueues[Key]) retryPackets(consume func(Key, tunnel.Message) bool) bool {
-	now := time.Now()
-	for key, queue := range h.queues {
-		for len(queue.packets) > 0 {
+	for key := range h.queues {
+		h.retryQueue(key, consume)
+	}
+	return len(h.queues) > 0
+}
+
+// retryQueue is retryPackets for one key.
+func (h *holdQueues[Key]) retryQueue(key Key, consume func(Key, tunnel.Message) bool) {
+	if queue := h.queues[key]; queue != nil {
+		for now := time.Now(); len(queue.packets) > 0; {
 			packet := queue.packets[0]
 			if now.Sub(packet.arrivalTime) > maxHoldDuration {
 				h.droppedCount.Add(1)
@@ -84,5 +91,4 @@ func (h *holdQueues[Key]) retryPackets(consume func(Key, tunnel.Message) bool) b
 			delete(h.queues, key)
 		}
 	}
-	return len(h.queues) > 0
 }

@@ -40,11 +40,19 @@ func (s *shard) tryInboundLocked(destination netip.Addr, message tunnel.Message)
 }
 
 // retryInboundLocked is tryInboundLocked for a held packet. The hold can outlast the takeover
-// delay, so a packet from a guest is dropped unless its epoch is still accepted.
+// delay, so a packet from a guest is dropped unless its epoch is still accepted. Without a permit it returns to the
+// outbound hold queue. It requires outboundMu too.
 func (s *shard) retryInboundLocked(destination netip.Addr, message tunnel.Message) bool {
 	if message.Kind == tunnel.KindFromGuest {
 		if _, verdict := s.fences.judgePacket(s.inboundRoutes, message); verdict != routelease.VerdictAccepted {
 			s.inboundHeld.droppedCount.Add(1)
+			return true
+		}
+		if _, hasRoute := s.inboundRoutes.GetRoute(destination); !hasRoute {
+			return false
+		}
+		if s.outboundHeld.hasPackets(message.VM) || !s.isPermittedLocked(message) {
+			s.outboundHeld.holdPacket(message.VM, message)
 			return true
 		}
 	}

@@ -27,16 +27,20 @@ func (s *shard) handleBacklog() {
 	s.flushRepliesLocked()
 }
 
+// ownsVM is needed because the channel is not authenticated, and two shards must not write the packets of one VM.
+func (s *shard) ownsVM(vm ids.VMID) bool { return tunnel.GetChannel(vm)%len(s.shards) == s.index }
+
 func (s *shard) handleMessageLocked(message tunnel.Message) {
 	switch message.Kind {
 	case tunnel.KindFromGuest:
-		// The channel is not authenticated, and two shards must not write the packets of one VM.
-		if tunnel.GetChannel(message.VM)%len(s.shards) != s.index {
+		if !s.ownsVM(message.VM) {
 			s.invalidCount.Add(1)
 		} else if s.outboundHeld.hasPackets(message.VM) || !s.tryOutboundLocked(message.VM, message) {
 			s.outboundHeld.holdPacket(message.VM, message)
 			workqueue.Notify(s.packetHeld)
 		}
+	case tunnel.KindPermitChange:
+		s.handlePermitLocked(message)
 	case tunnel.KindAnnounce:
 		if route, verdict := s.table.ObserveOwner(message.VM, message.From, message.Epoch); verdict == routelease.VerdictStale {
 			s.staleAnnouncementCount.Add(1)
@@ -44,7 +48,11 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 		}
 	case tunnel.KindProbe:
 		s.fences.probes.recordPacketProbe(message.From)
-	case tunnel.KindEcho, tunnel.KindPing:
+		s.sendClockLocked(message.From)
+	case tunnel.KindPing:
+		s.sendClockLocked(message.From)
+		s.replyLocked(message.From, message.Record)
+	case tunnel.KindEcho:
 		s.replyLocked(message.From, message.Record)
 	case tunnel.KindRedirect:
 		if owner, ok := message.GetRedirectOwner(); ok {
@@ -58,7 +66,7 @@ func (s *shard) handleMessageLocked(message tunnel.Message) {
 	}
 }
 
-// tryOutboundLocked forwards or rejects a guest's packet, or returns false if its VM has no lease.
+// tryOutboundLocked forwards or rejects a guest's packet, or returns false if it lacks a lease or a permit.
 func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	source, destination, ok := tunnel.ParseAddresses(message.Payload)
 	if !ok {
@@ -77,6 +85,9 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 	case source != route.Address, isForDNS && !guestfilter.IsForDNSPort(message.Payload),
 		!isForDNS && !isForGuest && !s.guestFilter.AllowsPacket(message.Payload):
 		s.invalidCount.Add(1)
+	case !s.isPermittedLocked(message):
+		s.requestPermitLocked(message)
+		return false
 	case isForGuest:
 		s.inboundMu.Lock()
 		s.routeInboundLocked(destination, message)

@@ -51,6 +51,7 @@ type shard struct {
 	outboundMu     sync.Mutex
 	outboundRoutes *routelease.Cache
 	outboundHeld   holdQueues[ids.VMID]
+	permits        permitTable
 	// reportedSenders have been sent KindStale since lastReportReset.
 	reportedSenders map[staleSender]struct{}
 	lastReportReset time.Time
@@ -68,7 +69,7 @@ type shard struct {
 // socket before it forwards: to queue or drop a packet costs a small part of its write to the device,
 // so a backlog forms in the fair queue and not in the kernel, where it would delay all VMs.
 func (s *shard) forwardPackets(ctx context.Context) error {
-	pushMessages := s.backlog.pushMessages
+	pushMessages := s.queueMessages
 	descriptors := []unix.PollFd{{Fd: int32(s.receiver.GetDescriptor()), Events: unix.POLLIN}, {Fd: int32(s.queue.fd), Events: unix.POLLIN}}
 	for stop := ctx.Done(); ; {
 		select {

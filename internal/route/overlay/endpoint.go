@@ -4,8 +4,13 @@
 // A Port is one instance's attachment. It holds, delivers or forwards its input, so that a cutover
 // loses no packet:
 //
-//	target: OpenPort (holding)                          Deliver: flush, announce
-//	source:            Hold ... pause ... commit ... Forward: flush to the target, redirect gateways
+//	target: OpenPort (holding)                                              Deliver: flush, announce
+//	source: ShortenPermits, Hold ... pause, RevokePermits ... commit ... Forward: flush to the target, redirect gateways
+//
+// A gateway passes a port's output only while it has a permit of that port, which expires at a time on the
+// gateway's clock. RevokePermits waits until each permit is acknowledged as void or has expired, so no gateway passes
+// a packet of the source once the target runs, whatever was lost or delayed. The expiry is computed from a
+// lower bound of that clock, and the wait from an upper bound of its lifetime.
 //
 // A gateway acknowledges a redirect behind the last packet that it sent to the source, so Forward
 // ends after one round trip. It does not wait long for a slow gateway, for which the port keeps forwarding.
@@ -32,6 +37,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 	"evac/internal/route/overlay/tunnel"
@@ -78,9 +84,13 @@ type Stats struct {
 type Endpoint struct {
 	socket   *tunnel.Socket
 	voucher  *routelease.Voucher
-	gateways gatewaySet
-	flows    flowCache
-	receiver sync.WaitGroup
+	members  membership.Directory
+	versions *version.Tracker
+	// inheritedPermitExpiry is when the permits of a previous agent process have expired.
+	inheritedPermitExpiry time.Time
+	gateways              gatewaySet
+	flows                 flowCache
+	receiver              sync.WaitGroup
 	// ctx ends with Close, and with it the goroutines in redirects.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -106,7 +116,10 @@ func Start(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{socket: socket, ports: make(map[ids.VMID][]*Port)}
+	e := &Endpoint{
+		socket: socket, members: config.Members, versions: config.Transport.GetVersions(), ports: make(map[ids.VMID][]*Port),
+		inheritedPermitExpiry: time.Now().Add(addClockMargin(tunnel.MaxPermitLifetime)),
+	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.voucher = routelease.StartVoucher(config.Transport, config.Groups, func(gateway ids.HostID, state routelease.GatewayState) {
 		// A new gateway can reach this host before gossip has spread its address.
@@ -173,6 +186,7 @@ func (e *Endpoint) OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) *P
 	port := &Port{
 		endpoint: e, vm: vm, address: address, epoch: epoch,
 		stale: make(chan struct{}), redirectAcknowledged: make(chan struct{}, 1),
+		permits: permitIssuer{acknowledged: make(chan struct{}, 1), sequence: uint64(time.Now().UnixNano())},
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -253,6 +267,12 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message, packetRun [][]byte) []
 			}
 		case tunnel.KindPing:
 			e.gateways.recordPingReply(message.From, message.Epoch)
+		case tunnel.KindClock:
+			e.gateways.recordClock(message.From, time.Duration(message.Epoch))
+		case tunnel.KindPermitAck, tunnel.KindPermitRequest:
+			for _, port := range e.getPorts(message.VM) {
+				port.handlePermitMessage(message)
+			}
 		case tunnel.KindStale:
 			for _, port := range e.getPorts(message.VM) {
 				port.handleStaleReport(message.Epoch)

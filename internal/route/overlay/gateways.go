@@ -39,6 +39,7 @@ type gatewayContact struct {
 	pingTime, slowUntil time.Time
 	roundTrip           time.Duration
 	pingNumber          ids.Epoch
+	clockSample         clockSample
 }
 
 // gatewaySet tracks which gateways are alive. Its methods are safe for concurrent use.

@@ -19,7 +19,7 @@ import (
 const (
 	// announcementRepeatDelay is when Deliver repeats its announcement, in case the first was lost.
 	announcementRepeatDelay = 20 * time.Millisecond
-	// Redirects are repeated with exponential backoff between these intervals. A gateway that does not
+	// Redirects and changes of permits are repeated with exponential backoff between these intervals. A gateway that does not
 	// answer may be overloaded, and receives the repetitions of every migration of a wave.
 	minRedirectInterval = 5 * time.Millisecond
 	maxRedirectInterval = routelease.HeartbeatInterval
@@ -43,6 +43,7 @@ type Port struct {
 	stale                chan struct{}
 	redirectAcknowledged chan struct{}
 	closed               atomic.Bool
+	permits              permitIssuer
 
 	// mu guards the fields below. It is held while deliver runs.
 	mu sync.Mutex
@@ -76,12 +77,19 @@ func (p *Port) SendPackets(packets [][]byte) {
 	}
 	writer := e.socket.AcquireWriter(p.vm)
 	defer writer.Release()
+	usedGateways := make([]ids.HostID, 0, typicalGatewayCount)
 	for _, packet := range packets {
 		if source, _, ok := tunnel.ParseAddresses(packet); !ok || source != p.address {
 			e.invalidPacketCount.Add(1)
 			continue
 		}
 		gateway := e.flows.selectReturnGateway(gateways, localCount, packet)
+		if !slices.Contains(usedGateways, gateway) {
+			usedGateways = append(usedGateways, gateway)
+			if permit := p.issuePermit(gateway, true); permit.Expiry != 0 {
+				writer.Append(gateway, tunnel.NewPermitRecord(tunnel.KindPermit, p.vm, p.epoch, permit))
+			}
+		}
 		writer.Append(gateway, tunnel.Record{Kind: tunnel.KindFromGuest, VM: p.vm, Epoch: p.epoch, Payload: packet})
 	}
 }
@@ -95,6 +103,7 @@ func (p *Port) Deliver(deliver func(packets [][]byte)) {
 		p.mu.Unlock()
 		return
 	}
+	p.restorePermits()
 	p.deliver = deliver
 	for packets := range slices.Chunk(p.held.takePackets(), deliveryBatchSize) {
 		deliver(packets)

@@ -19,9 +19,12 @@ type grant struct {
 	isRevoked atomic.Bool
 }
 
-// isValid requires both the monotonic and the wall clock to be before g.expiry. g may be nil.
+// HasExpired reports whether the monotonic or the wall clock has reached expiry.
+func HasExpired(expiry time.Time) bool { return getElapsed(expiry, time.Now()) >= 0 }
+
+// isValid accepts a nil g.
 func (g *grant) isValid() bool {
-	return g != nil && !g.isRevoked.Load() && getElapsed(g.expiry, time.Now()) < 0
+	return g != nil && !g.isRevoked.Load() && !HasExpired(g.expiry)
 }
 
 func (r *routeState) revokeGrant() {

@@ -61,6 +61,19 @@ const (
 	KindEcho
 	// KindPing is like KindEcho. Its Epoch is a sequence number, with which the sender measures the round trip.
 	KindPing
+
+	// The remaining kinds are sent only at cluster version 3, where a gateway passes no KindFromGuest without a Permit.
+
+	// KindClock has a gateway's clock, in nanoseconds, as its Epoch.
+	KindClock
+	// KindPermit carries a Permit from the owner at Epoch to a gateway.
+	KindPermit
+	// KindPermitChange is a KindPermit that the gateway acknowledges.
+	KindPermitChange
+	// KindPermitAck returns the Permit of a KindPermitChange, once those with a lower sequence are void.
+	KindPermitAck
+	// KindPermitRequest tells the owner at Epoch that the gateway holds its packets for lack of a Permit.
+	KindPermitRequest
 )
 
 // Record is one message.

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"evac/internal/base/ids"
+	"evac/internal/format/version"
+	"evac/internal/route/overlay/tunnel"
+	"evac/internal/route/routelease"
+)
+
+// permitRequestInterval limits the requests for the permit of one instance.
+const permitRequestInterval = 20 * time.Millisecond
+
+type instanceKey struct {
+	vm    ids.VMID
+	epoch ids.Epoch
+}
+
+type permitState struct {
+	tunnel.Permit
+	// expiryTime is Expiry as a time.Time, which is cheaper to compare for each packet.
+	expiryTime, acceptTime, requestTime time.Time
+}
+
+// permitTable holds the latest permit of each instance. The zero value is empty.
+type permitTable struct {
+	states    map[instanceKey]*permitState
+	pruneTime time.Time
+}
+
+// readClock returns the clock to which permits refer. It never steps, and counts through a suspend.
+func readClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	return time.Duration(now.Nano())
+}
+
+func (t *permitTable) ensureState(message tunnel.Message) *permitState {
+	key := instanceKey{message.VM, message.Epoch}
+	if t.states[key] == nil {
+		if t.states == nil {
+			t.states = map[instanceKey]*permitState{}
+		}
+		if time.Since(t.pruneTime) > tunnel.MaxPermitLifetime {
+			t.pruneTime = time.Now()
+			maps.DeleteFunc(t.states, func(_ instanceKey, state *permitState) bool { return state.isObsolete() })
+		}
+		t.states[key] = &permitState{}
+	}
+	return t.states[key]
+}
+
+// isObsolete reports whether the permit and all that it has voided have expired. Any sequence may follow
+// it then, as from an agent that has restarted with an earlier wall clock.
+func (s *permitState) isObsolete() bool { return time.Since(s.acceptTime) > tunnel.MaxPermitLifetime }
+
+// acceptPermit returns false if a higher sequence has voided permit.
+func (s *permitState) acceptPermit(permit tunnel.Permit) bool {
+	if permit.Sequence < s.Sequence && !s.isObsolete() {
+		return false
+	}
+	s.acceptTime = time.Now()
+	if permit.Sequence != s.Sequence || permit.Expiry > s.Expiry {
+		// acceptTime precedes the reading of the clock, so a delay between the two shortens the permit.
+		s.Permit, s.expiryTime = permit, s.acceptTime.Add(permit.Expiry-readClock())
+	}
+	return true
+}
+
+// isPermittedLocked requires outboundMu. The answer holds for the moment of the call.
+func (s *shard) isPermittedLocked(message tunnel.Message) bool {
+	if !s.versions.IsEnabled(version.V3) {
+		return true
+	}
+	state := s.permits.states[instanceKey{message.VM, message.Epoch}]
+	return state != nil && !routelease.HasExpired(state.expiryTime)
+}
+
+func (s *shard) requestPermitLocked(message tunnel.Message) {
+	if state := s.permits.ensureState(message); time.Since(state.requestTime) >= permitRequestInterval {
+		state.requestTime = time.Now()
+		s.sendClockLocked(message.From)
+		s.replyLocked(message.From, tunnel.Record{Kind: tunnel.KindPermitRequest, VM: message.VM, Epoch: message.Epoch})
+	}
+}
+
+func (s *shard) sendClockLocked(to ids.HostID) {
+	if s.versions.IsEnabled(version.V3) {
+		s.replyLocked(to, tunnel.Record{Kind: tunnel.KindClock, Epoch: ids.Epoch(readClock())})
+	}
+}
+
+// queueMessages applies permits ahead of the backlog, in which they would expire. A revocation waits there, behind
+// the packets that precede it.
+func (s *shard) queueMessages(messages []tunnel.Message) {
+	start := 0
+	for index, message := range messages {
+		if message.Kind != tunnel.KindPermit && message.Kind != tunnel.KindPermitChange {
+			continue
+		}
+		if permit, _ := message.GetPermit(); permit.Expiry != 0 {
+			s.backlog.pushMessages(messages[start:index])
+			start = index + 1
+			s.outboundMu.Lock()
+			s.handlePermitLocked(message)
+			s.outboundMu.Unlock()
+		}
+	}
+	s.backlog.pushMessages(messages[start:])
+}
+
+func (s *shard) handlePermitLocked(message tunnel.Message) {
+	permit, ok := message.GetPermit()
+	if !ok || !s.ownsVM(message.VM) || !s.permits.ensureState(message).acceptPermit(permit) {
+		return
+	}
+	if s.outboundHeld.hasPackets(message.VM) {
+		// Only a running owner permits anything. The held packets of its predecessor must not block its own.
+		if permit.Expiry != 0 {
+			s.table.ObserveOwner(message.VM, message.From, message.Epoch)
+		}
+		s.outboundHeld.retryQueue(message.VM, s.tryOutboundLocked)
+	}
+	if message.Kind == tunnel.KindPermitChange {
+		s.sendClockLocked(message.From)
+		s.replyLocked(message.From, tunnel.NewPermitRecord(tunnel.KindPermitAck, message.VM, message.Epoch, permit))
+	}
+}

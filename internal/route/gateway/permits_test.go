@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"evac/internal/route/overlay/tunnel"
+)
+
+func TestOutputAfterRevocationPassesOnlyIfTheSourceResumes(t *testing.T) {
+	for name, isAborted := range map[string]bool{"handoff commits": false, "handoff aborts": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.startGateway(0)
+			client, source := c.startMarkerClient()
+			c.pauseSource(source, func() {})
+			client.sendMarker(source, 1)
+			time.Sleep(freezeDuration)
+			if isAborted {
+				startEchoGuest(source)
+				client.requireMarker(1)
+				return
+			}
+			client.sendMarker(c.agents[1].openPort(1, 2), 2)
+			client.requireMarker(2)
+		})
+	}
+}
+
+func TestGatewayAsksForPermitThatExpiredDuringFreeze(t *testing.T) {
+	c := startCluster(t)
+	runWhileFrozen := c.startGatewayProcess()
+	client, owner := c.startMarkerClient()
+	runWhileFrozen(func() {
+		c.requireSuccess(owner.ShortenPermits(t.Context()))
+		client.sendMarker(owner, 1)
+	})
+	client.requireMarker(1)
+}
+
+func TestPacketThatAwaitsItsDestinationNeedsAPermit(t *testing.T) {
+	c := startCluster(t)
+	c.startGateway(0)
+	client, source := c.startMarkerClient()
+	// VM 2 has no route yet. The marker proves that the gateway has accepted and held the packet.
+	source.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 1)})
+	client.sendMarker(source, 1)
+	client.requireMarker(1)
+	c.pauseSource(source, func() {})
+	markers := make(chan byte, 10)
+	c.agents[0].openPort(2, 1).Deliver(func(packets [][]byte) {
+		for _, packet := range packets {
+			markers <- packet[27]
+		}
+	})
+	c.createAddress(2)
+	c.waitUntilStats("VM 2 has a route", 0, func(stats Stats) bool { return stats.RouteCount == 2 })
+	time.Sleep(freezeDuration)
+	c.agents[1].openPort(1, 2).SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
+	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })
+	if marker := <-markers; marker != 2 {
+		t.Errorf("packet %d arrived first, expected 2", marker)
+	}
+}
+
+func TestDelayedPermitDoesNotUndoALaterSequence(t *testing.T) {
+	var state permitState
+	long, revocation := tunnel.Permit{Sequence: 1, Expiry: readClock() + time.Hour}, tunnel.Permit{Sequence: 2}
+	if !state.acceptPermit(long) || !state.acceptPermit(revocation) {
+		t.Fatal("rising sequences were refused")
+	}
+	state.acceptTime = time.Now().Add(time.Hour)
+	if state.acceptPermit(long) || time.Until(state.expiryTime) > 0 {
+		t.Errorf("the state is %+v after a delayed permit, expected the revocation", state)
+	}
+	state.acceptTime = time.Now().Add(-2 * tunnel.MaxPermitLifetime)
+	if !state.acceptPermit(long) {
+		t.Error("an obsolete sequence blocks a lower one")
+	}
+}
