@@ -40,7 +40,7 @@ drill can tell whether they end visibly; the final wait allows for their backoff
 
 | Tolerance | Reason |
 |---|---|
-| A lower-epoch packet may be captured up to 100 ms after the first reply of the new epoch | The capture is behind the gateways, and two gateways do not deliver in order. Replies are judged by send time, without tolerance. |
+| A lower-epoch packet may follow the new epoch by the error of the machines' clocks | It was 100 ms until gateways needed [permits](delayed-packets.md). Replies are judged by send time, without tolerance. |
 | A deadline excuses a restart from 5 s before it, at most half the notice | A host stops the VMs that it cannot save just ahead of the deadline. An earlier stop is a bystander. |
 | A fault excuses a restart for up to 15 s | A takeover can complete after a partition heals, and a post-copy target outlives its source. |
 | Reported bytes must be 0.5 to 1.25 times the interface counters, give or take 4 MiB per host | Interfaces also carry acknowledgements, gossip and the API. |

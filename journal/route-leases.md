@@ -55,6 +55,8 @@ the tests set that.
 
 ## Packets that wait in a lagging gateway
 
+[Permits](delayed-packets.md) have since ended the dependence on an announcement.
+
 In two 400-host runs one packet of the source reached a client 121 and 182 ms after the target's first
 reply. `TestFrozenGatewayPassesNoPacketOfSupersededEpoch` reproduces it: it stops a gateway process for
 200 ms, too short to void its leases, while the source sends and the target takes over. Before the fix the

@@ -34,7 +34,7 @@ func (m *probeMonitor) recordPacketProbe(agent ids.HostID) {
 	defer m.mu.Unlock()
 	if m.missedCounts[agent]++; m.missedCounts[agent] == maxMissedProbeCount+1 {
 		member, _ := m.members.GetMember(agent)
-		m.logger.Warn("an agent cannot reach the fence port, so its delayed packets can pass after a migration; allow UDP to the gateway's port + 3 (7403)", "agent", member.Name)
+		m.logger.Warn("an agent cannot reach the fence port, so a backlog delays its changes of owner; allow UDP to the gateway's port + 3 (7403)", "agent", member.Name)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"evac/internal/testing/drill/history"
 )
@@ -43,7 +44,8 @@ func TestPlantedFaultViolatesItsPromise(t *testing.T) {
 		{PromiseDurability, "within the budget", loseDisk},
 
 		{PromiseOneWriter, "served under epoch 1", func(r *testRun) { r.requests[400].Epoch = 1 }},
-		{PromiseOneWriter, "a packet of epoch 1", func(r *testRun) { r.Captures[0].Flows[0].Last = convertSeconds(2.2) }},
+		{PromiseOneWriter, "a packet of epoch 1", func(r *testRun) { r.Captures[0].Flows[0].Last = convertSeconds(2.1) }},
+		{PromiseOneWriter, "but one of epoch 2 had passed", func(r *testRun) { r.Captures[0].Flows[1].First = convertSeconds(1.999) }},
 		{PromiseOneWriter, "has no packet", func(r *testRun) { r.Captures = nil }},
 		{PromiseOneWriter, "missed 3 packets", func(r *testRun) { r.Captures[0].DroppedCount = 3 }},
 
@@ -153,12 +155,15 @@ func TestPermittedOutcomePasses(t *testing.T) {
 		"source crash during post-copy":  func(r *testRun) { r.addFault(2.5, history.ActionCrash, "a"); r.restartVM(6, 9) },
 		"eviction ahead of the deadline": func(r *testRun) { r.cancelMigration(); r.restartVM(28, 29) },
 		"break on a frozen host":         func(r *testRun) { r.addFault(21, history.ActionPause, "b"); breakConnection(r, 20) },
-		"packet in transit":              func(r *testRun) { r.Captures[0].Flows[0].Last = convertSeconds(2.1) },
-		"unacknowledged write is lost":   func(r *testRun) { r.DiskOperations[0].Error, r.DiskOperations[1].Value = "reset", 0 },
-		"unacknowledged write stays":     func(r *testRun) { r.DiskOperations[0].Error = "reset" },
-		"refusal during an evacuation":   func(r *testRun) { addRefusal(r, 1, testMemory) },
-		"refusal without room":           func(r *testRun) { addRefusal(r, -5, 3*testMemory) },
-		"disk lost past the budget":      func(r *testRun) { loseDisk(r); r.addFault(21, history.ActionCrash, "c") },
+		"packet within the clock error": func(r *testRun) {
+			r.Captures[0].Flows[0].Last = convertSeconds(2.1)
+			r.Clocks = []history.Clock{{First: history.ClockSample{RoundTrip: 100 * time.Millisecond}}}
+		},
+		"unacknowledged write is lost": func(r *testRun) { r.DiskOperations[0].Error, r.DiskOperations[1].Value = "reset", 0 },
+		"unacknowledged write stays":   func(r *testRun) { r.DiskOperations[0].Error = "reset" },
+		"refusal during an evacuation": func(r *testRun) { addRefusal(r, 1, testMemory) },
+		"refusal without room":         func(r *testRun) { addRefusal(r, -5, 3*testMemory) },
+		"disk lost past the budget":    func(r *testRun) { loseDisk(r); r.addFault(21, history.ActionCrash, "c") },
 		"disk too large for the notice": func(r *testRun) {
 			loseDisk(r)
 			r.Clients[0].SeededBlockCount = 1 << 20

@@ -3,12 +3,17 @@ package checker
 import (
 	"slices"
 	"time"
+
+	"evac/internal/testing/drill/history"
 )
 
-// packetTransitAllowance bounds the time from a gateway's epoch check to the capture. The capture
-// sits behind the gateways, so a packet that passed one gateway in time can be overtaken by a
-// reply through another. The checks of replies need no allowance, because they use send times.
-const packetTransitAllowance = 100 * time.Millisecond
+// getClockError bounds how much later than its true time a packet is recorded. It is zero on one machine.
+func (c *checker) getClockError() (clockError time.Duration) {
+	for _, clock := range c.history.Clocks {
+		clockError = max(clockError, clock.First.RoundTrip, clock.Last.RoundTrip)
+	}
+	return clockError
+}
 
 // checkFencing checks the promise of one writer and one sender. Each disk operation is followed on
 // its connection by a request whose reply shows the epoch, so disk operations are covered too.
@@ -22,17 +27,23 @@ func (c *checker) checkFencing(vm *vmHistory) {
 			}
 		}
 	}
-	capturedEpochs := map[uint16]bool{}
+	capturedEpochs, clockError := map[uint16]bool{}, c.getClockError()
 	for _, flow := range vm.flows {
 		c.result.Counts.Packets += flow.PacketCount
 		capturedEpochs[flow.Identification] = true
 		// The field holds 16 bits of the epoch, so it is compared by serial number arithmetic.
 		if index := slices.IndexFunc(vm.instances, func(newer *instance) bool {
-			return int16(flow.Identification-uint16(newer.epoch)) < 0 && flow.Last > newer.tenure.start.Add(packetTransitAllowance)
+			return int16(flow.Identification-uint16(newer.epoch)) < 0 && flow.Last > newer.tenure.start.Add(clockError)
 		}); index >= 0 {
 			newer := vm.instances[index]
 			stalePackets.addOccurrence("a packet of epoch %d passed a gateway at %s, but epoch %d had replied at %s",
 				flow.Identification, c.formatTime(flow.Last), newer.epoch, c.formatTime(newer.tenure.start))
+		} else if index := slices.IndexFunc(vm.flows, func(newer history.PacketFlow) bool {
+			return int16(flow.Identification-newer.Identification) < 0 && flow.Last > newer.First.Add(clockError)
+		}); index >= 0 {
+			newer := vm.flows[index]
+			stalePackets.addOccurrence("a packet of epoch %d passed a gateway at %s, but one of epoch %d had passed at %s",
+				flow.Identification, c.formatTime(flow.Last), newer.Identification, c.formatTime(newer.First))
 		}
 	}
 	c.addRepeatedViolation(PromiseOneWriter, vm, staleReplies)

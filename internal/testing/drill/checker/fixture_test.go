@@ -47,7 +47,7 @@ func newTestRun() *testRun {
 		history.SeedCheck{VM: testVM, BlockCount: 10, Expected: "1", Actual: "1"},
 		history.Capture{Flows: []history.PacketFlow{
 			{Address: testAddress, Identification: 1, Last: convertSeconds(2), PacketCount: 5},
-			{Address: testAddress, Identification: 2, Last: convertSeconds(41), PacketCount: 5},
+			{Address: testAddress, Identification: 2, First: convertSeconds(2.001), Last: convertSeconds(41), PacketCount: 5},
 		}},
 	)
 	r.addHosts()
@@ -152,7 +152,7 @@ func (r *testRun) restartVM(stopSeconds, startSeconds float64) {
 		history.Event{Time: convertSeconds(startSeconds), Type: "restarted", VM: testVM, Cause: "host_failure", Epoch: 3, BootID: history.BootID(2).String()},
 		history.Verification{VM: testVM, BootID: 2, Epoch: 3, Final: true},
 	)
-	r.Captures[0].Flows = append(r.Captures[0].Flows, history.PacketFlow{Address: testAddress, Identification: 3, Last: convertSeconds(41)})
+	r.Captures[0].Flows = append(r.Captures[0].Flows, history.PacketFlow{Address: testAddress, Identification: 3, First: convertSeconds(startSeconds), Last: convertSeconds(41)})
 	r.Final.VMs[0].Epoch, r.Final.Hosts[0].Instances[0].Epoch = 3, 3
 }
 

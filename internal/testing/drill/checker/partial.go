@@ -56,6 +56,9 @@ func (c *checker) endPartialFault(repair history.Fault) {
 	}
 }
 
+// packetTransitAllowance bounds the time that a packet needs from its guest to the capture on a path without faults.
+const packetTransitAllowance = 100 * time.Millisecond
+
 // couldSuccessorDeliver reports whether current began on a host that was cut from gateways and ended in a
 // live migration. The guest then retransmits the replies of current under the next epoch. A reply that
 // precedes every packet of a later epoch shows instead that the capture is incomplete.
