@@ -26,8 +26,10 @@ const (
 type azureSource struct {
 	client *metadataClient
 	vmName string
-	// isEnabled stays set after an error, because the first timeout exceeds a notice.
+	// isEnabled stays set after an error, because enablingTimeout can exceed a notice.
 	isEnabled bool
+	// enablingTimeout doubles with each request until one succeeds, so a lost request does not hide a whole notice.
+	enablingTimeout time.Duration
 }
 
 func (s *azureSource) pollSource(ctx context.Context) (observation, error) {
@@ -42,7 +44,8 @@ func (s *azureSource) pollSource(ctx context.Context) (observation, error) {
 		}
 	}
 	if request.path = azureEventsPath; !s.isEnabled {
-		request.timeout = azureFirstRequestTimeout
+		s.enablingTimeout = min(max(2*s.enablingTimeout, requestTimeout), azureFirstRequestTimeout)
+		request.timeout = s.enablingTimeout
 	}
 	body, err := s.client.fetchMetadata(ctx, request)
 	if err != nil {

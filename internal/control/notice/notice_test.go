@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/control/notice/noticemock"
 )
 
@@ -157,6 +158,26 @@ func TestAzureRequestAfterAnErrorHasTheShortTimeout(t *testing.T) {
 	for index := range 3 {
 		if _, err := source.pollSource(ctx); (err == nil) != (index == 0) || ctx.Err() != nil {
 			t.Fatalf("poll %d returned %v, and the test's context has error %v", index, err, ctx.Err())
+		}
+	}
+}
+
+func TestAzureIsPolledAgainSoonAfterALostFirstRequest(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			<-request.Context().Done()
+		} else if workqueue.Sleep(request.Context(), requestTimeout+time.Second) == nil {
+			fmt.Fprint(writer, `{"Events":[]}`)
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), azureNotice)
+	defer cancel()
+	source := &azureSource{client: &metadataClient{endpoint: server.URL, transport: &http.Transport{}}, vmName: "vm"}
+	for _, err := source.pollSource(ctx); err != nil; _, err = source.pollSource(ctx) {
+		if ctx.Err() != nil {
+			t.Fatalf("no poll succeeded within a notice of %v: %v", azureNotice, err)
 		}
 	}
 }
