@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
@@ -126,8 +127,18 @@ func (s *Supervisor) ShutDownForRestart(key migration.Key) bool {
 		ctx, cancel := context.WithTimeout(i.ctx, restartShutdownTime)
 		defer cancel()
 		i.logger.Info("pressed the power button before the deadline", "error", button.PressPowerButton(ctx))
+		for workqueue.Sleep(ctx, powerButtonInterval) == nil && i.needsPowerButton() {
+			_ = button.PressPowerButton(ctx) // The next press repeats a failed one.
+		}
 	})
 	return true
+}
+
+// needsPowerButton is false for a guest that has missed the button and can be saved after all.
+func (i *instance) needsPowerButton() bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return !i.warning.RestartTime.IsZero() && i.state.Outgoing.Step == ""
 }
 
 func (i *instance) isShuttingDownForRestartLocked() bool {

@@ -61,3 +61,25 @@ func TestGuestMovesAfterItsPowerButtonWasPressed(t *testing.T) {
 		f.requireStopped(vmrecord.IntentRunning, 0)
 	})
 }
+
+func TestPowerButtonIsPressedAgainOnlyWhileWarningStands(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		runFixture(t, func(_ *testing.T, f *fixture) {
+			f.syncOwner()
+			f.source.WarnGuest(sourceKey, Warning{IsMoveComing: true, RestartTime: time.Now().Add(10 * time.Second)})
+			f.source.ShutDownForRestart(sourceKey)
+			time.Sleep(time.Second)
+			// The guest has finished booting, and reacts from now on.
+			f.setHook("PressPowerButton", powerOffAfter(0))
+			if isWithdrawn {
+				f.source.WarnGuest(sourceKey, Warning{})
+			}
+			time.Sleep(2 * powerButtonInterval)
+			if isWithdrawn {
+				f.requireSoleOwner(f.source, f.target)
+			} else {
+				f.requireStopped(vmrecord.IntentRunning, 0)
+			}
+		})
+	}
+}

@@ -1,0 +1,11 @@
+# A booting guest missed the power button before a deadline
+
+**Found by** an independent test of Linux guests (a model), from reading. A guest ignores its power button until its boot has loaded the driver.
+`vm stop` presses it every 2 s for that reason, but the shutdown before a deadline pressed it once. Such a guest was killed with its file system mounted.
+
+## Fix
+
+The button is pressed every 2 s while the warning of a restart stands and no move has begun. Without those conditions, a withdrawn notice
+or a late replacement host would have shut down a guest that had just been saved.
+
+**Test.** `TestPowerButtonIsPressedAgainOnlyWhileWarningStands`.
