@@ -13,7 +13,8 @@ import (
 const (
 	vmRecoveryWarning = `Recovery rebuilds the VM's groups from a minority of their hosts and restarts the VM. Disk writes and
 changes that only the lost hosts stored are gone, although they were acknowledged. If those hosts
-can return, wait for them instead.`
+can return, wait for them instead. With --accept-data-loss, the last resort for a lost disk is a copy
+that had left its replica set.`
 	catalogRecoveryWarning = `Recovery rebuilds the catalog shards that have no majority from their survivors, if any, and from the
 groups of the VMs. Older events that only the lost hosts stored are gone. No VM restarts. If those
 hosts can return, wait for them instead.`
@@ -58,7 +59,7 @@ func newRecoverCommand(request *evacv1.RecoverGroupsRequest, command *cobra.Comm
 			}
 		}
 		if len(arguments) > 0 {
-			request.Vm = arguments[0]
+			request.Vm, request.AllowFormerCopy = arguments[0], acceptsDataLoss
 		}
 		response, err := s.RecoverGroups(ctx, request)
 		if err != nil {
@@ -77,6 +78,9 @@ func printRecovery(table io.Writer, response *evacv1.RecoverGroupsResponse) {
 		printLine(table, "Groups rebuilt: %s", formatCountedNames(response.RecoveredGroups))
 	} else if len(response.Failures) == 0 {
 		printLine(table, "Every group has a majority; none was rebuilt.")
+	}
+	if response.FormerCopyHost != "" {
+		printLine(table, "Adopted the former copy of the disk on %s. Nothing proves that no write was acknowledged after it left the replica set.", response.FormerCopyHost)
 	}
 	if len(response.RecoveredVms) > 0 {
 		printLine(table, "VMs recovered: %s", formatCountedNames(response.RecoveredVms))

@@ -4091,9 +4091,11 @@ type RecoverGroupsRequest struct {
 	Vm   string `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	VmId string `protobuf:"bytes,13,opt,name=vm_id,json=vmId,proto3" json:"vm_id,omitempty"`
 	// Selects the catalog and every VM that needs a recovery.
-	All           bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	All bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
+	// Needs vm. Permits, as the last resort, a removed copy of the disk that is not known to lack an acknowledged write.
+	AllowFormerCopy bool `protobuf:"varint,32,opt,name=allow_former_copy,json=allowFormerCopy,proto3" json:"allow_former_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsRequest) Reset() {
@@ -4147,14 +4149,23 @@ func (x *RecoverGroupsRequest) GetAll() bool {
 	return false
 }
 
+func (x *RecoverGroupsRequest) GetAllowFormerCopy() bool {
+	if x != nil {
+		return x.AllowFormerCopy
+	}
+	return false
+}
+
 type RecoverGroupsResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RecoveredGroups []string               `protobuf:"bytes,1,rep,name=recovered_groups,json=recoveredGroups,proto3" json:"recovered_groups,omitempty"`
 	// These two are set only for all. Each failure names the catalog or a VM that is not recovered.
-	RecoveredVms  []string `protobuf:"bytes,30,rep,name=recovered_vms,json=recoveredVms,proto3" json:"recovered_vms,omitempty"`
-	Failures      []string `protobuf:"bytes,31,rep,name=failures,proto3" json:"failures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveredVms []string `protobuf:"bytes,30,rep,name=recovered_vms,json=recoveredVms,proto3" json:"recovered_vms,omitempty"`
+	Failures     []string `protobuf:"bytes,31,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The host whose removed copy was adopted, if any. That copy may lack acknowledged writes.
+	FormerCopyHost string `protobuf:"bytes,32,opt,name=former_copy_host,json=formerCopyHost,proto3" json:"former_copy_host,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsResponse) Reset() {
@@ -4206,6 +4217,13 @@ func (x *RecoverGroupsResponse) GetFailures() []string {
 		return x.Failures
 	}
 	return nil
+}
+
+func (x *RecoverGroupsResponse) GetFormerCopyHost() string {
+	if x != nil {
+		return x.FormerCopyHost
+	}
+	return ""
 }
 
 type ImportDiskRequest struct {
@@ -8133,15 +8151,17 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\x19\n" +
-	"\x17CancelMigrationResponse\"M\n" +
+	"\x17CancelMigrationResponse\"y\n" +
 	"\x14RecoverGroupsRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x10\n" +
-	"\x03all\x18\x1e \x01(\bR\x03all\"\x83\x01\n" +
+	"\x03all\x18\x1e \x01(\bR\x03all\x12*\n" +
+	"\x11allow_former_copy\x18  \x01(\bR\x0fallowFormerCopy\"\xad\x01\n" +
 	"\x15RecoverGroupsResponse\x12)\n" +
 	"\x10recovered_groups\x18\x01 \x03(\tR\x0frecoveredGroups\x12#\n" +
 	"\rrecovered_vms\x18\x1e \x03(\tR\frecoveredVms\x12\x1a\n" +
-	"\bfailures\x18\x1f \x03(\tR\bfailures\"\xaa\x01\n" +
+	"\bfailures\x18\x1f \x03(\tR\bfailures\x12(\n" +
+	"\x10former_copy_host\x18  \x01(\tR\x0eformerCopyHost\"\xaa\x01\n" +
 	"\x11ImportDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -15,6 +15,7 @@ import (
 	"evac/internal/cluster/ownership/addressrecord"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/blockstore"
 	"evac/internal/format/wire"
 )
 
@@ -31,12 +32,22 @@ var errNoRecoveryNeeded = errors.New("the VM needs no recovery")
 
 // RecoverVM rebuilds those of the VM's groups that have no majority, and returns them. Unless the VM
 // was healthy, it gets an event that warns of lost writes and restarts under a new highest epoch.
-func (p *Provisioner) RecoverVM(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
-	recovered, err := p.recoverVMGroups(ctx, summary)
-	if err != nil {
-		return recovered, err
+// formerCopyHost names the host of a copy that only allowsFormerCopy has permitted.
+func (p *Provisioner) RecoverVM(ctx context.Context, summary catalog.Summary, allowsFormerCopy bool) (recovered []ids.GroupID, formerCopyHost string, err error) {
+	if recovered, err = p.recoverVMGroups(ctx, summary); err != nil {
+		return recovered, "", err
 	}
-	return recovered, p.completeRecovery(ctx, summary, len(recovered) > 0)
+	if err = p.completeRecovery(ctx, summary, len(recovered) > 0); !allowsFormerCopy || !errors.Is(err, blockstore.ErrDiskLost) {
+		return recovered, "", err
+	}
+	adopted, err := p.Disks.AdoptFormerCopy(ctx, summary.Record.ID)
+	if adopted.Host != 0 {
+		formerCopyHost = membership.ListNames(p.Placer.Members, []ids.HostID{adopted.Host})[0]
+		if err != nil {
+			err = fmt.Errorf("adopted the former copy on host %s, which may lack acknowledged writes: %w", formerCopyHost, err)
+		}
+	}
+	return recovered, formerCopyHost, err
 }
 
 // recoverVMIfNeeded is RecoverVM, but returns errNoRecoveryNeeded unless a group has no majority, the disk
@@ -119,7 +130,7 @@ func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summa
 
 // recreateGroup starts a new generation of a group that has no replica left.
 func (p *Provisioner) recreateGroup(ctx context.Context, kind ids.GroupKind, agents []ids.HostID, summary catalog.Summary, disk diskrecord.Record) error {
-	record, voters := summary.Record, disk.ListHosts()
+	record, voters := summary.Record, slices.DeleteFunc(disk.ListHosts(), func(host ids.HostID) bool { return !slices.Contains(agents, host) })
 	switch kind {
 	case ids.KindDisk:
 		return diskrecord.Type.Recreate(ctx, p.Groups, record.ID, agents, voters, disk)

@@ -93,6 +93,8 @@ func (s *Store) registerReplicaSetHandlers() {
 	copyLoadMethod.Handle(t, s.handleCopyLoad)
 	deleteMethod.Handle(t, s.handleDelete)
 	leaderVersionMethod.Handle(t, s.handleLeaderVersion)
+	unreachableMethod.Handle(t, s.handleUnreachable)
+	advanceMethod.Handle(t, s.handleAdvance)
 	mergeMethod.Handle(t, s.handleMerge)
 	unservedMethod.Handle(t, s.handleUnserved)
 	salvageMethod.Handle(t, s.handleSalvage)
@@ -236,7 +238,7 @@ func (s *Store) prepareReplica(ctx context.Context, request prepareRequest) (dis
 	if isWholeCopy(status) && !request.MayOverwrite {
 		return status.Progress, errHoldsCopy
 	}
-	if err := s.admitOutgrownCopy(replica, request); err != nil {
+	if err := s.retryWithDisplacement(ctx, request, func() error { return s.admitOutgrownCopy(replica, request.SizeBytes) }); err != nil {
 		return status.Progress, err
 	}
 	s.config.Groups.AddHints(request.Disk.GetGroup(ids.KindDisk), request.GroupHosts)
@@ -250,9 +252,16 @@ func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequ
 		return err
 	}
 	defer release()
-	for {
+	return s.retryWithDisplacement(ctx, request, func() error {
 		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true, IsFirstCopy: true}, request.GroupHosts)
-		if !request.IsUrgent || !errors.Is(err, ErrNoCapacity) || !s.displaceThirdCopy(ctx, request) {
+		return err
+	})
+}
+
+// retryWithDisplacement deletes third copies for an urgent request while allocate returns ErrNoCapacity.
+func (s *Store) retryWithDisplacement(ctx context.Context, request prepareRequest, allocate func() error) error {
+	for {
+		if err := allocate(); !request.IsUrgent || !errors.Is(err, ErrNoCapacity) || !s.displaceThirdCopy(ctx, request) {
 			return err
 		}
 	}

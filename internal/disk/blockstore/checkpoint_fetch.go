@@ -24,7 +24,8 @@ import (
 const (
 	// A confirmation that the checkpoint is readable is renewed on demand after half its lifetime.
 	confirmationLifetime = 30 * time.Second
-	// maxAwaitedFillTime is the link time of the longest fill for which a revoked host keeps the last full replica.
+	// A revoked host keeps the last full replica until releaseTime before its deadline, and then for a fill of at most maxAwaitedFillTime.
+	releaseTime        = 15 * time.Second
 	maxAwaitedFillTime = 2 * time.Second
 	// fillStepTime is how long a fill keeps its turn.
 	fillStepTime = 20 * time.Second
@@ -130,14 +131,15 @@ func (w *replicaWorker) describeCheckpointState(status *replicastore.Status) {
 }
 
 // mustAwaitFullCopy reports whether the replica on host is full, and stays until one of its successors is full. Only the
-// fetch finds bytes that the store has damaged, so it is skipped only if it is long and host has a deadline.
+// fetch finds bytes that the store has damaged, so it is skipped only if it is long and the deadline of host is near.
 func (s *Store) mustAwaitFullCopy(host ids.HostID, statuses map[ids.HostID]replicastore.Status, successors []ids.HostID) bool {
 	absentCount := int64(math.MaxInt64)
 	for _, successor := range successors {
 		absentCount = min(absentCount, statuses[successor].AbsentExtentCount)
 	}
+	deadline := s.config.Liveness.GetStatus(host).Deadline
 	return absentCount > 0 && len(successors) > 0 && isWholeCopy(statuses[host]) && statuses[host].AbsentExtentCount == 0 &&
-		(s.config.Liveness.GetStatus(host).Deadline.IsZero() || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
+		(deadline.IsZero() || time.Until(deadline) > releaseTime || s.estimateLinkTime(absentCount*extentBytes) <= maxAwaitedFillTime)
 }
 
 // fetchedBlocks are all the blocks of some consecutive extents in the checkpoint at stamp.
@@ -216,13 +218,14 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 		return err
 	}
 	extents, err := replica.ListAbsentExtents()
-	if err == nil && len(extents) > 0 {
+	// Each fill would otherwise keep its turn for the whole timeout of a silent store.
+	if err == nil && len(extents) > 0 && (s.getTaskFailure(&w.backing.fill) == nil || !w.mayFillFromPeers() || w.fillFromPeers(ctx, replica, w.getRecord()) != nil) {
 		err = w.fillFromStore(objectstore.WithoutStallRetries(ctx), replica, extents)
-		failure, record := s.getTaskFailure(&w.backing.fill), w.getRecord()
+		record := w.getRecord()
 		if err != nil && record.Checkpoints.IsSuspended() {
 			w.backing.opened.Store(nil) // A failed read may have made OpenLatestStored go back to a pin.
 		}
-		if err != nil && (failure != nil && time.Since(failure.since) >= peerFillDelay || !slices.ContainsFunc(record.ListFullHosts(), s.isStable)) {
+		if err != nil && w.mayFillFromPeers() {
 			err = errors.Join(err, w.fillFromPeers(ctx, replica, record))
 		}
 	}
@@ -230,6 +233,12 @@ func (w *replicaWorker) fillReplica(ctx context.Context) error {
 		return promotionErr
 	}
 	return fmt.Errorf("fetch the absent blocks of disk %s: %w", w.disk, err)
+}
+
+// mayFillFromPeers applies after a failure of the store.
+func (w *replicaWorker) mayFillFromPeers() bool {
+	failure := w.store.getTaskFailure(&w.backing.fill)
+	return failure != nil && time.Since(failure.since) >= peerFillDelay || !slices.ContainsFunc(w.getRecord().ListFullHosts(), w.store.isStable)
 }
 
 // fillFromStore continues after a lost object, which concerns only some extents.

@@ -103,7 +103,7 @@ func TestHoldersAreReleasedAfterCopyingOnlyTheTail(t *testing.T) {
 			t.Fatalf("record is %+v, expected backed replicas beside those of the hosts without a deadline", c.readRecord())
 		}
 		for host := range hostNumber(3) {
-			c.hosts[host+1].monitor.SetLeaving(true, time.Now().Add(time.Hour))
+			c.hosts[host+1].monitor.SetLeaving(true, time.Now().Add(releaseTime))
 		}
 		c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
 		if hosts := c.readRecord().ListFullHosts(); len(hosts) > 0 {

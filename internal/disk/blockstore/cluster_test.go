@@ -87,8 +87,10 @@ type testHost struct {
 	// The file systems are separate so that a rollback of replicas is invisible to Raft.
 	groupFS, diskFS                 *vfs.MemFS
 	isStalled, isFull, isUnreadable atomic.Bool
-	damageReportCount               atomic.Int64
-	failpoints                      failpoint.Set
+	// stallsReads extends isStalled from syncs to reads.
+	stallsReads, failsRemovals atomic.Bool
+	damageReportCount          atomic.Int64
+	failpoints                 failpoint.Set
 
 	store     *Store
 	groups    *multiraft.Node
@@ -249,7 +251,10 @@ func (f presizingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 }
 
 func (h *testHost) injectFault(operation errorfs.Op) error {
-	for operation.Kind == errorfs.OpFileSyncData && h.isStalled.Load() {
+	if operation.Kind == errorfs.OpRemove && h.failsRemovals.Load() {
+		return syscall.EIO
+	}
+	for (operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileReadAt && h.stallsReads.Load()) && h.isStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if operation.Kind == errorfs.OpFileWriteAt && h.isFull.Load() {

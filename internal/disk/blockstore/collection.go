@@ -118,13 +118,23 @@ func (s *Store) listLastingCopies(ctx context.Context, disk ids.VMID, record dis
 		isNeeded, err := s.offerRepair(ctx, disk, s.host, host)
 		return err == nil && !isNeeded
 	})
-	// A writer's removal does not wait for a full successor. Under a deadline, the controller has weighed that wait.
-	if replica, err := s.engine.GetReplica(disk); err == nil && s.config.Liveness.GetStatus(s.host).Deadline.IsZero() {
+	// A writer's removal does not wait for a full successor.
+	if replica, err := s.engine.GetReplica(disk); err == nil {
 		if result.statuses[s.host], _ = replica.GetStatus(); s.mustAwaitFullCopy(s.host, result.statuses, hosts) {
 			return nil
 		}
 	}
 	return hosts
+}
+
+// isUndeletableReplica reports whether only its failed storage keeps a leaving host from deleting the replica of disk.
+func (s *Store) isUndeletableReplica(ctx context.Context, disk ids.VMID) bool {
+	if s.engine.GetWriteError() == nil || !s.isLeaving(s.host) {
+		return false
+	}
+	record, err := s.readRecord(ctx, disk)
+	return errors.Is(err, multiraft.ErrGroupNotFound) ||
+		err == nil && (record.Deleted || !record.HasReplica(s.host) && len(s.listLastingCopies(ctx, disk, record)) >= minStableReplicaCount)
 }
 
 // confirmRedundancy takes the result of a linearizable read.

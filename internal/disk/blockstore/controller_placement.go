@@ -89,8 +89,8 @@ func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, k
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := placement.DiskRequest{Disk: c.disk, SizeBytes: record.SizeBytes, Keep: subtractHosts(kept, filterHosts(kept, s.isSuspect)...)}
-	findHost := func(isDelayed func(backoff) bool) (ids.HostID, bool) {
-		request.Excluded = slices.Concat(record.ListHosts(), kept)
+	findHost := func(isDelayed func(backoff) bool, avoided ...ids.HostID) (ids.HostID, bool) {
+		request.Excluded = slices.Concat(record.ListHosts(), kept, avoided)
 		for host, b := range c.backoffs {
 			if isDelayed(b) {
 				request.Excluded = append(request.Excluded, host)
@@ -103,14 +103,39 @@ func (c *controller) selectHost(ctx context.Context, record diskrecord.Record, k
 		}
 		return 0, false
 	}
+	if avoided := c.listCutZoneHosts(); len(avoided) > 0 {
+		if host, ok := findHost(backoff.isActive, avoided...); ok {
+			return host, true
+		}
+	}
 	if host, ok := findHost(backoff.isActive); ok || !request.IsUrgent() || len(c.backoffs) == 0 {
 		return host, ok
 	}
 	return findHost(func(b backoff) bool { return time.Until(b.until) > b.delay-minAdditionBackoff })
 }
 
+// cutZone is the zone of the last host that the writer could not reach. Its other hosts come last for maxBackoff.
+type cutZone struct {
+	name string
+	time time.Time
+}
+
+func (c *controller) listCutZoneHosts() (hosts []ids.HostID) {
+	if zone := c.cutZone.Load(); zone != nil && time.Since(zone.time) < maxBackoff {
+		for _, member := range c.store.config.Members.ListMembers() {
+			if member.Zone == zone.name {
+				hosts = append(hosts, member.ID)
+			}
+		}
+	}
+	return hosts
+}
+
 // prepareHost lets host overwrite a whole copy only if mayOverwriteCopy permits it.
 func (s *Store) prepareHost(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) error {
+	if s.isCutFromWriter(ctx, request.Disk, record, host) {
+		return errWriterCannotReach
+	}
 	sendRequest := func() error {
 		ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 		defer cancel()
@@ -140,6 +165,9 @@ func (c *controller) addHosts(ctx context.Context, record diskrecord.Record, inf
 		go func() {
 			if err := s.prepareHost(ctx, initial, host, request); err != nil {
 				s.config.Logger.Debug("host refused a disk replica", "disk", c.disk, "error", err)
+				if member, _ := s.config.Members.GetMember(host); errors.Is(err, errWriterCannotReach) {
+					c.cutZone.Store(&cutZone{name: member.Zone, time: time.Now()})
+				}
 				host = 0
 			}
 			prepared <- host

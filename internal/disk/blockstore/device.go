@@ -58,6 +58,9 @@ type Device struct {
 	writes       []pendingWrite
 	// nextRound is closed when a round that has not started yet has reached every replica.
 	nextRound chan struct{}
+	// stalledHosts have had a stalled read, the last of them at stallTime. The slice is replaced, never modified.
+	stalledHosts []ids.HostID
+	stallTime    time.Time
 }
 
 var _ driver.BlockDevice = (*Device)(nil)

@@ -11,6 +11,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 )
 
 const (
@@ -53,8 +54,13 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 
 func (d *Device) commitAttachment() error {
 	attachID, attachCount := ids.New[uint64](), uint64(0)
-	for {
-		record, err := d.store.proposeCommand(d.ctx, d.disk, diskrecord.Attach(d.store.host, d.epoch, attachID, attachCount))
+	// The final stamp of a lost disk lets a single holder return, so only an attachment that finds a replica clears it.
+	for keepsFinalStamp := d.store.config.Transport.GetVersions().IsEnabled(version.V3); ; {
+		command := diskrecord.Attach(d.store.host, d.epoch, attachID, attachCount)
+		if keepsFinalStamp {
+			command = command.KeepFinalStamp()
+		}
+		record, err := d.store.proposeCommand(d.ctx, d.disk, command)
 		switch {
 		case err == nil && record.SizeBytes < d.sizeBytes: // A forced recovery has lost a growth.
 			if err = replicastore.ValidateSize(d.sizeBytes); err != nil {
@@ -73,7 +79,15 @@ func (d *Device) commitAttachment() error {
 		case errors.Is(err, diskrecord.ErrDeleted), errors.Is(err, multiraft.ErrGroupNotFound):
 			return fmt.Errorf("attach disk %s: %w: %w", d.disk, ErrDiskLost, err)
 		case errors.Is(err, diskrecord.ErrVersionMismatch):
-			attachCount = record.AttachCount
+			if keepsFinalStamp && record.Lost && record.IsAcknowledgedFinal() {
+				if _, hasSource := d.store.surveyReplicas(d.ctx, d.disk, record, diskrecord.Version{}).findHeadSource(); !hasSource {
+					return d.describeLoss(record)
+				}
+				keepsFinalStamp = false
+			}
+			if attachCount = 0; record.Epoch == d.epoch {
+				attachCount = record.AttachCount
+			}
 			continue
 		}
 		d.store.config.Logger.Debug("disk group is unavailable", "disk", d.disk, "error", err)
@@ -81,6 +95,10 @@ func (d *Device) commitAttachment() error {
 			return d.Err()
 		}
 	}
+}
+
+func (d *Device) describeLoss(record diskrecord.Record) error {
+	return fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
 }
 
 // reconcileReplicas fences the replicas and brings all to the most advanced trusted progress.
@@ -100,7 +118,7 @@ func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, er
 			batches.headRejectionCount++
 		}
 		if _, hasSource := result.findHeadSource(); record.Lost && (!hasSource || d.store.hasOnlyCorruptHeads(d.ctx, d.disk, record, result)) {
-			return head, fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
+			return head, d.describeLoss(record)
 		}
 		d.changed.Wait(d.ctx, attachRetryInterval)
 		if _, err := d.refreshRecord(); err != nil {

@@ -44,6 +44,9 @@ type pipeline struct {
 	surveyedVersion uint64
 	// hasDiscardedIntactReplica makes every later round wait for two replicas.
 	hasDiscardedIntactReplica bool
+	// unchangedReadCount counts the periodic reads of the record that have returned readVersion.
+	readVersion        diskrecord.Version
+	unchangedReadCount int
 
 	// depth is the number of blocks that were queued or in flight at the last acknowledgement, at depthTime.
 	depthTime        time.Time
@@ -158,8 +161,7 @@ func (p *pipeline) advanceRounds(submitted <-chan struct{}) error {
 	d, record, deliveredCount := p.device, p.device.watchReplicas(), 0
 	awaitsSecondReplica := p.hasDiscardedIntactReplica && len(record.Replicas) < diskrecord.MinCopyCount
 	for index, r := range p.rounds {
-		// A write also waits until the record has enough replicas on stable hosts.
-		if r.sendRequests(record) && index == deliveredCount && !awaitsSecondReplica && (r.blockCount == 0 || d.store.hasRedundancy(record, record.ListHosts())) {
+		if r.sendRequests(record) && index == deliveredCount && !awaitsSecondReplica && !r.mustAwaitStableReplicas(record) {
 			deliveredCount++
 		}
 	}

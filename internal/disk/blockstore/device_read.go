@@ -18,6 +18,10 @@ const (
 	maxReadBlockCount = 64
 	readTimeout       = 10 * time.Second
 	readRetryInterval = 50 * time.Millisecond
+	// stalledReadTime is the duration from which a read casts doubt on its replica's storage.
+	stalledReadTime = 2 * time.Second
+	// stalledHostTimeout is how long such a replica is read last.
+	stalledHostTimeout = 10 * time.Minute
 )
 
 // ReadAt fills data with the last acknowledged value of each block, or with zeros if there is
@@ -125,9 +129,17 @@ func (d *Device) waitForReadRetry(ctx context.Context) error {
 func (d *Device) orderReadHosts(record diskrecord.Record) []ids.HostID {
 	s := d.store
 	local, _ := s.config.Members.GetMember(s.host)
+	d.mu.Lock()
+	stalledHosts := d.stalledHosts
+	if time.Since(d.stallTime) > stalledHostTimeout {
+		stalledHosts = nil
+	}
+	d.mu.Unlock()
 	getCost := func(host ids.HostID) int {
 		member, _ := s.config.Members.GetMember(host)
 		switch {
+		case slices.Contains(stalledHosts, host):
+			return 4 + slices.Index(stalledHosts, host)
 		case host == s.host:
 			return 0
 		case s.isLeaving(host):
@@ -154,9 +166,19 @@ func (d *Device) readReplica(ctx context.Context, host ids.HostID, request readR
 	defer context.AfterFunc(d.ctx, cancelRead)()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	stallTimer := time.AfterFunc(stalledReadTime, func() { d.handleStalledRead(host) })
 	status, blocks, err := fetchBlocks[replicastore.Status](ctx, d.store, readMethod, host, request)
+	stallTimer.Stop()
 	_ = d.store.waitForLink(ctx, linksched.Ingress, host, d.disk, blocks) // The blocks are valid even if the wait ends early.
 	return blocks, err == nil && int64(len(blocks)) == request.Count && canServeReads(status, acknowledged)
+}
+
+// handleStalledRead sends an empty batch, whose round removes a replica that cannot store it. A probe is answered from memory.
+func (d *Device) handleStalledRead(host ids.HostID) {
+	d.mu.Lock()
+	d.stalledHosts, d.stallTime = append(subtractHosts(filterHosts(d.stalledHosts, d.record.HasReplica), host), host), time.Now()
+	d.mu.Unlock()
+	_ = d.submitWrites(d.ctx, pendingWrite{}) // It fails only with the device.
 }
 
 func canServeReads(status replicastore.Status, acknowledged diskrecord.Stamp) bool {

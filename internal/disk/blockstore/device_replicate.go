@@ -3,9 +3,7 @@ package blockstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"evac/internal/base/bufferpool"
@@ -27,6 +25,8 @@ const (
 	confirmationTimeout = 500 * time.Millisecond
 	// refreshTickCount is the period of record reads while a round is blocked.
 	refreshTickCount = int(500 * time.Millisecond / roundTickInterval)
+	// maxUnchangedReadCount of those reads show that the leader finds no host for another replica.
+	maxUnchangedReadCount = 4
 )
 
 // replicaKey distinguishes a replica from a later one on the same host.
@@ -218,6 +218,27 @@ func (r *round) isBlocked(record diskrecord.Record) bool {
 	return !isAnyPending
 }
 
+// mustAwaitStableReplicas reports whether a write waits for the leader to add replicas on stable hosts. If that finds none, any
+// two live replicas suffice: whatever copies the disk off the leaving hosts also copies the write.
+func (r *round) mustAwaitStableReplicas(record diskrecord.Record) bool {
+	s := r.device.store
+	if r.blockCount == 0 || s.hasRedundancy(record, record.ListHosts()) {
+		return false
+	}
+	return r.readVersion != record.GetVersion() || r.unchangedReadCount < maxUnchangedReadCount ||
+		len(filterHosts(record.ListHosts(), s.isAlive)) < diskrecord.MinCopyCount
+}
+
+// countUnchangedRead follows a successful read of record.
+func (r *round) countUnchangedRead(record diskrecord.Record) {
+	if r.readVersion != record.GetVersion() {
+		r.readVersion, r.unchangedReadCount = record.GetVersion(), 0
+	}
+	if r.tick%refreshTickCount == 0 && r.mustAwaitStableReplicas(record) {
+		r.unchangedReadCount++
+	}
+}
+
 func (r *round) isLate(state *delivery, tickLimit int) bool {
 	lagTickCount := r.lagTickCount - state.firstLagTick
 	return lagTickCount >= tickLimit && lagTickCount >= r.device.store.slowness.extendTickLimit(tickLimit)
@@ -275,10 +296,15 @@ func (r *round) spareSecondCopy(record diskrecord.Record, failedHosts []ids.Host
 			slowHosts = append(slowHosts, host)
 		}
 	}
-	confirmed = subtractHosts(confirmed, r.listResponsiveHosts(suspectHosts)...)
+	confirmed = subtractHosts(confirmed, s.listResponsiveHosts(r.ctx, suspectHosts)...)
 	// Of two slow replicas one goes, which makes room for a replacement.
 	if len(slowHosts) > 0 && len(subtractHosts(record.ListCompleteHosts(), confirmed...)) > minStableReplicaCount {
 		confirmed = append(confirmed, slowHosts[0])
+	}
+	// The last complete replica may have crashed since it confirmed the batch.
+	completeHosts := record.ListCompleteHosts()
+	if remaining := subtractHosts(completeHosts, confirmed...); len(remaining) == 1 && len(completeHosts) > 1 && len(s.listResponsiveHosts(r.ctx, remaining)) == 0 {
+		return nil
 	}
 	return confirmed
 }
@@ -288,23 +314,6 @@ func (r *round) countStableAcknowledgements(record diskrecord.Record) int {
 		replica, _ := record.GetReplica(host)
 		return r.device.store.isStable(host) && r.getDelivery(replica).isAcknowledged
 	}))
-}
-
-// listResponsiveHosts returns the hosts that answer a fresh request within confirmationTimeout.
-func (r *round) listResponsiveHosts(hosts []ids.HostID) []ids.HostID {
-	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
-	defer cancel()
-	responsive := make([]ids.HostID, len(hosts))
-	var probes sync.WaitGroup
-	for index, host := range hosts {
-		probes.Go(func() {
-			if _, err := backlogMethod.Call(ctx, r.device.store.config.Transport, host, backlogRequest{}); err == nil {
-				responsive[index] = host
-			}
-		})
-	}
-	probes.Wait()
-	return subtractHosts(responsive, 0)
 }
 
 // updateRecord reads the record if it may be outdated, and commits the removal of failed
@@ -333,13 +342,14 @@ func (r *round) updateRecord() error {
 		}
 	}
 	record, acknowledged := d.getState()
+	r.countUnchangedRead(record)
 	if r.hasLaterHead(record) || r.isHeadRejected(record) {
 		return errHeadRejected
 	}
 	failedHosts := r.listFailedHosts(record)
 	if !r.hasCompleteCopy(record) {
 		if record.Lost && len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
-			return fmt.Errorf("disk %s has no current replica on hosts %v: %w", d.disk, record.ListCompleteHosts(), ErrDiskLost)
+			return d.describeLoss(record)
 		}
 		return nil
 	}

@@ -162,7 +162,7 @@ func buildBatch(writes []pendingWrite, previous diskrecord.Stamp) (batch replica
 	}
 	batch.Stamp, batch.Previous = replicastore.GetNextStamp(previous), previous
 	for _, write := range slices.Backward(writes) {
-		if write.data == nil {
+		if write.data == nil && write.count > 0 {
 			batch.Ranges = append(batch.Ranges, replicastore.BlockRange{First: write.first, Count: write.count, Stamp: batch.Stamp})
 		}
 		index := write.first

@@ -70,19 +70,22 @@ func (s *Store) handleReserveGrowth(_ context.Context, _ ids.HostID, request gro
 // getMissingBytes returns the part of pending that the engine does not count yet.
 func (s *Store) getMissingBytes(pending *pendingReplica) int64 {
 	if replica, err := s.engine.GetReplica(pending.disk); err == nil {
-		return max(pending.sizeBytes-replica.GetSizeBytes(), 0)
+		return max(pending.sizeBytes-replica.GetChargedBytes(), 0)
 	}
 	return pending.sizeBytes
 }
 
-// admitOutgrownCopy refuses to reuse a copy for a third replica if the disk's growth has exceeded the host's capacity.
-func (s *Store) admitOutgrownCopy(replica *replicastore.Replica, request prepareRequest) error {
+// admitOutgrownCopy refuses to reuse a copy if the disk's growth exceeds the host's capacity.
+func (s *Store) admitOutgrownCopy(replica *replicastore.Replica, sizeBytes int64) error {
 	s.admission.mu.Lock()
 	defer s.admission.mu.Unlock()
-	if replica.Grow(request.SizeBytes); request.IsUrgent || replica.GetGrownBytes() == 0 {
-		return nil
+	if missingBytes := sizeBytes - replica.GetChargedBytes(); missingBytes > 0 {
+		if err := s.validateSpaceLocked(missingBytes, 0); err != nil {
+			return err
+		}
 	}
-	return s.validateSpaceLocked(0, 0)
+	replica.Grow(sizeBytes)
+	return nil
 }
 
 // getLargestSize exceeds the size in the disk's record only if a forced recovery has lost a growth.

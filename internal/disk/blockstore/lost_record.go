@@ -37,13 +37,13 @@ func (s *Store) reconstructFromCopies(ctx context.Context, disk ids.VMID, sizeBy
 	isUsable := func(status replicastore.Status) bool { return isCopy(status) && status.Fence.Epoch >= attachedEpoch }
 	agents := membership.ListAgents(s.config.Members)
 	statuses := s.fetchStatuses(ctx, disk, agents)
-	if record, ok := buildRecord(sizeBytes, statuses, isUsable); ok {
+	if record, ok := buildRecord(sizeBytes, statuses, attachedEpoch, isUsable); ok {
 		return record, nil
 	}
 	_, err := s.salvageReplicas(ctx, disk, sizeBytes, func(_ ids.HostID, status replicastore.Status) bool {
 		return isUsable(status) && !status.Progress.IsBefore(getCommittedStamp(statuses))
 	})
-	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), isUsable); ok || err != nil {
+	if record, ok := buildRecord(sizeBytes, s.fetchStatuses(ctx, disk, agents), attachedEpoch, isUsable); ok || err != nil {
 		return record, err
 	}
 	return diskrecord.Record{}, fmt.Errorf("no reachable host has a copy of disk %s of epoch %d or later with batch %s: %w",
@@ -59,13 +59,48 @@ func isBetterCopy(a, b replicastore.Status) bool {
 	return cmp.Or(a.Progress.Compare(b.Progress), cmp.Compare(b.DamagedExtentCount, a.DamagedExtentCount)) > 0
 }
 
-func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, isUsable func(replicastore.Status) bool) (record diskrecord.Record, ok bool) {
-	var bestHost ids.HostID
+func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, attachedEpoch ids.Epoch, isUsable func(replicastore.Status) bool) (diskrecord.Record, bool) {
+	if record, ok := buildWholeCopyRecord(sizeBytes, statuses, isUsable); ok {
+		return record, true
+	}
+	return buildMergeRecord(sizeBytes, statuses, attachedEpoch)
+}
+
+func newRecoveredRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, completeHost ids.HostID) diskrecord.Record {
 	var fence diskrecord.Version
-	for host, status := range statuses {
+	for _, status := range statuses {
 		if status.Fence.Compare(fence) > 0 {
 			fence = status.Fence
 		}
+	}
+	record := diskrecord.NewRecord(getLargestSize(sizeBytes, statuses), []ids.HostID{completeHost})
+	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
+	record.RemovalVersion = record.SetVersion
+	_ = diskrecord.Apply(&record, diskrecord.SuspendCheckpoints(time.Now())) // It is never rejected.
+	return record
+}
+
+// buildMergeRecord names the most advanced rebuilding replica that ForceRecoverDisk can complete from a resyncing one, or from itself.
+// A record needs a complete replica, so it also names a host that does not exist.
+func buildMergeRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, attachedEpoch ids.Epoch) (diskrecord.Record, bool) {
+	record := newRecoveredRecord(sizeBytes, statuses, ids.New[ids.HostID]())
+	record.Lost, record.Acknowledged = true, getCommittedStamp(statuses)
+	for host, status := range statuses {
+		status.Verified = true
+		tail := replicaTail{record: record, member: diskrecord.Replica{Host: host, JoinVersion: record.SetVersion}, status: status}
+		for source, sourceStatus := range statuses {
+			if status.Rebuilding && !status.HasLostRecords && status.Progress.Epoch >= attachedEpoch && tail.canMergeWith(source, sourceStatus) {
+				record.Replicas, record.FormerHosts = append(record.Replicas[:1], tail.member), subtractHosts([]ids.HostID{source}, host)
+				record.Acknowledged = status.Progress
+			}
+		}
+	}
+	return record, len(record.Replicas) > 1
+}
+
+func buildWholeCopyRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, isUsable func(replicastore.Status) bool) (record diskrecord.Record, ok bool) {
+	var bestHost ids.HostID
+	for host, status := range statuses {
 		if isUsable(status) && (bestHost == 0 || isBetterCopy(status, statuses[bestHost])) {
 			bestHost = host
 		}
@@ -73,10 +108,7 @@ func buildRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Status, i
 	if bestHost == 0 {
 		return record, false
 	}
-	record = diskrecord.NewRecord(getLargestSize(sizeBytes, statuses), []ids.HostID{bestHost})
-	record.Epoch, record.AttachCount, record.SetVersion = fence.Epoch, fence.AttachCount, fence.SetVersion+recoverySetVersionGap
-	record.RemovalVersion = record.SetVersion
-	_ = diskrecord.Apply(&record, diskrecord.SuspendCheckpoints(time.Now())) // It is never rejected.
+	record = newRecoveredRecord(sizeBytes, statuses, bestHost)
 	headHost := bestHost
 	for host, status := range statuses {
 		if status.Rebuilding && statuses[headHost].Progress.IsBefore(status.Progress) && hasBatchesAfter(status, statuses[bestHost].Progress) {

@@ -93,7 +93,7 @@ type Config struct {
 type Usage struct {
 	// UsedBytes counts every replica at its full size, and every reservation.
 	CapacityBytes, UsedBytes int64
-	// Replicas lists the disks with files on this host, in ascending order.
+	// Replicas lists the disks with files on this host, in ascending order. It omits unneeded files that the storage fails to delete.
 	Replicas []ids.VMID
 	// Quarantined has the disk of each copy that is kept but not served: no record or no manifest names
 	// it, or it has lost journal records.
@@ -211,7 +211,9 @@ func (s *Store) GetUsage() Usage {
 		CopiedBytes:           s.copiedBytes.Load(),
 	}
 	for _, replica := range s.engine.ListReplicas() {
-		usage.Replicas = append(usage.Replicas, replica.GetDisk())
+		if worker := s.getWorker(replica.GetDisk()); worker == nil || !worker.isUndeletable.Load() {
+			usage.Replicas = append(usage.Replicas, replica.GetDisk())
+		}
 		usage.DamagedExtents += replica.GetDamagedExtentCount()
 	}
 	return usage

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
@@ -24,6 +25,18 @@ func (r *Replica) StartFromOrigin(ctx context.Context, originBytes int64) error 
 			return false, fmt.Errorf("disk %s: replica at %s is not new: %w", r.GetDisk(), previous.Progress, ErrInvalidArgument)
 		}
 		return previous != started, nil
+	})
+}
+
+// AdvanceToCheckpoint makes every block of a replica that is behind the committed checkpoint at the given stamp absent.
+func (r *Replica) AdvanceToCheckpoint(ctx context.Context, checkpoint diskrecord.Stamp) error {
+	absent := rangeChange{Count: r.getBlockCount(), Entry: entry{Stamp: checkpoint, State: stateAbsent}}
+	return r.commitChange(ctx, newChange(record{Ranges: []rangeChange{absent}}), func(status *Status) (bool, error) {
+		if !status.Progress.IsBefore(checkpoint) {
+			return false, fmt.Errorf("disk %s: replica at %s is not behind the checkpoint at %s: %w", r.GetDisk(), status.Progress, checkpoint, ErrInvalidArgument)
+		}
+		status.State, status.Generation = State{Fence: status.Fence, Progress: checkpoint, Acknowledged: checkpoint}, ids.New[uint64]()
+		return true, nil
 	})
 }
 

@@ -202,7 +202,7 @@ func (r *Replica) applyChange(c *change) (err error) {
 			return err
 		}
 		description := manifestReplica{Identity: r.identity, State: c.record.State, RecordNumber: c.record.Number}
-		if err := errors.Join(r.files.writeDescription(description), directory.syncEntries()); err != nil {
+		if err := errors.Join(r.files.writeDescription(description), r.files.index.syncWrites(), directory.syncEntries()); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,8 @@ type Replica struct {
 
 	// sizeBytes changes under mu, after table.
 	sizeBytes atomic.Int64
+	// unchargedBytes is the part of sizeBytes that GrowFormerCopy has added.
+	unchargedBytes atomic.Int64
 
 	isVerified atomic.Bool
 	// needsSalvage repeats state.NeedsSalvage for callers that must not wait for a write.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 )
@@ -46,6 +48,17 @@ func TestSalvageAfterLossOfManifestKeepsAcknowledgedBatches(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDescriptionIsDurableAtCreation(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	replica := createReplica(t, openEngine(t, memory), State{})
+	writeBatches(t, replica, makeBatch(1, 0))
+	crashed, d := memory.CrashClone(vfs.CrashCloneCfg{}), replica.engine.directory
+	requireNoError(t, crashed.Rename(d.getPath(manifestName), d.getPath(lostManifestName)))
+	if status, err := openEngine(t, crashed).SalvageReplica(t.Context(), 1, testSizeBytes, true); err != nil || status.Progress != makeStamp(1) {
+		t.Fatalf("the salvage returned %+v and %v, expected batch 1", status, err)
+	}
 }
 
 func TestDescriptionFitsItsBlocks(t *testing.T) {

@@ -85,6 +85,7 @@ func (r *Replica) writeImage(image slotImage) (rowChange, error) {
 	file, offset := r.files.locateSlot(slot)
 	if err := file.writeAligned(image.buffer[:image.length], offset); err != nil {
 		r.slots.freeSlot(slot)
+		r.journal.stop(err)
 		return rowChange{}, r.describeStorageFailure(err)
 	}
 	return rowChange{Extent: image.extent, Row: image.buffer.getPage().summarizePage(row{Slot: slot})}, nil

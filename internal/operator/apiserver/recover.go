@@ -19,19 +19,22 @@ const (
 // RecoverGroups implements the API call of the same name.
 func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (_ *evacv1.RecoverGroupsResponse, err error) {
 	var recovery provision.Recovery
+	var formerCopyHost string
 	switch {
 	case request.All && request.Vm != "":
 		return nil, newError(connect.CodeInvalidArgument, "all and vm cannot be combined")
 	case request.VmId != "" && request.Vm == "":
 		return nil, newError(connect.CodeInvalidArgument, "vm_id needs vm")
+	case request.AllowFormerCopy && request.Vm == "":
+		return nil, newError(connect.CodeInvalidArgument, "allow_former_copy needs vm")
 	case request.All:
 		ctx, cancel := context.WithTimeout(ctx, fullRecoveryTimeout)
 		defer cancel()
 		recovery = s.Provisioner.RecoverAll(ctx)
 	default:
-		recovery.Groups, err = s.recoverSelectedGroups(ctx, request)
+		recovery.Groups, formerCopyHost, err = s.recoverSelectedGroups(ctx, request)
 	}
-	response := &evacv1.RecoverGroupsResponse{RecoveredVms: recovery.VMs}
+	response := &evacv1.RecoverGroupsResponse{RecoveredVms: recovery.VMs, FormerCopyHost: formerCopyHost}
 	for _, group := range recovery.Groups {
 		response.RecoveredGroups = append(response.RecoveredGroups, group.String())
 	}
@@ -41,15 +44,16 @@ func (s *Server) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroup
 	return response, err
 }
 
-func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) ([]ids.GroupID, error) {
+func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (groups []ids.GroupID, formerCopyHost string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if request.Vm == "" {
-		return s.Provisioner.RecoverCatalog(ctx)
+		groups, err = s.Provisioner.RecoverCatalog(ctx)
+		return groups, "", err
 	}
 	entry, err := s.findTargetVM(ctx, request.Vm, request.VmId)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return s.Provisioner.RecoverVM(ctx, entry.Summary)
+	return s.Provisioner.RecoverVM(ctx, entry.Summary, request.AllowFormerCopy)
 }

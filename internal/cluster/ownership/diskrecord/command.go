@@ -47,6 +47,7 @@ const (
 	operationRequestRewrite
 	operationSuspendCheckpoints
 	operationGrow
+	operationAttachUnlessLost
 )
 
 // The values are part of the disk and wire formats.
@@ -81,6 +82,8 @@ var operationVersions = map[Operation]version.Number{
 	operationRequestRewrite:       version.V2,
 	operationSuspendCheckpoints:   version.V2,
 	operationGrow:                 version.V2,
+
+	operationAttachUnlessLost: version.V3,
 }
 
 // GetVersion implements wire.Enum.
@@ -108,6 +111,13 @@ type Command struct {
 // and with ErrVersionMismatch unless epoch has had attachCount attachments.
 func Attach(owner ids.HostID, epoch ids.Epoch, attachID, attachCount uint64) Command {
 	return Command{Operation: operationAttach, Owner: owner, Epoch: epoch, AttachID: attachID, AttachCount: attachCount}
+}
+
+// KeepFinalStamp makes a result of Attach fail with ErrVersionMismatch while Record.Lost and Record.Detached are set.
+// It needs cluster version 3.
+func (c Command) KeepFinalStamp() Command {
+	c.Operation = operationAttachUnlessLost
+	return c
 }
 
 // AddReplicas adds a rebuilding replica on each of hosts.
@@ -193,7 +203,9 @@ func (r *Record) applyCommand(command Command) error {
 	case command.Operation >= operationCommitCheckpoint && command.Operation <= operationSuspendCheckpoints,
 		command.Operation == operationHoldCheckpoint, command.Operation == operationReservePin:
 		return r.applyCheckpointCommand(command)
-	case command.Operation == operationAttach:
+	case command.Operation == operationAttachUnlessLost && r.Lost && r.Detached:
+		return fmt.Errorf("disk is lost after the final batch %s: %w", r.Acknowledged, ErrVersionMismatch)
+	case command.Operation == operationAttach, command.Operation == operationAttachUnlessLost:
 		return r.attachDevice(command)
 	case command.Expected != r.GetVersion():
 		return fmt.Errorf("expected version %s, record has %s: %w", command.Expected, r.GetVersion(), ErrVersionMismatch)

@@ -1,0 +1,143 @@
+package blockstore
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/disk/objectstore/objectstoretest"
+)
+
+func TestWritesContinueOnLeavingHostsIfNoOtherHasRoom(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		_, err := c.hosts[4].store.ReserveSpace(8 * testSizeBytes)
+		requireNoError(t, err)
+		device := c.attachDisk(3, 1)
+		c.setLeaving(1, true)
+		c.setLeaving(2, true)
+		time.Sleep(time.Second)
+		if first, second := c.writeBlock(device, 0, 1), c.writeBlock(device, 0, 2); first > 3*time.Second || second > 100*time.Millisecond {
+			t.Fatalf("the writes took %s and %s, expected only the first to wait for another host", first, second)
+		}
+	})
+}
+
+func TestCrashedHolderJustifiesNoRemovalOfSecondCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.blockRebuilds(4)
+		c.setLeaving(3, true)
+		c.waitUntil("host 4 has replaced host 3", func() bool { return slices.Equal(c.readRecord().ListHosts(), []hostNumber{1, 2, 4}) })
+		c.writeBlock(device, 0, 1)
+		c.network.Isolate(c.hosts[1].id)
+		written := make(chan error, 1)
+		go func() { written <- device.WriteAt(t.Context(), makeBlock(2), 0) }()
+		time.Sleep(time.Second)
+		c.crashHost(2)
+		time.Sleep(2 * time.Second)
+		if !c.readRecord().HasReplica(1) {
+			t.Fatal("host 1 was removed on the confirmation of the crashed host 2")
+		}
+		c.network.Heal()
+		requireNoError(t, <-written)
+	})
+}
+
+func TestLeaderAddsNoReplicaThatWriterCannotReach(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 9, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		for _, host := range []hostNumber{2, 5, 8} {
+			c.setBlocked(1, host, true)
+			c.setBlocked(host, 1, true)
+		}
+		c.writeBlock(device, 0, 1)
+		for range 300 {
+			time.Sleep(200 * time.Millisecond)
+			if duration := c.writeBlock(device, 0, 2); duration > time.Second {
+				t.Fatalf("a write took %s after the removal of the unreachable replica", duration)
+			}
+		}
+		if hosts := c.readRecord().ListCompleteHosts(); len(hosts) != 3 {
+			t.Fatalf("complete replicas are on %v, expected three hosts", hosts)
+		}
+	})
+}
+
+func TestHungDeviceDelaysOneReadAndLosesItsReplica(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.hosts[1].isStalled.Store(true)
+		c.hosts[1].stallsReads.Store(true)
+		start := time.Now()
+		for index := range int64(4) {
+			c.requireBlock(device, index, 1)
+		}
+		if duration := time.Since(start); duration > 2*readTimeout || slices.Contains(c.readRecord().ListCompleteHosts(), 1) {
+			t.Fatalf("four reads took %s under record %+v, expected one timeout and the removal of host 1", duration, c.readRecord())
+		}
+	})
+}
+
+func TestFailedWriteOfWholeExtentMakesReplicasReadOnly(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		record, head := c.attachDisk(1, 1).getState()
+		c.hosts[2].isFull.Store(true)
+		batch := buildBatch([]pendingWrite{{data: slices.Repeat(makeBlock(1), extentBytes/blockSize)}}, head)
+		if err := c.getTestReplica(2).WriteBatch(t.Context(), record.GetVersion(), batch, true); err == nil || c.hosts[2].store.GetUsage().WriteError == nil {
+			t.Fatalf("the write returned %v and left host 2 writable", err)
+		}
+	})
+}
+
+func TestUndeletableReplicaIsNotCountedOnceItIsRedundant(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.hosts[3].isFull.Store(true)
+		c.hosts[3].failsRemovals.Store(true)
+		c.writeBlock(device, 0, 2)
+		c.setLeaving(3, true)
+		c.waitUntil("host 3 counts no replica", func() bool { return len(c.hosts[3].store.GetUsage().Replicas) == 0 })
+		if len(c.hosts[3].store.engine.ListReplicas()) == 0 {
+			t.Fatal("the files were deleted despite the fault")
+		}
+	})
+}
+
+func TestFormerCopyOfGrownDiskStaysWithinCapacity(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		_, err := c.hosts[3].store.ReserveSpace(7 * testSizeBytes)
+		requireNoError(t, err)
+		c.network.Isolate(c.hosts[3].id)
+		c.writeBlock(device, 0, 2)
+		requireNoError(t, c.getObserver().GrowDisk(t.Context(), testDisk, 2*testSizeBytes, func() error { return nil }))
+		c.network.Heal()
+		time.Sleep(2 * auditInterval)
+		if usage := c.hosts[3].store.GetUsage(); usage.UsedBytes > usage.CapacityBytes {
+			t.Fatalf("host 3 uses %d of %d bytes", usage.UsedBytes, usage.CapacityBytes)
+		}
+	})
+}
+
+func TestFillSkipsStoreThatIsKnownToBeSilent(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		disks := []ids.VMID{2, 3, 4, 5, 6, 7, 8}
+		for _, disk := range disks {
+			c.createDisk(disk, 1, 2, 3)
+			requireNoError(t, c.getObserver().Attach(disk, testSizeBytes, 1).WriteAt(t.Context(), makeBlock(1), 0))
+			_, err := c.getObserver().PinCheckpoint(c.newContext(time.Minute), disk, "written")
+			requireNoError(t, err)
+		}
+		c.options.bucket.SetFaults(objectstoretest.Faults{Latency: time.Hour})
+		start := time.Now()
+		c.revokeFirstHolders()
+		c.waitUntil("host 1 has no replica", func() bool { return len(c.hosts[1].store.GetUsage().Replicas) == 0 })
+		if duration := time.Since(start); duration > 25*time.Second {
+			t.Fatalf("eight disks took %s to leave, expected one timeout of the store for all", duration)
+		}
+	})
+}

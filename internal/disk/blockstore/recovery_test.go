@@ -1,0 +1,76 @@
+package blockstore
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+)
+
+func TestFailedAttachmentKeepsFinalStamp(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.writeBlock(device, 0, 1)
+		c.crashHosts(1, 2, 3)
+		requireError(t, device.WriteAt(t.Context(), makeBlock(2), 0), ErrDiskLost)
+		c.waitUntil("the final stamp is recorded", func() bool { return c.readRecord().IsAcknowledgedFinal() })
+		requireError(t, c.getObserver().Attach(testDisk, testSizeBytes, 2).WaitUntilReady(t.Context()), ErrDiskLost)
+		c.startHost(1)
+		c.startHost(4)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		c.requireBlock(c.attachDisk(1, 3), 0, 1)
+	})
+}
+
+func TestOperatorRecoversSnapshotsThatPrecedeCheckpoint(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, device *Device) {
+		snapshots := map[hostNumber]*vfs.MemFS{1: c.copyDiskFiles(1), 2: c.copyDiskFiles(2), 3: c.copyDiskFiles(3)}
+		c.writeBlock(device, 0, 3)
+		c.pinCheckpoint("later")
+		c.crashHosts(1, 2, 3, controlHosts[1])
+		for host, files := range snapshots {
+			c.hosts[host].diskFS = files
+			c.startHost(host)
+		}
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
+		device = c.attachDisk(1, 2)
+		for index, expected := range map[int64]uint64{0: 3, 1: 1, 5: 2} {
+			c.requireBlock(device, index, expected)
+		}
+		c.waitUntil("three replicas are full", func() bool { return len(c.readRecord().ListFullHosts()) == 3 && len(c.readRecord().Replicas) == 3 })
+		c.requireIdenticalReplicas(device)
+	})
+}
+
+func TestLostGroupIsRebuiltFromResyncingCopy(t *testing.T) {
+	newStamp := func(sequence uint64) diskrecord.Stamp { return diskrecord.Stamp{Epoch: 1, Sequence: sequence} }
+	for gapStart, isUsable := range map[uint64]bool{4: false, 5: true} {
+		record, ok := buildRecord(testSizeBytes, map[ids.HostID]replicastore.Status{
+			1: {State: replicastore.State{Rebuilding: true, GapStart: newStamp(gapStart), Base: newStamp(7), First: newStamp(8), Progress: newStamp(9)}},
+			2: {State: replicastore.State{Rebuilding: true, Base: newStamp(5), First: newStamp(6), Progress: newStamp(9)}},
+		}, 1, isWholeCopy)
+		if ok != isUsable || ok && (!record.HasReplica(2) || !slices.Contains(record.FormerHosts, 1)) {
+			t.Errorf("the result is %+v and %t for a source that is whole as of batch %d", record, ok, gapStart)
+		}
+	}
+}
+
+func TestRevokedHostKeepsLastFullReplicaUntilDeadlineIsNear(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+		c.writeBlock(c.attachDisk(1, 1), 0, 1)
+		statuses := map[ids.HostID]replicastore.Status{c.hosts[2].id: c.getStatus(2), 4: {AbsentExtentCount: 1000}}
+		for notice, expected := range map[time.Duration]bool{time.Minute: true, releaseTime: false} {
+			c.hosts[2].monitor.SetLeaving(true, time.Now().Add(notice))
+			time.Sleep(time.Second)
+			if c.hosts[2].store.mustAwaitFullCopy(c.hosts[2].id, statuses, []ids.HostID{4}) != expected {
+				t.Errorf("with a notice of %s, the result is not %t", notice, expected)
+			}
+		}
+	})
+}
