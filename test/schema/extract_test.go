@@ -192,9 +192,31 @@ func (e *extractor) addConstants(named *types.Named) {
 	}
 }
 
+// isEncodedAsArray follows the encoder, which also finds the option in an embedded struct.
+func isEncodedAsArray(structType *types.Struct) bool {
+	for index := range structType.NumFields() {
+		embedded, isStruct := structType.Field(index).Type().Underlying().(*types.Struct)
+		if strings.Contains(structType.Tag(index), "toarray") || isStruct && structType.Field(index).Embedded() && isEncodedAsArray(embedded) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOmittedWhenEmpty follows the encoder, which ignores omitzero on a struct with the toarray option.
+func isOmittedWhenEmpty(fieldType types.Type, options string) bool {
+	switch underlying := fieldType.Underlying().(type) {
+	case *types.Struct:
+		return strings.Contains(options, "omitzero") && !isEncodedAsArray(underlying)
+	case *types.Array:
+		return strings.Contains(options, "omitzero")
+	}
+	return strings.Contains(options, "omitzero") || strings.Contains(options, "omitempty")
+}
+
 // addFields adds the fields of structType, which is owner or is inlined into it.
 func (e *extractor) addFields(owner string, structType *types.Struct, requiresNumbers bool) {
-	isArray := structType.NumFields() > 0 && strings.Contains(structType.Tag(0), "toarray")
+	isArray := isEncodedAsArray(structType)
 	position := 0
 	for index := range structType.NumFields() {
 		field, tag := structType.Field(index), reflect.StructTag(structType.Tag(index))
@@ -225,7 +247,7 @@ func (e *extractor) addFields(owner string, structType *types.Struct, requiresNu
 			if number, _ := strconv.Atoi(since); number < 1 || version.Number(number) > version.Supported.Max {
 				addViolation("has a since tag that version.Supported lacks")
 			}
-			if _, isStruct := field.Type().Underlying().(*types.Struct); !strings.Contains(options, "omitzero") && (isStruct || !strings.Contains(options, "omitempty")) {
+			if isArray || !isOmittedWhenEmpty(field.Type(), options) {
 				addViolation("has a since tag but is encoded when empty")
 			}
 		}

@@ -123,6 +123,8 @@ func TestEveryKindOfIncompatibleEditIsFound(t *testing.T) {
 		"sample.kindInserted is missing from the version table of its type",
 		"sample.nested.Early has a since tag but is encoded when empty",
 		"sample.nested.Early has a since tag that version.Supported lacks",
+		"sample.nested.Fixed has a since tag but is encoded when empty",
+		"sample.nested.Pair has a since tag but is encoded when empty",
 		"sample.nested.Repeated repeats key 1",
 		"sample.nested.Unnumbered has no number",
 		`sample.kind =0 changed from "kindFirst" to "kindInserted"`,

@@ -63,7 +63,7 @@ func TestGapStartIsStoredOnlyAtVersion3(t *testing.T) {
 				c.writeBlock(device, 1, 3)
 				return !c.getStatus(3).First.IsZero()
 			})
-			if status := c.getStatus(3); status.GapStart.IsZero() != (clusterVersion == version.V2) {
+			if status := c.getStatus(3); status.GapStart.Stamp.IsZero() != (clusterVersion == version.V2) {
 				t.Fatalf("status is %+v at cluster version %d", status, clusterVersion)
 			}
 			release()

@@ -52,7 +52,7 @@ func TestLostGroupIsRebuiltFromResyncingCopy(t *testing.T) {
 	newStamp := func(sequence uint64) diskrecord.Stamp { return diskrecord.Stamp{Epoch: 1, Sequence: sequence} }
 	for gapStart, isUsable := range map[uint64]bool{4: false, 5: true} {
 		record, ok := buildRecord(testSizeBytes, map[ids.HostID]replicastore.Status{
-			1: {State: replicastore.State{Rebuilding: true, GapStart: newStamp(gapStart), Base: newStamp(7), First: newStamp(8), Progress: newStamp(9)}},
+			1: {State: replicastore.State{Rebuilding: true, GapStart: replicastore.OptionalStamp{Stamp: newStamp(gapStart)}, Base: newStamp(7), First: newStamp(8), Progress: newStamp(9)}},
 			2: {State: replicastore.State{Rebuilding: true, Base: newStamp(5), First: newStamp(6), Progress: newStamp(9)}},
 		}, 1, isWholeCopy)
 		if ok != isUsable || ok && (!record.HasReplica(2) || !slices.Contains(record.FormerHosts, 1)) {

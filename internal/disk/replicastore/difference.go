@@ -89,8 +89,8 @@ func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventor
 	if inventory.hasGap {
 		inventory.Limit = status.Base
 		// An attachment that never finished may have skipped batches which a later one has kept.
-		if !IsAttachmentStamp(status.GapStart) || IsSameWriter(status.GapStart, status.Base) {
-			inventory.wholeProgress = status.GapStart
+		if !IsAttachmentStamp(status.GapStart.Stamp) || IsSameWriter(status.GapStart.Stamp, status.Base) {
+			inventory.wholeProgress = status.GapStart.Stamp
 		}
 	}
 	for position := range blocks {

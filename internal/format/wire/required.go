@@ -15,7 +15,7 @@ type Enum interface {
 	GetVersion() version.Number
 }
 
-// GetRequiredVersion returns the lowest version that has every Enum value and every non-empty field
+// GetRequiredVersion returns the lowest version that has every Enum value and every encoded field
 // in value. It returns ErrUnknownFormat for an unknown Enum value.
 func GetRequiredVersion(value any) (version.Number, error) {
 	result := requirement{version: version.V2}
@@ -68,7 +68,7 @@ func (r *requirement) addValue(value reflect.Value) {
 		r.version = max(r.version, introduced)
 	case kind == reflect.Struct:
 		for _, field := range info.fields {
-			if element := value.Field(field.index); field.since == 0 || !isEmpty(element) {
+			if element := value.Field(field.index); field.since == 0 || !field.isOmittable || !isEmpty(element) {
 				r.version = max(r.version, field.since)
 				r.addValue(element)
 			}
@@ -95,6 +95,15 @@ type versionedField struct {
 	index int
 	// since is zero without a since tag.
 	since version.Number
+	// isOmittable reports that the encoder omits the field while it is empty.
+	isOmittable bool
+}
+
+// isOmittable asks the encoder, which ignores the options of field for some types.
+func isOmittable(field reflect.StructField) bool {
+	holder := reflect.StructOf([]reflect.StructField{{Name: "Field", Type: field.Type, Tag: field.Tag}})
+	data, err := encoder.Marshal(reflect.Zero(holder).Interface())
+	return err == nil && len(data) == 1 // It is the header of an empty map.
 }
 
 // typeInfos maps a reflect.Type to its *typeInfo.
@@ -107,7 +116,7 @@ func getTypeInfo(valueType reflect.Type) *typeInfo {
 	info := &typeInfo{isVersioned: isVersioned(valueType, map[reflect.Type]bool{}), isEnum: isEnum(valueType)}
 	for _, field := range listEncodedFields(valueType) {
 		if since := parseSinceTag(field); since != 0 || isVersioned(field.Type, map[reflect.Type]bool{}) {
-			info.fields = append(info.fields, versionedField{field.Index[0], since})
+			info.fields = append(info.fields, versionedField{field.Index[0], since, since != 0 && isOmittable(field)})
 		}
 	}
 	typeInfos.Store(valueType, info)

@@ -7,7 +7,8 @@
 //	                   struct was an array, or "*" for an embedded struct whose fields were inlined.
 //	since:"3"          The version that introduced it, if later than 2. It must be omitted when empty.
 //
-// A struct with the toarray option is keyed by position and cannot gain fields.
+// A struct with the toarray option is keyed by position and cannot gain fields. It is never omitted, so
+// a field with a since tag must wrap it in a named field of another struct.
 //
 // Decode rejects an unknown field, so no value loses a part by being decoded and encoded again.
 package wire
@@ -15,6 +16,7 @@ package wire
 import (
 	"fmt"
 	"reflect"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -30,6 +32,8 @@ var (
 	encoder        = newEncoder()
 	strictDecoder  = newDecoder(cbor.ExtraDecErrorUnknownField)
 	lenientDecoder = newDecoder(cbor.ExtraDecErrorNone)
+
+	observer atomic.Pointer[func(value any)]
 )
 
 func newEncoder() cbor.EncMode {
@@ -55,8 +59,14 @@ func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
 	return decoder
 }
 
+// SetObserver makes Encode pass every value to observe, until it is called with nil. It is for tests.
+func SetObserver(observe func(value any)) { observer.Store(&observe) }
+
 // Encode returns the encoding of value. It panics if the type of value has no encoding.
 func Encode(value any) []byte {
+	if observe := observer.Load(); observe != nil && *observe != nil {
+		(*observe)(value)
+	}
 	data, err := encoder.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))

@@ -41,6 +41,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/network/transport/simnet"
 )
 
@@ -55,6 +56,9 @@ const maxViolationCount = 5
 
 // Options describes a cluster. Zero fields select the defaults in parentheses.
 type Options struct {
+	// ClusterVersion is the initial one. Zero selects the latest.
+	ClusterVersion version.Number
+
 	Seed uint64
 	// HostCount (6) hosts are assigned to ZoneCount (3) zones round-robin.
 	HostCount, ZoneCount int
@@ -78,6 +82,7 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
+	o.ClusterVersion = cmp.Or(o.ClusterVersion, version.Supported.Max)
 	o.HostCount, o.ZoneCount, o.GatewayCount = cmp.Or(o.HostCount, 6), cmp.Or(o.ZoneCount, 3), cmp.Or(o.GatewayCount, 2)
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)

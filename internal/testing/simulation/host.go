@@ -17,6 +17,7 @@ import (
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
+	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/placement"
@@ -96,6 +97,7 @@ func (c *Cluster) AddHostInZone(zone string) *Host {
 	if index == 0 {
 		_, err := datadir.CreateCluster(h.files.Load(), dataDirectory, c.network.GetAuthority())
 		c.RequireNoError(err)
+		c.RequireNoError(clusterversion.SaveVersion(h.files.Load(), dataDirectory, c.options.ClusterVersion))
 	}
 	h.Start()
 	return h
@@ -231,7 +233,7 @@ func (h *Host) startProcessLocked() error {
 	}
 	h.id = id
 	member := membership.Member{
-		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported, ClusterVersion: version.Supported.Max,
+		ID: id, Name: h.Name, Zone: h.Zone, ExpectedNotice: 30 * time.Second, Versions: version.Supported, ClusterVersion: c.options.ClusterVersion,
 		MemoryBytes: c.options.MemoryBytes, DiskBytes: c.options.DiskBytes, LinkBytesPerSecond: c.options.LinkBytesPerSecond,
 	}
 	if c.options.ConfigureMember != nil {

@@ -29,6 +29,13 @@ type nested struct {
 	Early      int `cbor:"1,keyasint" since:"99"`
 	Repeated   int `cbor:"1,keyasint"`
 	Unnumbered int
+	Pair       pair   `cbor:"2,keyasint,omitzero" since:"3"`
+	Fixed      [2]int `cbor:"3,keyasint,omitempty" since:"3"`
+}
+
+type pair struct {
+	_             struct{} `cbor:",toarray"`
+	First, Second int
 }
 
 type request struct{ NewName int }
@@ -39,6 +46,6 @@ type store[T any] struct{}
 func (*store[Value]) loadValue(data []byte) (Value, error) { return wire.Decode[Value](data) }
 
 var (
-	_ = store[record]{}
+	_ = new(store[record]).loadValue
 	_ = transport.Method[request, struct{}]{Name: "sample"}
 )
