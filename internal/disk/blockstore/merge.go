@@ -109,9 +109,11 @@ func (t replicaTail) canMergeWith(host ids.HostID, source replicastore.Status) b
 	}
 	// A local replica without a gap is verified only by the end of its rebuild or by an operator.
 	isVerifiedWhole := host == t.member.Host && local.Verified && local.First.IsZero()
-	if t.preparedProgress != nil && *t.preparedProgress == local.Progress && !isVerifiedWhole {
+	// A tail holder that is ahead of the source has the batches that were in flight at the removal, whenever they arrived.
+	hasLaterBatch := !t.member.TailBase.IsZero() && progress.IsBefore(local.Progress)
+	if t.preparedProgress != nil && *t.preparedProgress == local.Progress && !isVerifiedWhole && !hasLaterBatch {
 		// No batch has arrived, so none has been acknowledged since the writer recorded TailBase.
-		return !t.member.TailBase.IsZero() && source.First.IsZero() && !progress.IsBefore(acknowledged) && !progress.IsBefore(local.Progress)
+		return !t.member.TailBase.IsZero() && source.First.IsZero() && !progress.IsBefore(acknowledged)
 	}
 	mayBeRolledBack := t.preparedProgress == nil && !local.Verified && !t.record.IsAcknowledgedFinal()
 	if mayBeRolledBack || local.Progress.IsBefore(acknowledged) || progress.IsBefore(local.Base) {

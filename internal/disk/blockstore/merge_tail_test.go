@@ -1,0 +1,33 @@
+package blockstore
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+// Host 4 is prepared again while it has a batch that host 2 never receives. No later batch arrives.
+func TestTailHolderMergesWithCopyThatPrecedesItsPreparation(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		writer := controlHosts[1]
+		device := c.attachDisk(writer, 1)
+		c.fillDisk(device, 1)
+		release := c.blockRebuilds(4)
+		c.crashHost(3)
+		c.waitUntil("host 4 has a batch", func() bool {
+			c.writeBlock(device, 0, 2)
+			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
+		})
+		c.setBlocked(writer, 2, true)
+		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(3), blockSize), context.DeadlineExceeded)
+		c.prepareResync(4)
+		c.waitUntil("host 2 is removed", func() bool { return len(c.readRecord().ListTailHolders()) > 0 })
+		c.crashHosts(1, writer)
+		release()
+		c.waitUntilComplete(4)
+		device = c.attachDisk(4, 2)
+		c.requireBlock(device, 0, 2)
+		c.requireBlock(device, 1, 3)
+		c.requireBlock(device, testBlockCount-1, 1)
+	})
+}
