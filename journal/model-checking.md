@@ -71,6 +71,24 @@ The invariants:
    is safe because the source's local `LastEpoch` covers every prepared migration and the transport
    delivers a request at most once. A retry of the prepare request needs a new argument.
 
+## Discards and resyncs
+
+The replica model had assumed what the code got wrong in [merges](merge-sources.md) and [discards](replica-discards.md): a survey was one step, nothing was
+discarded, no resync began beside a tail holder, and a pair of replicas counted as a copy whether or not `canMergeWith` accepted it.
+
+| Configuration | Adds | States | Rules whose removal gives a counter-example |
+|---|---|---:|---|
+| `discard` | A controller that gets one answer at a time, beside two writes and a restart or rollback | 1,766,205 | The repeated request; a lagging replica counts as a copy |
+| `copy-floor` | Any addition; `canMergeWith` must accept the pair | 350,541 | A rebuilding replica is a source; [a tail holder may be ahead](tail-holder-ahead-of-source.md) |
+| `copy-floor-gap` | The same with two writes | 1,924,853 | `GapStart` |
+| `merge-resync` | A merge from a source in a resync, across a takeover | 5,141,383 | The source reports its whole progress; no block after `Base` is installed |
+
+The second found a lost disk in the code. Together they take about 30 CPU seconds. `NO_SOURCE_RETENTION` is gone, because the model now permits what that switch permitted.
+
+With the bound on installed blocks, the chain check of a merge had no counter-example in 16 million states with two writers, or 8 million with three: a
+batch of the model overwrites nothing. `merge` therefore keeps the stricter rule under which a merge gives up no block, without the bound. The writer's discards,
+ranks, notices and a fourth host are not modelled, and the controller's verification is still one step.
+
 ## Wrong guesses
 
 - A counter-example with three writers looked like a discarded write that reappears. It was a model

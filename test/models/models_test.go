@@ -70,7 +70,22 @@ var configurations = []configuration{
 	{
 		name:       "copy-floor",
 		search:     search{model: "replicaset.pml", defines: []string{"COPY_FLOOR", "WRITER_COUNT=1", "MAX_SET_VERSION=5"}, memoryMiB: 300},
-		weakenings: []string{"NO_COPY_FLOOR", "NO_SOURCE_RETENTION", "NO_TAIL_RETENTION"},
+		weakenings: []string{"NO_COPY_FLOOR", "NO_MERGE_OF_EARLIER_BATCH", "NO_REBUILDING_SOURCE", "NO_TAIL_RETENTION"},
+	},
+	{
+		name:       "copy-floor-gap",
+		search:     search{model: "replicaset.pml", defines: []string{"COPY_FLOOR", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 400},
+		weakenings: []string{"NO_GAP_START"},
+	},
+	{
+		name:       "merge-resync",
+		search:     search{model: "replicaset.pml", defines: []string{"MERGE", "RESYNC", "MAX_SET_VERSION=4"}, memoryMiB: 1000},
+		weakenings: []string{"NO_INSTALL_BOUND", "NO_WHOLE_PROGRESS"},
+	},
+	{
+		name:       "discard",
+		search:     search{model: "replicaset.pml", defines: []string{"ROLLBACK", "DISCARD", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 400},
+		weakenings: []string{"NO_LAGGING_REPLICA_AS_COPY", "NO_REPEATED_REQUEST"},
 	},
 	{
 		name:       "pipeline",

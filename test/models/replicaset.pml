@@ -10,8 +10,12 @@
  * arbitrarily. With ROLLBACK all hosts start with one, only writers remove replicas, and one host
  * restarts with the files that it had in the initial state. DETACH adds the final stamp to that.
  *
- * With MERGE, host 1 is removed and host 2 copies only from it. With COPY_FLOOR, every removal obeys
- * diskrecord.RemoveReplicas, and the disk must survive the loss of any one host.
+ * With MERGE, host 1 is removed and host 2 copies only from it. RESYNC lets host 1 rejoin at any time, and have discarded batches.
+ * With COPY_FLOOR, every removal obeys diskrecord.RemoveReplicas, any host may be added, and after the loss of
+ * any one host canMergeWith must accept a pair of replicas that has every acknowledged batch.
+ *
+ * DISCARD adds a controller to a ROLLBACK, in which the host may also restart with intact files. It gets one
+ * answer at a time, and may discard only a replica that lacks an acknowledged batch.
  *
  * CONFIRMATION adds a rebuild on host 2 to a ROLLBACK of hosts 0 and 1. A rollback before the first
  * write loses only the fence, as the restart of a read-only replica does.
@@ -62,6 +66,16 @@ bool hasTailBase, isDetached;
 /* replicastore.Status. Acknowledged is announced, and Base is previousOf[first]. */
 byte fence[HOST_COUNT], progress[HOST_COUNT], announced[HOST_COUNT], first[HOST_COUNT], blocks[HOST_COUNT];
 byte rebuilding, unverified;
+#if defined(MERGE) || defined(COPY_FLOOR)
+#define HAS_MERGES
+/* Status.GapStart, and replicaWorker.preparedProgress. */
+byte gapStart[HOST_COUNT], preparedProgress[HOST_COUNT];
+#endif
+#if defined(HAS_MERGES) && !defined(NO_WHOLE_PROGRESS)
+#define WHOLE_PROGRESS(host) (first[host] == 0 -> progress[host] : gapStart[host])
+#else
+#define WHOLE_PROGRESS(host) progress[host]
+#endif
 byte previousOf[2 * WRITER_COUNT + BATCH_COUNT];
 /* The version of the last prepare request to each host, which may be delivered again. */
 byte prepareVersion[HOST_COUNT];
@@ -113,6 +127,9 @@ inline changeGeneration(host) {
 	fi
 }
 
+#define COMPUTE_GAP_START(host, whole, base) (base >= whole -> whole : (IS_SAME_WRITER(whole, base) -> base : \
+	(first[host] == 0 && base >= announced[host] -> announced[host] : 0)))
+
 /* prepareAppend. It sets isAccepted. The batch is pipelined if announcedStamp is less than previous. */
 inline appendBatch(host, stamp, previous, announcedStamp, isMerged) {
 	isAccepted = true;
@@ -138,6 +155,9 @@ inline appendBatch(host, stamp, previous, announcedStamp, isMerged) {
 		fi;
 		if
 		:: isAccepted ->
+#if defined(HAS_MERGES) && !defined(NO_GAP_START)
+			gapStart[host] = (hasGap -> COMPUTE_GAP_START(host, WHOLE_PROGRESS(host), previous) : gapStart[host]);
+#endif
 			progress[host] = stamp;
 			announced[host] = (hasGap -> announcedStamp : MAX(announced[host], announcedStamp));
 #ifndef NO_MERGED_BATCH
@@ -157,6 +177,9 @@ inline appendBatch(host, stamp, previous, announcedStamp, isMerged) {
 inline beginRebuild(host) {
 	fence[host] = MAX(fence[host], prepareVersion[host]);
 	rebuilding = rebuilding | BIT(host);
+#ifdef HAS_MERGES
+	preparedProgress[host] = progress[host];
+#endif
 	changeGeneration(host)
 }
 
@@ -186,23 +209,34 @@ inline startRound(nextPhase, stamp) {
 	device.delivered = 0
 }
 
+#ifdef DISCARD
+/* collectSurvey. requestedHosts have yet to answer, and requestStamp was known to be acknowledged before their requests. */
+byte surveyVersion, requestedHosts, answeredHosts, requestStamp;
+byte answeredProgress[HOST_COUNT], answeredAnnouncement[HOST_COUNT], answeredUnverified;
+#define GET_PROGRESS(host) (usesAnswers -> answeredProgress[host] : progress[host])
+#define GET_ANNOUNCED(host) (usesAnswers -> answeredAnnouncement[host] : announced[host])
+#else
+#define GET_PROGRESS(host) progress[host]
+#define GET_ANNOUNCED(host) announced[host]
+#endif
+
 /* compareReplicas, if exactly the hosts in answering reply. It sets current, head and isTrusted. */
-inline compareReplicas(answering, recorded, recordedComplete) {
+inline compareAnswers(answering, recorded, recordedComplete, restarted, usesAnswers) {
 	committedStamp = recordedStamp;
 	latest = 0;
 	witnesses = answering & recordedComplete;
 	for (i : 0 .. HOST_COUNT - 1) {
 		if
 		:: HAS(answering, i) ->
-			committedStamp = MAX(committedStamp, announced[i]);
-			latest = MAX(latest, progress[i]);
+			committedStamp = MAX(committedStamp, GET_ANNOUNCED(i));
+			latest = MAX(latest, GET_PROGRESS(i));
 			if
 			::
 #ifndef NO_NEW_REPLICA_CHECK
-			   !HAS(unverified, i) &&
+			   !HAS(restarted, i) &&
 #endif
 #ifndef NO_FIRST_BATCH_CHECK
-			   progress[i] != 0 &&
+			   GET_PROGRESS(i) != 0 &&
 #endif
 			   true -> witnesses = witnesses | BIT(i)
 			:: else
@@ -214,23 +248,26 @@ inline compareReplicas(answering, recorded, recordedComplete) {
 	current = 0;
 	for (i : 0 .. HOST_COUNT - 1) {
 		if
-		:: HAS(answering & recordedComplete & ~rebuilding, i) && progress[i] >= recordedStamp &&
-		   (!HAS(unverified, i) || progress[i] >= committedStamp) ->
+		:: HAS(answering & recordedComplete & ~rebuilding, i) && GET_PROGRESS(i) >= recordedStamp &&
+		   (!HAS(restarted, i) || GET_PROGRESS(i) >= committedStamp) ->
 			current = current | BIT(i);
-			head = MAX(head, progress[i])
+			head = MAX(head, GET_PROGRESS(i))
 		:: else
 		fi
 	}
 #if defined(NO_VERIFICATION)
 	isTrusted = (current != 0)
 #else
-	isTrusted = ((current & ~unverified) != 0 || current != 0 &&
+	isTrusted = ((current & ~restarted) != 0 || current != 0 &&
 #ifndef NO_CONTRADICTION_CHECK
 		(COUNT(current) >= 2 || head == latest) &&
 #endif
 		(COUNT(witnesses) >= 2 || answering == recorded))
 #endif
 }
+
+/* A survey whose answers are simultaneous. */
+#define compareReplicas(answering, recorded, recordedComplete) compareAnswers(answering, recorded, recordedComplete, unverified, false)
 
 /* reconcileReplicas */
 inline surveyReplicas(answering) {
@@ -392,7 +429,7 @@ proctype Connection(byte w; byte host) {
 		assert((discarded & blocks[host]) == 0);
 		durable = durable | blocks[host];
 		discarded = discarded | (STAMPS_BEFORE(ATTACH_STAMP(w)) & ~blocks[host]) }
-#if defined(MERGE) || defined(COPY_FLOOR)
+#ifdef HAS_MERGES
 	/* removeFailedReplicas of the second-last complete replica. */
 	:: d_step { IS_IN_ROUND && device.version == version && CAN_CHANGE_SET && host == 1 && COUNT(complete) == 2 &&
 #ifndef NO_COPY_FLOOR
@@ -441,8 +478,13 @@ inline startAttempt(from) {
 /* Hosts 0 and 1 are interchangeable, so host 1 is the first of them to be removed. */
 #define IS_SYMMETRIC_REMOVAL(host) (host == 0 && HAS(members, 1) && prepareVersion[1] == 0)
 
-/* replicaTail.canMergeWith, for a replica that was prepared empty. */
-#define SURVIVES(stamp, survivor) (survivor != 0 && WRITER_OF(stamp) == WRITER_OF(survivor) && stamp <= survivor)
+/* replicaTail.canMergeWith. stamp is the whole progress of the replica on from. */
+#ifdef RESYNC
+#define SURVIVES(stamp, survivor) (survivor != 0 && IS_SAME_WRITER(stamp, survivor))
+#else
+/* Only the sources that mayHaveDiscardedBatches rules out, from which a merge gives up no block. */
+#define SURVIVES(stamp, survivor) (survivor != 0 && IS_SAME_WRITER(stamp, survivor) && stamp <= survivor)
+#endif
 #ifdef NO_MERGE_CHAIN_CHECK
 #define IS_MERGEABLE_HEAD(host, stamp) true
 #else
@@ -459,19 +501,29 @@ inline startAttempt(from) {
 #else
 #define COVERS_GAP(host, stamp) (stamp >= previousOf[first[host]])
 #endif
-#define CAN_MERGE(host, stamp) (progress[host] == 0 && HAS_TAIL_BASE(host) && stamp >= recordedStamp || \
-	progress[host] != 0 && progress[host] >= recordedStamp && COVERS_GAP(host, stamp) && IS_MERGEABLE_HEAD(host, stamp))
+#ifdef NO_REBUILDING_SOURCE
+#define IS_SOURCE(from, stamp) (stamp != 0 && !HAS(rebuilding, from))
+#else
+#define IS_SOURCE(from, stamp) (stamp != 0)
+#endif
+#ifdef NO_MERGE_OF_EARLIER_BATCH
+#define IS_AHEAD_OF_SOURCE(host, stamp) false
+#else
+#define IS_AHEAD_OF_SOURCE(host, stamp) (HAS_TAIL_BASE(host) && stamp < progress[host])
+#endif
+#define CAN_MERGE(host, from, stamp) (IS_SOURCE(from, stamp) && (progress[host] == preparedProgress[host] && !IS_AHEAD_OF_SOURCE(host, stamp) -> \
+	HAS_TAIL_BASE(host) && first[from] == 0 && stamp >= recordedStamp && stamp >= progress[host] : \
+	progress[host] >= recordedStamp && COVERS_GAP(host, stamp) && IS_MERGEABLE_HEAD(host, stamp)))
 
 #if defined(MERGE)
+#ifdef RESYNC
+#define MAY_ADD(host) (host == 2 || HAS(members, 2))
+#else
 #define MAY_ADD(host) (host == 2)
+#endif
 #define MAY_REMOVE(host) (host == 1)
 #elif defined(COPY_FLOOR)
-/* prepareHost keeps the files of the merge source. */
-#ifdef NO_SOURCE_RETENTION
 #define MAY_ADD(host) true
-#else
-#define MAY_ADD(host) (tailHolders == 0)
-#endif
 #ifdef NO_TAIL_RETENTION
 #define MAY_REMOVE(host) (COUNT(complete & ~BIT(host)) >= 2 || !HAS(complete, host))
 #else
@@ -539,6 +591,9 @@ proctype Host(byte host) {
 		assert(IS_SUBSET(durable, blocks[host]));
 		unverified = unverified & ~BIT(host) }
 #endif
+#ifdef DISCARD
+	:: d_step { !hasRolledBack && host == 0 -> hasRolledBack = true; unverified = unverified | BIT(host) }
+#endif
 #ifdef ROLLBACK
 	/* The hosts are interchangeable, so the rollback is on host 0. */
 	:: d_step { !hasRolledBack && host == 0 && COUNT(members) >= 2 ->
@@ -551,13 +606,15 @@ proctype Host(byte host) {
 		changeGeneration(host) }
 #else
 	:: d_step { !HAS(members, host) && CAN_CHANGE_SET && MAY_ADD(host) -> addReplica() }
+#ifndef RESYNC
 	:: d_step { prepareVersion[host] != 0 && PASSES_PREPARE_FENCE(host) -> beginRebuild(host) }
+#endif
 	/* This covers the removals of writers, controllers and workers, whatever their evidence. */
 	:: d_step { HAS(members, host) && (complete & ~BIT(host)) != 0 && CAN_CHANGE_SET && !IS_SYMMETRIC_REMOVAL(host) && MAY_REMOVE(host) ->
 		removeReplica(host) }
 #ifdef MERGE
 	/* findMergeSource seals nothing, and host 0 may only be cut off from this host. */
-	:: d_step { step == none && HAS(members & ~complete, host) && !HAS(members, 1) && CAN_MERGE(host, progress[1]) ->
+	:: d_step { step == none && host == 2 && HAS(members & ~complete, host) && !HAS(complete, 1) && CAN_MERGE(host, 1, WHOLE_PROGRESS(1)) ->
 		step = fetching;
 		target = host;
 		source = 1 }
@@ -566,6 +623,12 @@ proctype Host(byte host) {
 #endif
 #endif
 	od
+}
+
+/* The batches beyond the gap of a merge source are left out, and an announcement beyond it is unknown. */
+inline fetchSourceStatus() {
+	sourceProgress = WHOLE_PROGRESS(source);
+	sourceAnnounced = (sourceProgress == progress[source] -> announced[source] : previousOf[sourceProgress])
 }
 
 inline catchUp() {
@@ -591,14 +654,14 @@ inline catchUp() {
 #define CAN_COPY COVERS_GAP(target, sourceProgress)
 #define CAN_FINISH CAN_COPY
 #else
-#define CAN_COPY CAN_MERGE(target, sourceProgress)
+#define CAN_COPY CAN_MERGE(target, source, sourceProgress)
 #define CAN_FINISH CAN_COPY
 #endif
 
 proctype Rebuild() {
 	do
 	:: d_step { step != none -> endAttempt() }
-	:: d_step { step == fetching -> setSourceStatus(progress[source], announced[source]); step = appending }
+	:: d_step { step == fetching -> fetchSourceStatus(); step = appending }
 	:: d_step { step == appending ->
 		catchUp();
 		if
@@ -611,13 +674,18 @@ proctype Rebuild() {
 #ifdef NO_INSTALL_STAMP_CHECK
 		head = (first[target] != 0 -> 255 : 0);
 #endif
+#if defined(RESYNC) && !defined(NO_INSTALL_BOUND)
+		/* StageExtent accepts no stamp after Base, so it omits the batches that a takeover has discarded. */
+		blocks[target] = blocks[target] & ~head | blocks[source] & head & STAMPS_BEFORE(previousOf[first[target]] + 1);
+#else
 		blocks[target] = blocks[target] & ~head | blocks[source] & head;
+#endif
 		step = reading }
 	/* promoteReplica */
 	:: d_step { step == reading && HAS(members & ~complete, target) && IS_SOURCE_RECORDED ->
 		attemptVersion = version;
 		step = refetching }
-	:: d_step { step == refetching -> setSourceStatus(progress[source], announced[source]); step = finishing }
+	:: d_step { step == refetching -> fetchSourceStatus(); step = finishing }
 	:: d_step { step == finishing ->
 		catchUp();
 		if
@@ -625,6 +693,10 @@ proctype Rebuild() {
 			fence[target] = MAX(fence[target], attemptVersion);
 			rebuilding = rebuilding & ~BIT(target);
 			first[target] = 0;
+#ifdef HAS_MERGES
+			gapStart[target] = 0;
+			preparedProgress[target] = 0;
+#endif
 			unverified = unverified & ~BIT(target);
 			setSourceStatus(0, 0);
 			step = promoting
@@ -644,16 +716,75 @@ proctype Rebuild() {
 	od
 }
 
+#ifdef DISCARD
+inline setAnswer(host, hasAnswered) {
+	requestedHosts = requestedHosts & ~BIT(host);
+	answeredHosts = answeredHosts & ~BIT(host) | hasAnswered << host;
+	answeredUnverified = answeredUnverified & ~BIT(host) | unverified & hasAnswered << host;
+	answeredProgress[host] = hasAnswered * progress[host];
+	answeredAnnouncement[host] = hasAnswered * announced[host]
+}
+
+inline endSurvey() {
+	for (i : 0 .. HOST_COUNT - 1) {
+		setAnswer(i, 0)
+	}
+	surveyVersion = 0;
+	requestStamp = 0
+}
+
+#define ANSWER(host) d_step { HAS(requestedHosts, host) -> setAnswer(host, 1) }
+/* Hosts 1 and 2 are interchangeable, and a survey without host 0 changes nothing. */
+#define TIME_OUT(host) d_step { HAS(requestedHosts, host) -> setAnswer(host, 0) }
+/* Only host 0 restarts, and the trust of a verified replica does not depend on the others. */
+#define IS_LAGGING (HAS(current & answeredUnverified, 0) && answeredProgress[0] < head)
+#ifdef NO_LAGGING_REPLICA_AS_COPY
+#define IS_DISCARDED (HAS(answeredHosts & ~current, 0) || IS_LAGGING)
+#else
+#define IS_DISCARDED HAS(answeredHosts & ~current, 0)
+#endif
+
+/* controller.removeReplicas. A change of the record fails its compare-and-swap. */
+proctype Controller() {
+	do
+	:: d_step { surveyVersion == 0 -> surveyVersion = version; requestedHosts = members; requestStamp = recordedStamp }
+	:: d_step { surveyVersion != 0 && surveyVersion != version -> endSurvey() }
+	:: ANSWER(0) :: ANSWER(1) :: ANSWER(2) :: TIME_OUT(2)
+	:: d_step { surveyVersion == version && requestedHosts == 0 ->
+		compareAnswers(answeredHosts, members, complete, answeredUnverified, true);
+		if
+#ifndef NO_REPEATED_REQUEST
+		:: HAS(answeredUnverified, 0) && answeredProgress[0] >= requestStamp && answeredProgress[0] < committedStamp ->
+			requestedHosts = BIT(0);
+			requestStamp = committedStamp
+#endif
+		:: else ->
+			if
+			:: isTrusted && IS_DISCARDED ->
+				assert(!IS_SUBSET(durable, blocks[0]));
+				removeReplica(0);
+				recordedStamp = committedStamp
+			:: isTrusted && !IS_DISCARDED && IS_LAGGING && COUNT(current) > 2 ->
+				removeReplica(0);
+				recordedStamp = committedStamp
+			:: else
+			fi;
+			endSurvey()
+		fi }
+	od
+}
+#endif
+
 /* Every verified complete replica can serve as the last copy. After a rollback, only CONFIRMATION checks that. */
 #define IS_INTACT(host) (!HAS(complete & ~unverified, host) || !HAS(rebuilding, host) && IS_SUBSET(durable, blocks[host]))
 
-#define IS_MERGE_PAIR(removed, holder) (!HAS(members | rebuilding, removed) && progress[removed] != 0 && \
-	HAS(tailHolders, holder) && IS_SUBSET(durable, blocks[removed] | blocks[holder]))
+#define IS_MERGE_PAIR(from, holder) (HAS(members & ~complete, holder) && !HAS(complete, from) && \
+	CAN_MERGE(holder, from, WHOLE_PROGRESS(from)) && IS_SUBSET(durable, blocks[from] | blocks[holder]))
 
 proctype Monitor() {
 	do
 #ifdef COPY_FLOOR
-	:: d_step { assert(COUNT(complete) >= 2 || IS_MERGE_PAIR(1, 0) || IS_MERGE_PAIR(1, 2)) }
+	:: d_step { assert(COUNT(complete) >= 2 || IS_MERGE_PAIR(1, 0) || IS_MERGE_PAIR(1, 2) || IS_MERGE_PAIR(1, 1)) }
 #endif
 	:: d_step {
 #ifndef CONFIRMATION
@@ -685,6 +816,9 @@ init {
 		device.phase = idle;
 		device.acknowledged = 1;
 		run Rebuild();
+#ifdef DISCARD
+		run Controller();
+#endif
 		run Monitor()
 	}
 }
