@@ -12,6 +12,6 @@ removal must show a later one, which proves that it has seen the import or has m
 
 A restore also uploads the disk first. The disk's record keeps that checkpoint during the import, and it is copied back if the store loses an object in between.
 
-**Cost.** Two more proposals per export, and an upload of the tail per restore. At cluster version 2 there are no such pins: no snapshot can be deleted during an import, but the two checks can still race.
+**Cost.** Two more proposals per export, and an upload of the tail per restore. At cluster version 2 there are no such pins: no snapshot can be deleted during an import, and a race of the two checks is [made harmless](snapshot-deletion-race-at-version-2.md).
 
 **Tests.** `TestSnapshotOutlastsItsUnfinishedRestore`, `TestCopyOfASnapshotOutlastsItsDeletion`, `TestDiskReturnsIfItsSnapshotIsLostDuringTheCopy`.

@@ -29,6 +29,8 @@ const (
 	// One read covers up to copyExtentCount consecutive extents, and costs a request per layer.
 	copyExtentCount = 16
 	copyConcurrency = 8
+	// formerDiskPrefix begins the names of the snapshots that saveFormerDisk takes.
+	formerDiskPrefix = "before-restore-"
 )
 
 var (
@@ -67,22 +69,21 @@ func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestNam
 	return checkpoint.Open(ctx, store, manifestName, copyPriority)
 }
 
-// RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the
-// disk alone unless every object of the snapshot can be read, and puts it back if one is lost during the copy.
-func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (vmrecord.Record, error) {
+// RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the disk alone
+// unless every object of the snapshot can be read and the disk is saved, and puts it back if one is lost during the copy.
+func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (record vmrecord.Record, err error) {
 	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest); err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
-	// former has the disk that the import discards. The disk's record keeps it until an import has finished.
-	var former diskrecord.Checkpoint
-	record, err := s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, func(current vmrecord.Record) error {
+	var former Snapshot
+	defer func() { s.releaseFormerDisk(ctx, record, former) }()
+	record, err = s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
 		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
 			return err
 		}
-		if former = (diskrecord.Checkpoint{}); !current.HasUnfinishedImport() {
-			if uploaded, err := s.Provisioner.Disks.UploadCheckpoint(ctx, current.ID); err == nil && !uploaded.HasCorruptBlocks {
-				former = uploaded // Otherwise the disk may be the reason for the restore.
-			}
+		s.releaseFormerDisk(ctx, current, former)
+		if former, err = s.saveFormerDisk(ctx, current); err != nil {
+			return fmt.Errorf("the disk of VM %s cannot be saved before the restore, so it is unchanged: %w", current.Spec.Name, err)
 		}
 		return s.reserveSnapshot(ctx, current, snapshot)
 	})
@@ -97,6 +98,41 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 		return record, fmt.Errorf("%w; its former content could not be put back: %w", err, undoErr)
 	}
 	return record, fmt.Errorf("snapshot %s cannot be read, so the disk has its former content: %w", snapshot.Name, errors.Unwrap(err))
+}
+
+// saveFormerDisk uploads the disk that a restore is about to discard. It returns the zero value for a disk that is known
+// not to be whole, which may be the reason for the restore. The disk's record keeps the checkpoint until an import has
+// finished. At cluster version 2 it does not, so the result is a snapshot with a name, for releaseFormerDisk.
+func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (former Snapshot, err error) {
+	if record.HasUnfinishedImport() {
+		return Snapshot{}, nil
+	}
+	disks := s.Provisioner.Disks
+	if !s.isVersion3Enabled() {
+		former.Name = fmt.Sprintf("%s%08x", formerDiskPrefix, rand.Uint32())
+		former.Checkpoint, err = disks.PinCheckpoint(ctx, record.ID, pinPrefix+former.Name)
+	}
+	if former.Name == "" || errors.Is(err, diskrecord.ErrTooManyPins) {
+		former.Name = ""
+		former.Checkpoint, err = disks.UploadCheckpoint(ctx, record.ID)
+	}
+	switch {
+	case err == nil && !former.HasCorruptBlocks:
+		return former, nil
+	case err == nil, errors.Is(err, diskrecord.ErrCorruptCheckpoint), errors.Is(err, replicastore.ErrIncomplete), disks.HasLostObjects(ctx, record.ID):
+		return Snapshot{}, nil
+	}
+	return Snapshot{}, err
+}
+
+// releaseFormerDisk takes a result of saveFormerDisk. The snapshot stays if it is the only whole state of the disk.
+func (s *Service) releaseFormerDisk(ctx context.Context, record vmrecord.Record, former Snapshot) {
+	if former.Name == "" || record.ID == 0 || record.HasUnfinishedImport() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
+	defer cancel()
+	_ = s.DeleteSnapshot(ctx, record.ID, former) // Otherwise the operator can delete it.
 }
 
 // requireImport accepts a record whose latest import is that of expected.

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ func (s *Store) requestCheckpoint(ctx context.Context, disk ids.VMID, pinID stri
 		if pinned, exists := record.Checkpoints.GetPin(pinID); exists {
 			return pinned, nil
 		}
+		var storeErr error
 		for _, host := range s.orderUploaders(disk, record) {
 			callCtx, cancel := s.cancelOnSuspicion(ctx, host)
 			var version uint64
@@ -83,13 +85,26 @@ func (s *Store) requestCheckpoint(ctx context.Context, disk ids.VMID, pinID stri
 			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) ||
 				errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, diskrecord.ErrPartialCheckpoint) {
 				return result, err
+			} else if errors.Is(err, objectstore.ErrUnavailable) || errors.Is(err, objectstore.ErrThrottled) {
+				storeErr = err
 			}
 		}
-		if workqueue.Sleep(ctx, workerRetryInterval<<round) != nil {
+		// The damage of one replica is not the cause if only the store has stopped another.
+		if err = cmp.Or(storeErr, err); workqueue.Sleep(ctx, workerRetryInterval<<round) != nil {
 			break
 		}
 	}
 	return result, fmt.Errorf("upload a checkpoint of disk %s: %w", disk, err)
+}
+
+// HasLostObjects reports whether the committed record of disk has lost an object that no full replica can replace.
+func (s *Store) HasLostObjects(ctx context.Context, disk ids.VMID) bool {
+	record, err := s.readRecord(ctx, disk)
+	return err == nil && hasLostObjects(record)
+}
+
+func hasLostObjects(record diskrecord.Record) bool {
+	return !record.Lost && record.Checkpoints.NeedsRewrite && !record.Checkpoints.IsSuspended() && len(record.ListFullHosts()) == 0
 }
 
 // IsBlank reports whether a complete replica of disk, whose record is given, confirms that no block has data.
