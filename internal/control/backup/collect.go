@@ -32,10 +32,9 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	if err := errors.Join(err, shardErrors.ToError()); err != nil {
 		return err
 	}
-	listedVMs, existingVMs, usedImages := map[ids.VMID]bool{}, map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
+	listedVMs, usedImages := map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
 	for _, entry := range entries {
 		listedVMs[entry.Record.ID], usedImages[entry.Record.ImageID] = true, true
-		existingVMs[entry.Record.ID] = entry.State == catalog.EntryActive && entry.Record.Intent != vmrecord.IntentDeleted
 	}
 	for _, document := range documents {
 		// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down.
@@ -45,7 +44,7 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 			err = errors.Join(err, s.collectVM(ctx, store, document))
 		}
 	}
-	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, documents, existingVMs))
+	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, documents))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
@@ -75,16 +74,30 @@ func (s *Service) collectVM(ctx context.Context, store *objectstore.Store, docum
 	return store.Delete(ctx, document.getName())
 }
 
-// collectMarkers deletes those of VMs without a document, and those of VMs that a forced recovery has brought back.
-func collectMarkers(ctx context.Context, store *objectstore.Store, documents []Document, isExisting map[ids.VMID]bool) error {
+// collectMarkers deletes those of VMs without a document.
+func collectMarkers(ctx context.Context, store *objectstore.Store, documents []Document) error {
 	markers, err := checkpoint.ListDeletions(ctx, store, checkpoint.DeletionPrefix)
 	for _, vm := range slices.Sorted(maps.Keys(markers)) {
 		age, hasDocument := time.Since(markers[vm].ModifiedTime), slices.ContainsFunc(documents, func(document Document) bool { return document.ID == vm })
-		if err == nil && (!hasDocument && age > collectionInterval || isExisting[vm] && age > stepTimeout) {
+		if err == nil && !hasDocument && age > collectionInterval {
 			err = store.Delete(ctx, markers[vm].Name)
 		}
 	}
 	return err
+}
+
+// removeOutdatedMarker deletes the marker of a VM whose deletion a forced recovery has lost.
+func (s *Service) removeOutdatedMarker(ctx context.Context, vm ids.VMID) error {
+	store, name := s.Objects.GetStore(), checkpoint.GetDeletionName(vm)
+	if _, err := store.Get(ctx, name, metadataPriority); errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	// The record is read after the marker, so a marker of this generation would show as its intent.
+	record, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, vm)
+	if err != nil || record.Intent == vmrecord.IntentDeleted {
+		return err
+	}
+	return store.Delete(ctx, name)
 }
 
 // collectImage waits until the published list has dropped the deleted image.

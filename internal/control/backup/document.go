@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -101,7 +102,11 @@ func computeMinVersion(record vmrecord.Record, checkpoints diskrecord.Checkpoint
 func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	document := s.buildDocument(ctx, record)
 	return state.document.publishIfDue(wire.Encode(document), func() error {
-		if err := s.publishDocument(ctx, document); err != nil {
+		err := s.publishDocument(ctx, document)
+		if _, info, _ := vmrecord.Type.GetLocal(s.Provisioner.Groups, record.ID); info.Generation > 0 {
+			err = errors.Join(err, s.removeOutdatedMarker(ctx, record.ID))
+		}
+		if err != nil {
 			return fmt.Errorf("store the spec of VM %s: %w", record.Spec.Name, err)
 		}
 		return nil
