@@ -38,6 +38,9 @@ func TestOperatorRecoversSnapshotsThatPrecedeCheckpoint(t *testing.T) {
 			c.startHost(host)
 		}
 		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		c.waitUntil("the observer has replaced its connections to the restarted hosts", func() bool {
+			return len(c.getObserver().fetchStatuses(t.Context(), testDisk, c.getIDs(1, 2, 3))) == 3
+		})
 		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk))
 		device = c.attachDisk(1, 2)
 		for index, expected := range map[int64]uint64{0: 3, 1: 1, 5: 2} {
