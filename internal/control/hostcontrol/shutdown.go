@@ -41,7 +41,7 @@ const (
 // timeout acts like a notice: guests that have not left by then are stopped, so that they restart
 // elsewhere without waiting for failure detection. The error then says what remained.
 func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration) error {
-	if len(c.listOtherAgents()) == 0 {
+	if c.isOnlyAgent() {
 		c.Logger.Warn("no other agent is known, so nothing can leave this host")
 		return nil
 	}
@@ -77,6 +77,13 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 			return fmt.Errorf("the drain ended with %d guests, %d Raft voters and %d disk replicas on this host: %w", guestCount, voterCount, diskCount, err)
 		}
 	}
+}
+
+// isOnlyAgent also asks the local groups, because the gossip of an agent that has just started lists nobody.
+func (c *Controller) isOnlyAgent() bool {
+	isOther := func(host ids.HostID) bool { return host != c.Transport.GetHost() }
+	return len(c.listOtherAgents()) == 0 &&
+		!slices.ContainsFunc(c.Groups.ListLocalGroups(), func(info multiraft.GroupInfo) bool { return slices.ContainsFunc(info.Voters, isOther) })
 }
 
 func (c *Config) listOtherAgents() []membership.Member {
