@@ -13,6 +13,7 @@ import (
 	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/memory/migration"
+	"evac/internal/route/firewall"
 )
 
 // An agent that finds guests of an earlier one continues as the same vmrecord.Owner, so an adoption needs no new epoch.
@@ -49,6 +50,39 @@ const (
 	wordMissingSet
 )
 
+// The indexes of the words that follow the flow table, from cluster version 3 on.
+const (
+	// wordExpectedShutdownEnd is in Unix nanoseconds.
+	wordExpectedShutdownEnd = iota
+	wordStartedProbeHash
+	trailingWordCount
+)
+
+func getTrailingOffset(record vmrecord.Record) int {
+	return getFlowsOffset(record) + firewall.FlowTableWordCount
+}
+
+// getTrailingWordLocked returns nil for a guest that is not kept yet, or that was started before cluster version 3.
+func (i *instance) getTrailingWordLocked(index int) *uint64 {
+	// createGuest sets kept without the mutex, before it sets pid with it.
+	if offset := getTrailingOffset(i.record) + index; (i.pid != 0 || i.adoption.orphan != nil) && i.kept != nil && len(i.kept.GetWords()) > offset {
+		return &i.kept.GetWords()[offset]
+	}
+	return nil
+}
+
+// restoreTrailingWords reads what an earlier agent has stored about an adopted guest.
+func (i *instance) restoreTrailingWords() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if word := i.getTrailingWordLocked(wordExpectedShutdownEnd); word != nil && *word != 0 {
+		i.expectedShutdownEnd = time.Unix(0, int64(*word))
+	}
+	if word := i.getTrailingWordLocked(wordStartedProbeHash); word != nil {
+		i.startedProbeHash.Store(*word)
+	}
+}
+
 func decodeDescription(orphan Orphan) (guestDescription, error) {
 	description, err := wire.Decode[guestDescription](orphan.GetDescription())
 	if err == nil && description.Version != descriptionVersion {
@@ -84,9 +118,9 @@ func (i *instance) keepGuest() (err error) {
 		Version: descriptionVersion, Owner: i.Local, Key: i.key, IsMigrationTarget: i.incoming != nil, Voters: i.Groups.GetHints(i.key.VM.GetGroup(ids.KindVM)),
 		Record: vmrecord.Record{ID: record.ID, Spec: record.Spec, Address: record.Address},
 	}
-	wordCount := getWarningOffset(record)
+	wordCount := getTrailingOffset(record)
 	if i.Transport.GetVersions().IsEnabled(version.V3) {
-		wordCount++
+		wordCount += trailingWordCount
 	}
 	i.kept, err = i.Keeper.KeepGuest(wire.Encode(description), wordCount, i.guest, i.region)
 	return err
@@ -199,7 +233,7 @@ func (i *instance) adoptGuest() error {
 	i.kept = i.adoption.orphan
 	adoptionCount := &i.kept.GetWords()[wordAdoptionCount]
 	*adoptionCount++
-	i.restoreExpectedShutdown()
+	i.restoreTrailingWords()
 	if err := i.openOrphan(); err != nil {
 		return err
 	}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
+	"evac/internal/format/version"
+	"evac/internal/format/wire"
 	"evac/internal/vm/driver"
 	"evac/internal/vm/guestcheck"
 )
@@ -75,7 +78,8 @@ func (i *instance) superviseProcess(checker driver.HealthChecker) {
 // superviseProbe stops the instance when the probe of its spec fails. A changed probe starts like a new boot's.
 func (i *instance) superviseProbe() {
 	var startTime time.Time
-	if i.incoming != nil && i.adoption.orphan == nil && !i.incoming.isProbeStarting {
+	// Below cluster version 3, the source does not say whether the probe has passed since the boot.
+	if i.incoming != nil && i.adoption.orphan == nil && !i.Transport.GetVersions().IsEnabled(version.V3) {
 		startTime = i.getRecord().BootTime
 	}
 	for ; i.ctx.Err() == nil; startTime = (time.Time{}) {
@@ -84,12 +88,13 @@ func (i *instance) superviseProbe() {
 		probe := i.record.Spec.Probe
 		i.restartProbe = cancel
 		i.mu.Unlock()
-		if i.isProbeStarting.Store(probe.Port != 0 && startTime.IsZero()); probe.Port != 0 {
-			// Below cluster version 3, the source does not say whether the probe has passed since the boot.
+		i.storeStartedProbe(probe, i.startedProbeHash.Load() == hashProbe(probe))
+		if probe.Port != 0 {
+			startTimeout := probe.StartTimeout
 			if !startTime.IsZero() {
-				probe.StartTimeout -= time.Since(startTime)
+				startTimeout -= time.Since(startTime)
 			}
-			if failure := i.newProbeCheck(probe).WaitForFailure(ctx); failure != nil {
+			if failure := i.newProbeCheck(probe, startTimeout).WaitForFailure(ctx); failure != nil {
 				i.requestStop(&stopReason{cause: vmrecord.CauseProbeFailure, message: fmt.Sprintf("the probe of port %d failed: %v", probe.Port, failure)})
 			}
 		}
@@ -97,27 +102,42 @@ func (i *instance) superviseProbe() {
 	}
 }
 
-func (i *instance) newProbeCheck(probe vmrecord.Probe) guestcheck.Check {
-	var hasPassed atomic.Bool
+func hashProbe(probe vmrecord.Probe) uint64 { return xxh3.Hash(wire.Encode(probe)) }
+
+// storeStartedProbe records, also for the next agent, whether probe has ended its start timeout.
+func (i *instance) storeStartedProbe(probe vmrecord.Probe, hasPassed bool) {
+	var hash uint64
+	if hasPassed {
+		hash = hashProbe(probe)
+	}
+	i.startedProbeHash.Store(hash)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if word := i.getTrailingWordLocked(wordStartedProbeHash); word != nil {
+		*word = hash
+	}
+}
+
+func (i *instance) newProbeCheck(probe vmrecord.Probe, startTimeout time.Duration) guestcheck.Check {
 	return guestcheck.Check{
 		PID: i.pid, Requests: &i.requests, IsSuspended: i.isProbeSuspended,
 		Run: func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
 			defer cancel()
 			err := i.prober.ProbePort(ctx, i.guest.DeliverPackets, uint16(probe.Port), probe.HTTPPath)
-			if hasPassed.CompareAndSwap(false, err == nil); err == nil {
+			if err == nil {
 				i.passedProbe.Store(&probe)
-				i.isProbeStarting.Store(false)
+				i.storeStartedProbe(probe, true)
 			} else {
 				i.passedProbe.Store(nil)
 			}
 			return err
 		},
 		GetTimeout: func(error) time.Duration {
-			if hasPassed.Load() {
+			if i.startedProbeHash.Load() != 0 {
 				return probe.FailureTimeout
 			}
-			return max(probe.StartTimeout, probe.FailureTimeout)
+			return max(startTimeout, probe.FailureTimeout)
 		},
 	}
 }

@@ -115,6 +115,7 @@ func TestChangedProbeGetsStartTimeoutAndCountsTowardBackoff(t *testing.T) {
 func TestChangedProbeKeepsItsStartTimeoutAcrossMigration(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
+		f.target.Transport.GetVersions().SetClusterVersion(version.V3)
 		f.syncOwner()
 		time.Sleep(2 * time.Minute)
 		f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: time.Minute})

@@ -56,9 +56,9 @@ type instance struct {
 	zeroByteCount atomic.Int64
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
-	// isProbeStarting is set while the probe has its start timeout.
-	isProbeStarting atomic.Bool
-	throttles       throttles
+	// startedProbeHash is the hashProbe of the probe that has passed since the boot and its last change, or zero.
+	startedProbeHash atomic.Uint64
+	throttles        throttles
 
 	// createGuest sets these before the guest runs.
 	guestMemory *standby.GuestMemory
@@ -112,7 +112,8 @@ func newInstance(s *Supervisor, key migration.Key, record vmrecord.Record, arriv
 	i.ctx, i.stop = context.WithCancelCause(s.ctx)
 	if arrival != nil {
 		i.incoming = newIncomingMigration(i.ctx, record.Owner)
-		i.incoming.canAdopt, i.incoming.isProbeStarting = arrival.CanAdopt, arrival.IsProbeStarting
+		i.incoming.canAdopt = arrival.CanAdopt
+		i.startedProbeHash.Store(arrival.StartedProbeHash)
 	}
 	return i
 }

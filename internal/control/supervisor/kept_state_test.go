@@ -47,7 +47,7 @@ func TestNextAgentKnowsAnUncommittedWarning(t *testing.T) {
 		f.source.WarnGuest(sourceKey, Warning{RestartTime: time.Now().Add(time.Minute)})
 		adopted := newInstance(f.source, sourceKey, record, nil)
 		adopted.adoption.orphan, adopted.kept = keeper, keeper
-		adopted.restoreExpectedShutdown()
+		adopted.restoreTrailingWords()
 		if reason := adopted.getExitReason(driver.ErrPoweredOff); reason.cause != vmrecord.CauseMissedDeadline {
 			t.Errorf("the power-off has the reason %+v, expected a missed deadline", reason)
 		}
@@ -55,5 +55,31 @@ func TestNextAgentKnowsAnUncommittedWarning(t *testing.T) {
 		if reason := adopted.getExitReason(driver.ErrPoweredOff); reason.shutdown != vmrecord.ShutdownByGuest {
 			t.Errorf("a power-off after the warning's end has the reason %+v, expected a stop by the guest", reason)
 		}
+	})
+}
+
+func TestProbeThatHasPassedGetsNoSecondStartTimeout(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		keeper := &fakeKeeper{}
+		f.source.Keeper = keeper
+		f.source.Transport.GetVersions().SetClusterVersion(version.V3)
+		f.target.Transport.GetVersions().SetClusterVersion(version.V3)
+		f.syncOwner()
+		f.setProbe(vmrecord.Probe{Port: 80, FailureTimeout: 10 * time.Second})
+		time.Sleep(time.Second)
+		owner, err := f.source.getInstance(sourceKey)
+		f.requireNoError(err)
+		record := f.readRecord()
+		owner.storeStartedProbe(record.Spec.Probe, true)
+
+		adopted := newInstance(f.source, sourceKey, record, nil)
+		adopted.adoption.orphan, adopted.kept = keeper, keeper
+		adopted.restoreTrailingWords()
+		if timeout := adopted.newProbeCheck(record.Spec.Probe, time.Hour).GetTimeout(nil); timeout != 10*time.Second {
+			t.Errorf("the timeout after an adoption is %v, expected the failure timeout", timeout)
+		}
+		f.requireNoError(f.migrateVM())
+		f.source, f.target = f.target, f.source
+		f.requireFailureWithin(9*time.Second, 15*time.Second, vmrecord.CauseProbeFailure)
 	})
 }

@@ -18,8 +18,8 @@ type prepareRequest struct {
 	Voters []ids.HostID
 	// CanAdopt is set if the migration engine moves the memory, and thus verifies what the target has already.
 	CanAdopt bool `cbor:"1,keyasint,omitempty"`
-	// IsProbeStarting is set if the probe has not passed since the boot or its last change.
-	IsProbeStarting bool `cbor:"2,keyasint,omitempty" since:"3"`
+	// StartedProbeHash is the source's startedProbeHash.
+	StartedProbeHash uint64 `cbor:"2,keyasint,omitempty" since:"3"`
 }
 
 type prepareReply struct {

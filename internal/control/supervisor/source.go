@@ -106,7 +106,9 @@ func (o *outgoingMigration) prepareTarget(*lifecycle.Event) error {
 	o.updateRecord(record)
 	record.Events = nil
 	request := prepareRequest{Record: record, Voters: o.Groups.GetHints(o.key.VM.GetGroup(ids.KindVM)), CanAdopt: !o.isStreamed()}
-	request.IsProbeStarting = o.isProbeStarting.Load() && o.Transport.GetVersions().IsEnabled(version.V3)
+	if o.Transport.GetVersions().IsEnabled(version.V3) {
+		request.StartedProbeHash = o.startedProbeHash.Load()
+	}
 	reply, err := prepareMethod.Call(ctx, o.Transport, target.Host, request)
 	if err != nil {
 		return fmt.Errorf("prepare the target: %w", err)

@@ -17,8 +17,8 @@ import (
 )
 
 type incomingMigration struct {
-	source                    vmrecord.Owner
-	canAdopt, isProbeStarting bool
+	source   vmrecord.Owner
+	canAdopt bool
 	// ctx ends when no more pages will come from the source.
 	ctx                 context.Context
 	cancel              context.CancelCauseFunc

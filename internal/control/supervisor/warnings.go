@@ -9,7 +9,6 @@ import (
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
-	"evac/internal/route/firewall"
 	"evac/internal/vm/guestcheck"
 )
 
@@ -52,7 +51,7 @@ func (i *instance) expectShutdownLocked(endTime time.Time) {
 		i.expectedShutdownEnd = endTime
 	}
 	// The guest reads the warning under the same mutex, so the word is stored first.
-	if word := i.getWarningWordLocked(); word != nil {
+	if word := i.getTrailingWordLocked(wordExpectedShutdownEnd); word != nil {
 		*word = uint64(i.expectedShutdownEnd.UnixNano())
 	}
 	// The supervisor's counter is positive, because run has not returned.
@@ -64,29 +63,6 @@ func (i *instance) expectShutdownLocked(endTime time.Time) {
 			i.logger.Warn("recording the warning of a restart failed", "error", err)
 		}
 	})
-}
-
-// getWarningOffset returns the index in KeptGuest.GetWords, after the flow table, of expectedShutdownEnd in Unix nanoseconds.
-func getWarningOffset(record vmrecord.Record) int {
-	return getFlowsOffset(record) + firewall.FlowTableWordCount
-}
-
-// getWarningWordLocked returns nil for a guest that is not kept yet, or that was started before cluster version 3.
-func (i *instance) getWarningWordLocked() *uint64 {
-	// createGuest sets kept without the mutex, before it sets pid with it.
-	if offset := getWarningOffset(i.record); (i.pid != 0 || i.adoption.orphan != nil) && i.kept != nil && len(i.kept.GetWords()) > offset {
-		return &i.kept.GetWords()[offset]
-	}
-	return nil
-}
-
-// restoreExpectedShutdown reads the warning that an earlier agent has given to an adopted guest.
-func (i *instance) restoreExpectedShutdown() {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if word := i.getWarningWordLocked(); word != nil && *word != 0 {
-		i.expectedShutdownEnd = time.Unix(0, int64(*word))
-	}
 }
 
 func (i *instance) serveWarnings() {
