@@ -35,12 +35,14 @@ func (i *instance) areChecksSuspended() bool {
 	return i.state.Guest != lifecycle.GuestRunning || i.state.GetInterference() != "" || i.record.Intent != vmrecord.IntentRunning
 }
 
-// isProbeSuspended includes a guest that was warned of a restart, because a shutdown ends its services first.
-// After the warning has ended, only a shutdown that began before can be in progress.
+// isProbeSuspended includes a guest that was warned of a restart or asked to stop, because a shutdown ends its services
+// first. After the warning or the request has ended, only a shutdown that began before can be in progress.
 func (i *instance) isProbeSuspended() bool {
 	i.mu.Lock()
+	now := time.Now()
 	mayShutDown := !i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() ||
-		time.Now().Before(i.record.ExpectedShutdownEnd) && time.Since(i.warningEndTime) < restartShutdownTime
+		now.Before(i.record.ExpectedShutdownEnd) && now.Sub(i.warningEndTime) < restartShutdownTime ||
+		now.Before(i.shutdownDeadline) || now.Sub(i.record.GetStopCancelTime()) < restartShutdownTime
 	i.mu.Unlock()
 	return mayShutDown || i.areChecksSuspended()
 }

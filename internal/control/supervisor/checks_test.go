@@ -162,3 +162,29 @@ func TestProbeResumesOneShutdownTimeAfterWarningHasEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeWaitsForTheShutdownOfACanceledStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		isMoved         bool
+		shutdownTimeout time.Duration
+	}{"guest stays": {false, 3 * time.Minute}, "guest moves": {true, restartShutdownTime}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
+				f.source.Transport.GetVersions().SetClusterVersion(version.V3)
+				f.target.Transport.GetVersions().SetClusterVersion(version.V3)
+				f.setProbe(vmrecord.Probe{Port: 80, StartTimeout: 10 * time.Second})
+				f.setIntent(vmrecord.IntentStopped, test.shutdownTimeout)
+				time.Sleep(time.Second)
+				start := vmrecord.SetIntent(f.readRecord().Revision, vmrecord.IntentRunning)
+				start.CanceledStopEnd = start.Time.Add(vmrecord.MaxShutdownTimeout)
+				_, err := vmrecord.Type.Propose(f.t.Context(), f.source.Groups, testVM, start)
+				f.requireNoError(err)
+				if f.syncOwner(); test.isMoved {
+					f.requireNoError(f.migrateVM())
+					f.source, f.target = f.target, f.source
+				}
+				f.requireFailureWithin(test.shutdownTimeout, test.shutdownTimeout+15*time.Second, vmrecord.CauseProbeFailure)
+			})
+		})
+	}
+}

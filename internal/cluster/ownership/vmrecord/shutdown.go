@@ -39,6 +39,9 @@ func (r *Record) expectShutdown(command Command) error {
 // IsShuttingDown reports whether a guest has been asked to end, and has not ended yet.
 func (r *Record) IsShuttingDown() bool { return r.Intent == IntentStopped && r.Booted }
 
+// GetStopCancelTime returns when a start canceled a stop of the current guest, and otherwise a time in the distant past.
+func (r *Record) GetStopCancelTime() time.Time { return r.CanceledStopEnd.Add(-MaxShutdownTimeout) }
+
 // interpretPowerOff turns a power-off that answers a canceled stop into a restart, and replaces a ShutdownByGuest
 // that ExpectShutdown covers by CauseMissedDeadline.
 func (r *Record) interpretPowerOff(command Command) Command {
