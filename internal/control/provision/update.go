@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -62,7 +61,7 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 // host. That room is held until ctx ends or, after a success, until the caller calls releaseRoom.
 func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record, shutdownTimeout time.Duration, precondition Precondition) (_ vmrecord.Record, releaseRoom func(), err error) {
 	if releaseRoom, err = p.reserveNextGuest(ctx, observed); err != nil {
-		return observed, nil, fmt.Errorf("VM %s keeps running, because its pending change fits on no host: %w", observed.Spec.Name, err)
+		return observed, nil, fmt.Errorf("VM %s keeps running, because its next guest fits on no host: %w", observed.Spec.Name, err)
 	}
 	record, err := p.ChangeRecord(ctx, observed.ID, func(record vmrecord.Record) (vmrecord.Command, error) {
 		command := vmrecord.Restart(record.Revision, observed.BootID, shutdownTimeout)
@@ -76,10 +75,11 @@ func (p *Provisioner) BeginRestart(ctx context.Context, observed vmrecord.Record
 }
 
 // reserveNextGuest keeps growth out of the evacuation reserve. It reserves under the VM's own ID, so that the
-// placement after the shutdown finds the room, and no other VM does.
+// placement after the shutdown finds the room, and no other VM does. The guest's own room is not certain either: its
+// host may be closed, or another VM may wait for memory.
 func (p *Provisioner) reserveNextGuest(ctx context.Context, record vmrecord.Record) (releaseRoom func(), err error) {
 	current, desired := record.Spec, record.GetDesiredSpec()
-	if !record.Booted || desired.MemoryBytes <= current.MemoryBytes && maps.Equal(desired.DriverOptions, current.DriverOptions) {
+	if !record.Booted {
 		return func() {}, nil
 	}
 	demand := supervisor.GetDemand(vmrecord.Record{ID: record.ID, Spec: desired}, desired.MemoryBytes <= current.MemoryBytes)

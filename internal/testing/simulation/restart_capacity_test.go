@@ -136,3 +136,33 @@ func TestGrowthThatLosesARaceAllocatesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartOnCordonedHostIsRefusedWithoutOtherRoom(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		fillEachHost(c)
+		owner := getVMHosts(c, subjectVM).owner
+		restartVM := func() error {
+			return getError(CallAPI(getAPIHost(c), (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM}))
+		}
+		setCordoned(c, true, owner)
+		if err := restartVM(); !errors.Is(err, placement.ErrNoCapacity) {
+			t.Fatalf("the restart returned %v, expected a refusal", err)
+		}
+		setCordoned(c, false, owner)
+		c.AllowRestart(subjectVM)
+		c.RequireNoError(restartVM())
+		requireBootCount(c, subjectVM, 2)
+	})
+}
+
+// After a failover, a VM can occupy the reserve, which a start may not use.
+func TestRestartKeepsItsRoomInTheReserve(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 10 * DefaultMemoryBytes}, func(_ *testing.T, c *Cluster) {
+		fillEachHost(c)
+		getVMHosts(c, subjectVM).owner.Crash()
+		waitUntilBootCount(c, subjectVM, 2, time.Minute)
+		c.AllowRestart(subjectVM)
+		c.RequireNoError(getError(CallAPI(getVMHosts(c, subjectVM).owner, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})))
+		waitUntilBootCount(c, subjectVM, 3, time.Minute)
+	})
+}
