@@ -17,6 +17,9 @@ import (
 // outcomeTimeout is how long the events of an evacuation may take to reach the catalog. Tests shorten it.
 var outcomeTimeout = 15 * time.Second
 
+// shutdownWaitTime is how long a guest that has moved after its power button was pressed may take to power off.
+var shutdownWaitTime = time.Minute
+
 // guestOutcome is what became of a guest. It completes the sentence "VMs ...".
 type guestOutcome string
 
@@ -80,12 +83,15 @@ func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
 }
 
 // waitForOutcome returns outcomeUnknown if no event shows the outcome before ctx ends. The guest's outcome is final
-// once its VM has left all of evacuatedHosts.
-func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []string) guestOutcome {
+// once its VM has left all of evacuatedHosts, and shutdownEnd has passed.
+func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []string, shutdownEnd time.Time) guestOutcome {
+	ctx, cancel := context.WithDeadline(ctx, shutdownEnd.Add(outcomeTimeout))
+	defer cancel()
 	for {
 		response, _ := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: guest.vm}) // A failure shows no outcome.
 		events := response.GetEvents()
-		if outcome := guest.findOutcome(events); outcome != outcomeUnknown && (outcome != outcomeMigrated || !slices.Contains(evacuatedHosts, findLatestHost(events))) {
+		isSafe := !slices.Contains(evacuatedHosts, findLatestHost(events)) && !time.Now().Before(shutdownEnd)
+		if outcome := guest.findOutcome(events); outcome != outcomeUnknown && (outcome != outcomeMigrated || isSafe) {
 			return outcome
 		}
 		if workqueue.Sleep(ctx, readinessPollInterval) != nil {
@@ -126,11 +132,13 @@ func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, track
 	if len(silentHosts) > 0 {
 		return newExitError(exitUnavailable, "%s stopped answering before the evacuation ended; see evac status and evac events", formatNames(silentHosts))
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
-	defer cancel()
-	names := slices.Sorted(maps.Keys(tracker.guests))
+	startTime, names := time.Now(), slices.Sorted(maps.Keys(tracker.guests))
 	for index, outcome := range mapConcurrently(names, maxConcurrentCalls, func(name string) guestOutcome {
-		return s.waitForOutcome(waitCtx, tracker.guests[name], hostNames)
+		shutdownEnd := startTime
+		if slices.ContainsFunc(hosts, func(host *evacv1.Host) bool { return slices.Contains(host.StoppedVms, name) }) {
+			shutdownEnd = startTime.Add(shutdownWaitTime)
+		}
+		return s.waitForOutcome(ctx, tracker.guests[name], hostNames, shutdownEnd)
 	}) {
 		namesByOutcome[outcome] = append(namesByOutcome[outcome], names[index])
 	}

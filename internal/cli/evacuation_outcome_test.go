@@ -62,3 +62,35 @@ func TestRevokeReportsWhatTheEventsShow(t *testing.T) {
 		}
 	}
 }
+
+// shutdownService has pressed the power button of lobby, which has moved. laterEvents follow at laterTime.
+type shutdownService struct {
+	evacuationService
+	laterTime   time.Time
+	laterEvents []*evacv1.Event
+}
+
+func (f *shutdownService) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
+	response, err := f.evacuationService.RevokeHost(ctx, request)
+	response.Host.StoppedVms = []string{"lobby"}
+	return response, err
+}
+
+func (f *shutdownService) ListEvents(context.Context, *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
+	events := []*evacv1.Event{{VmId: "current", Type: "migrated", Host: "b", PreviousHost: "a", Epoch: 5}}
+	if time.Now().After(f.laterTime) {
+		events = append(events, f.laterEvents...)
+	}
+	return &evacv1.ListEventsResponse{Events: events}, nil
+}
+
+func TestRevokeWaitsForGuestThatMovedDuringItsShutdown(t *testing.T) {
+	eviction := &evacv1.Event{VmId: "current", Type: "evicted", PreviousHost: "b", Epoch: 6}
+	startService(t, &shutdownService{laterTime: time.Now().Add(2 * time.Second), laterEvents: []*evacv1.Event{eviction}})
+	runCommand(t, exitAtRisk, "host", "revoke", "a")
+
+	defer func(waitTime time.Duration) { shutdownWaitTime = waitTime }(shutdownWaitTime)
+	shutdownWaitTime = time.Second
+	startService(t, &shutdownService{})
+	runCommand(t, 0, "host", "revoke", "a")
+}
