@@ -196,6 +196,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.mu.Unlock()
 	if !leaving {
 		e.withdrawWarnings()
+		e.endAdoptedShortages()
 		e.Liveness.SetMigrating(false)
 		e.reservations.setWaiting(nil, nil)
 		e.instancesChanged.Notify()

@@ -32,6 +32,16 @@ func (e *Evacuator) endShortageLocked(key migration.Key) {
 	}
 }
 
+// endAdoptedShortages withdraws the reports of an earlier agent, whose drain or notice has ended with it. A running
+// VM has no other wait reason.
+func (e *Evacuator) endAdoptedShortages() {
+	for _, instance := range e.Supervisor.ListInstances() {
+		if instance.Running && instance.Record.WaitReason != "" {
+			e.reports.Add(instance.Key)
+		}
+	}
+}
+
 // isUnplaced is false for a VM whose first search for a target is still in progress.
 func (e *Evacuator) isUnplaced(key migration.Key) bool {
 	e.mu.Lock()

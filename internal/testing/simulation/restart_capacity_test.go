@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -164,5 +166,29 @@ func TestRestartKeepsItsRoomInTheReserve(t *testing.T) {
 		c.AllowRestart(subjectVM)
 		c.RequireNoError(getError(CallAPI(getVMHosts(c, subjectVM).owner, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})))
 		waitUntilBootCount(c, subjectVM, 3, time.Minute)
+	})
+}
+
+func TestShortageEndsWithTheDrainOfAKilledAgent(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 3, HostCount: 4, MemoryBytes: 8 * DefaultMemoryBytes}, func(t *testing.T, c *Cluster) {
+		fillEachHost(c)
+		owner := getVMHosts(c, subjectVM).owner
+		waitForReason := func(isExpected bool) {
+			c.WaitUntil(20*time.Second, func() error {
+				vm, err := getAPIHost(c, owner).GetVM(subjectVM)
+				if err == nil && (vm.StateReason != "") != isExpected {
+					err = fmt.Errorf("the VM has the reason %q", vm.StateReason)
+				}
+				return err
+			})
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var shutdown sync.WaitGroup
+		shutdown.Go(func() { _ = owner.GetNode().Controller.DrainForShutdown(ctx, 10*time.Minute) })
+		waitForReason(true)
+		cancel()
+		shutdown.Wait()
+		restartAgents(agentRestartDelay, owner)
+		waitForReason(false)
 	})
 }
