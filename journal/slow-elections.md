@@ -16,6 +16,6 @@ therefore uses its longest sync of the last 20 s, and waits longer from its thir
 
 **What remains.** In 300 simulated runs a group committed within 35 s of its leader's crash. A failover needs three elections and several commits, and on real processes
 1 of 3 runs still had 8 of 16 VMs down after 90 s. Suppressing leader transfers between equally slow hosts did not help: 2 of 4 runs failed, and that change was dropped.
-A unit test of it showed a further cause, which is open: a proposal whose commit takes over 5 s is abandoned and repeated, and never returns.
+A unit test of it showed a further cause: [commits that outlast their callers](slow-commits.md).
 
 **Test.** `TestElectionFinishesAlthoughSyncsOutlastItsTimeout`.

@@ -201,7 +201,7 @@ func TestElectionFinishesAlthoughSyncsOutlastItsTimeout(t *testing.T) {
 					return nil
 				})
 			}
-			_, err := register.Propose(c.newContext(3*time.Minute), c.getNode((leader+1)%5), testVM, swapCommand{1, 2})
+			_, err := register.Propose(c.newContext(time.Minute), c.getNode((leader+1)%5), testVM, swapCommand{1, 2})
 			if !IsRejected(err) { // A repeated delivery is rejected.
 				c.requireSuccess(err)
 			}

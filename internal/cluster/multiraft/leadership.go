@@ -127,7 +127,8 @@ func (r *replica) chooseTransferee() (member, bool) {
 // the same VM with another leader. A group that waits for a stalled host goes to the sender of its target, which
 // chose the host, and either reaches it or finds it stalled too.
 func (r *replica) getColocationHost() ids.HostID {
-	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive()
+	// With slow syncs, the election would stop the group for much longer than colocation saves.
+	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive() || r.node.getPeakWriteLatency() >= slowSyncDuration
 	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -103,6 +104,11 @@ func (q *request) isProposal() bool {
 	return q.Operation == operationPropose || q.Operation == operationDestroy
 }
 
+// isRepeatedBy reports whether other is an equal request for which the sender of q is waiting.
+func (q *request) isRepeatedBy(other *request) bool {
+	return other.sender == q.sender && other.Operation == q.Operation && other.ctx.Err() == nil && bytes.Equal(other.Payload, q.Payload)
+}
+
 func (n *Node) serveRequest(ctx context.Context, from ids.HostID, received groupRequest) (response, error) {
 	if err := received.validateFields(); err != nil {
 		return response{Done: true, Error: wire.ConvertError(err)}, nil
@@ -161,7 +167,8 @@ func (r *replica) redirectRequests() {
 func (r *replica) processRequests() {
 	// A request leaves the list as soon as it is answered, so that a panic cannot answer it twice.
 	for index := 0; index < len(r.requests); {
-		if q := r.requests[index]; q.ctx.Err() != nil || r.processRequest(q) {
+		q := r.requests[index]
+		if isAbandoned := q.ctx.Err() != nil; isAbandoned && !r.hasPendingEntry(q) || !isAbandoned && r.processRequest(q) {
 			r.requests = slices.Delete(r.requests, index, index+1)
 		} else {
 			index++
@@ -207,6 +214,11 @@ func (r *replica) processRequest(q *request) bool {
 	return false
 }
 
+// hasPendingEntry reports whether r has appended an entry for q in the term that it still leads.
+func (r *replica) hasPendingEntry(q *request) bool {
+	return q.isProposal() && r.isLeader() && q.term == r.leadership.term
+}
+
 // submitProposal leaves q waiting if Raft drops it, as it does during a leader transfer.
 func (r *replica) submitProposal(q *request, entryType byte, command []byte) {
 	q.id = rand.Uint64()
@@ -223,6 +235,14 @@ func (r *replica) completeProposal(id uint64, result []byte, rejection error) {
 	q := r.requests[index]
 	r.requests = slices.Delete(r.requests, index, index+1)
 	r.node.stats.recordCommitLatency(time.Since(q.arrivalTime))
+	// A retry gets the result that its sender has stopped waiting for, and its own entry is the one without a result.
+	// Otherwise no retry would return while commits outlast the sender's timeout.
+	if q.ctx.Err() != nil {
+		if index = slices.IndexFunc(r.requests, q.isRepeatedBy); index >= 0 {
+			q = r.requests[index]
+			r.requests = slices.Delete(r.requests, index, index+1)
+		}
+	}
 	completed := r.node.createRedirection(r.group)
 	completed.Done, completed.Result, completed.Rejection = true, result, wire.ConvertError(rejection)
 	// The proposer may read the local view as soon as it has the response.
