@@ -2,6 +2,7 @@ package hostcontrol
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,10 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	c.waitUntilAdmitted(ctx, timeout/2)
+	// The groups would remove a host that announces a drain, even if it exits at once.
+	if err := ctx.Err(); errors.Is(err, context.Canceled) {
+		return fmt.Errorf("the drain ended before it began: %w", err)
+	}
 	c.Disks.ExpectReturn()
 	c.ApplyChange(Change{exitDeadline: deadline})
 	defer c.outbox.waitUntilReplicated(ctx)

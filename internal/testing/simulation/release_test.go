@@ -10,6 +10,8 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/notice"
 	"evac/internal/operator/apiserver"
@@ -21,26 +23,56 @@ func isReleased(host *Host) bool {
 
 func drainHost(host *Host) { host.GetNode().Controller.ApplyChange(hostcontrol.Change{Drain: true}) }
 
+// requireRedundancyOnRunningHosts checks that every group has three or more voters, and that all voters and all disk
+// replicas are on running hosts.
+func requireRedundancyOnRunningHosts(t *testing.T, c *Cluster, names []string, minReplicaCount int) {
+	t.Helper()
+	running, groupCount := listHostIDs(c.ListRunningHosts()), 0
+	for _, host := range c.ListRunningHosts() {
+		for _, info := range host.GetNode().Groups.ListLocalGroups() {
+			if !info.IsLeader {
+				continue
+			}
+			groupCount++
+			if len(info.Voters) < placement.MinVoterCount || slices.ContainsFunc(info.Voters, func(voter ids.HostID) bool { return !slices.Contains(running, voter) }) {
+				t.Errorf("group %s has voters %v, expected at least %d and only hosts of %v", info.Group, info.Voters, placement.MinVoterCount, running)
+			}
+		}
+	}
+	if expected := catalog.ShardCount + 3*len(names); groupCount != expected {
+		t.Errorf("%d groups have a leader, expected %d", groupCount, expected)
+	}
+	for _, name := range names {
+		replicas := getVMHosts(c, name).replicas
+		if len(replicas) < minReplicaCount || slices.ContainsFunc(replicas, func(host *Host) bool { return !host.IsRunning() }) {
+			t.Errorf("VM %s has %d disk replicas, expected at least %d and only running hosts", name, len(replicas), minReplicaCount)
+		}
+	}
+}
+
 func TestRevokedHostsKeepGroupsAliveUntilSuccessorsArrive(t *testing.T) {
-	for _, counts := range []struct{ hostCount, revokedCount int }{{3, 1}, {3, 2}, {6, 5}} {
+	for _, counts := range []struct{ hostCount, revokedCount, replicaCount int }{{3, 1, 2}, {3, 2, 3}, {6, 5, 3}} {
 		t.Run(fmt.Sprintf("%d-of-%d", counts.revokedCount, counts.hostCount), func(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: counts.hostCount}, func(t *testing.T, c *Cluster) {
-				createVMs(c, 2)
-				hosts := c.ListHosts()
+				names, hosts := createVMs(c, 2), c.ListHosts()
 				revoked := hosts[:counts.revokedCount]
 				for _, host := range revoked {
 					c.RequireNoError(host.Revoke(2 * time.Minute))
 				}
 				time.Sleep(20 * time.Second)
-				if index := slices.IndexFunc(revoked, isReleased); index >= 0 {
-					t.Errorf("%s is released without a successor", revoked[index].Name)
+				// Each group keeps three voters, so a further revoked host may be released. It then ends at once.
+				for _, host := range revoked {
+					if isReleased(host) {
+						host.EraseData()
+					}
 				}
+				requireRedundancyOnRunningHosts(t, c, names, counts.replicaCount)
 				hosts[len(hosts)-1].EraseData()
 				time.Sleep(10 * time.Second)
 				for range 3 {
 					c.AddHost()
 				}
-				waitUntilReleased(c, time.Minute, revoked...)
+				waitUntilReleased(c, time.Minute, slices.DeleteFunc(slices.Clone(revoked), func(host *Host) bool { return !host.IsRunning() })...)
 				for _, host := range revoked {
 					host.EraseData()
 				}
@@ -301,5 +333,30 @@ func TestUndetectedCrashDoesNotCostLeavingVotersTheirVotes(t *testing.T) {
 		hosts[1].Crash()
 		time.Sleep(10 * time.Second)
 		c.RequireNoError(getError(CallAPI(hosts[2], (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})))
+	})
+}
+
+// The second signal ends the context of the drain, and the agent then needs some time to exit.
+func TestSecondSignalStartsNoDrain(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(_ *testing.T, c *Cluster) {
+		names, hosts := createVMs(c, 3), c.ListHosts()
+		for _, host := range hosts {
+			host.AllowRestarts()
+		}
+		for _, host := range hosts {
+			ctx, cancel := context.WithCancel(context.Background())
+			time.AfterFunc(200*time.Millisecond, cancel)
+			_ = host.GetNode().Controller.DrainForShutdown(ctx, 10*time.Minute) // The guests remain.
+			time.Sleep(300 * time.Millisecond)
+			host.Crash()
+		}
+		for _, host := range hosts[:len(hosts)-1] {
+			host.Start()
+		}
+		for _, name := range names {
+			waitUntilBootCount(c, name, 2, time.Minute)
+		}
+		c.RequireNoError(getError(CallAPI(hosts[0], (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})))
+		restoreCluster(c)
 	})
 }
