@@ -72,7 +72,11 @@ func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestNam
 // RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the disk alone
 // unless every object of the snapshot can be read and the disk is saved, and puts it back if one is lost during the copy.
 func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (record vmrecord.Record, err error) {
-	if _, err := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest); err != nil {
+	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
+	if err == nil {
+		_, err = verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest)
+	}
+	if err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
 	var former Snapshot
@@ -90,10 +94,9 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	if !objectstore.IsObjectLost(err) || former.Manifest == "" {
 		return record, err
 	}
-	_, undoErr := verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), former.Manifest)
-	if undoErr == nil {
-		record, undoErr = s.importCheckpoint(ctx, entry, Source{}, former.Manifest, requireImport(record))
-	}
+	record, undoErr := s.importDisk(ctx, entry.Record.ID, former.Manifest, requireImport(record), func(request copyRequest) error {
+		return s.undoCopy(ctx, request, reader.Manifest)
+	})
 	if undoErr != nil {
 		return record, fmt.Errorf("%w; its former content could not be put back: %w", err, undoErr)
 	}
@@ -179,24 +182,37 @@ func (s *Service) chooseCopyHost(entry catalog.Entry) ids.HostID {
 
 // importCheckpoint takes the name of a manifest, or that of a disk's prefix to empty the disk.
 func (s *Service) importCheckpoint(ctx context.Context, entry catalog.Entry, source Source, name string, precondition provision.Precondition) (vmrecord.Record, error) {
-	request, recordedName := copyRequest{VM: entry.Record.ID, Source: source}, ""
+	return s.importDisk(ctx, entry.Record.ID, name, precondition, func(request copyRequest) error {
+		host := s.chooseCopyHost(entry)
+		if request.Source = source; source == (Source{}) && !s.isVersion3Enabled() {
+			host = s.Transport.GetHost() // An earlier release begins by discarding the disk, which undoCopy cannot undo.
+		}
+		_, err := copyMethod.Call(ctx, s.Transport, host, request)
+		return err
+	})
+}
+
+// importDisk calls overwriteDisk between the beginning and the end of an import of name.
+func (s *Service) importDisk(ctx context.Context, vm ids.VMID, name string, precondition provision.Precondition, overwriteDisk func(copyRequest) error) (vmrecord.Record, error) {
+	request, recordedName := copyRequest{VM: vm}, ""
 	if checkpoint.IsManifestName(name) {
 		request.Manifest = name
 	}
 	if s.isVersion3Enabled() {
 		recordedName = name
 	}
-	record, err := s.Provisioner.BeginImport(ctx, entry.Record.ID, recordedName, precondition)
+	record, err := s.Provisioner.BeginImport(ctx, vm, recordedName, precondition)
 	if err != nil {
 		return record, err
 	}
 	request.SizeBytes, request.Epoch = record.Spec.DiskBytes, record.Epoch
-	if _, err := copyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), request); err != nil {
+	if err := overwriteDisk(request); err != nil {
 		return record, fmt.Errorf("the disk of VM %s is incomplete until a repetition succeeds: %w", record.Spec.Name, err)
 	}
 	return vmrecord.Type.Propose(ctx, s.Provisioner.Groups, record.ID, vmrecord.FinishImport(record.ImportID))
 }
 
+// handleCopy returns the error of a read only if every block has either its former value or that of the checkpoint.
 func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequest) (_ struct{}, err error) {
 	var reader *checkpoint.Reader
 	var ranges []blockstore.Range
@@ -210,13 +226,58 @@ func (s *Service) handleCopy(ctx context.Context, _ ids.HostID, request copyRequ
 	}
 	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
 	defer device.Close()
-	if err = device.WaitUntilReady(ctx); err == nil {
-		err = device.DiscardRange(ctx, 0, request.SizeBytes)
-	}
-	if err != nil {
+	if err := device.WaitUntilReady(ctx); err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, copyRanges(ctx, reader, ranges, device)
+	return struct{}{}, copyRanges(ctx, reader, ranges, device, request.SizeBytes)
+}
+
+// undoCopy puts the checkpoint of request back after a failed handleCopy of snapshot, an earlier one of the same disk.
+// It reads no object of snapshot: a block that only a shared object has is equal in both, so the disk still has it.
+func (s *Service) undoCopy(ctx context.Context, request copyRequest, snapshot checkpoint.Manifest) error {
+	former, err := s.openCheckpoint(ctx, Source{}, request.Manifest)
+	if err != nil {
+		return err
+	}
+	shared, changes := former.WithSize(request.SizeBytes).SplitObjects(snapshot)
+	device := s.Provisioner.Disks.Attach(request.VM, request.SizeBytes, request.Epoch)
+	defer device.Close()
+	if err := device.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	copies, copyCtx := errgroup.WithContext(ctx)
+	copies.SetLimit(copyConcurrency)
+	for first, extentCount := int64(0), (request.SizeBytes-1)/replicastore.ExtentBytes+1; first < extentCount && copyCtx.Err() == nil; first += copyExtentCount {
+		if end := min(first+copyExtentCount, extentCount); snapshot.OverlapsExtents(first, end) || changes.Manifest.OverlapsExtents(first, end) {
+			copies.Go(func() error { return copyChanges(copyCtx, changes, shared, first, end, device) })
+		}
+	}
+	return cmp.Or(copies.Wait(), ctx.Err())
+}
+
+// copyChanges overwrites the extents from first up to end, except the blocks that changes lacks and shared may have.
+func copyChanges(ctx context.Context, changes *checkpoint.Reader, shared checkpoint.Manifest, first, end int64, device *blockstore.Device) error {
+	blocks, err := changes.ReadExtents(ctx, first, end)
+	isShared := make([]bool, end-first)
+	for extent := first; extent < end; extent++ {
+		isShared[extent-first] = shared.OverlapsExtents(extent, extent+1)
+	}
+	isKept := func(block replicastore.Block) bool {
+		return block.Stamp.IsZero() && isShared[block.Index/replicastore.ExtentBlockCount-first]
+	}
+	for err == nil && len(blocks) > 0 {
+		var run []byte
+		offset := blocks[0].Index * replicastore.BlockSize
+		for ; len(blocks) > 0 && !isKept(blocks[0]); blocks = blocks[1:] {
+			run = append(append(run, blocks[0].Data...), make([]byte, replicastore.BlockSize-len(blocks[0].Data))...)
+		}
+		if len(run) == 0 {
+			blocks = blocks[1:]
+		} else {
+			err = overwriteRange(ctx, device, offset, offset, run)
+		}
+	}
+	return err
 }
 
 // ListDataRanges returns, in ascending order, the ranges outside which every byte of the checkpoint is zero.
@@ -234,22 +295,44 @@ func ListDataRanges(ctx context.Context, reader *checkpoint.Reader) (ranges []bl
 	return ranges, err
 }
 
-func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device *blockstore.Device) error {
-	copies, ctx := errgroup.WithContext(ctx)
+// copyRanges writes zeros outside ranges. A failed read starts no further range, but interrupts no write.
+func copyRanges(ctx context.Context, reader *checkpoint.Reader, ranges []blockstore.Range, device *blockstore.Device, sizeBytes int64) error {
+	readCtx, cancelReads := context.WithCancelCause(ctx)
+	defer cancelReads(nil)
+	var copies errgroup.Group
 	copies.SetLimit(copyConcurrency)
-	for _, selected := range ranges {
-		copies.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+	var previousEnd int64
+	for _, selected := range append(slices.Clip(ranges), blockstore.Range{Offset: sizeBytes}) {
+		if readCtx.Err() != nil {
+			break
+		}
+		holeOffset := previousEnd
+		previousEnd = selected.Offset + selected.Length
+		copies.Go(func() (err error) {
 			data := make([]byte, selected.Length)
-			if err := reader.ReadAt(ctx, data, selected.Offset); err != nil {
-				return err
+			if len(data) > 0 {
+				if err := reader.ReadAt(readCtx, data, selected.Offset); err != nil {
+					cancelReads(err)
+					return nil
+				}
 			}
-			return writeNonZeroRuns(ctx, device, data, selected.Offset)
+			if err = overwriteRange(ctx, device, holeOffset, selected.Offset, data); err != nil {
+				cancelReads(err)
+			}
+			return err
 		})
 	}
-	return copies.Wait()
+	return cmp.Or(copies.Wait(), context.Cause(readCtx))
+}
+
+// overwriteRange writes zeros from holeOffset up to offset, and data from there on.
+func overwriteRange(ctx context.Context, device *blockstore.Device, holeOffset, offset int64, data []byte) error {
+	if length := offset + int64(len(data)) - holeOffset; length > 0 {
+		if err := device.DiscardRange(ctx, holeOffset, length); err != nil {
+			return err
+		}
+	}
+	return writeNonZeroRuns(ctx, device, data, offset)
 }
 
 // writeNonZeroRuns keeps the disk as sparse as its source.

@@ -95,6 +95,11 @@ func (o Object) overlapsExtents(first, end int64) bool {
 	return slices.ContainsFunc(o.Spans, func(span Span) bool { return span.countOverlap(first, end) > 0 })
 }
 
+// OverlapsExtents reports whether an object may have a block of the extents from first up to end.
+func (m Manifest) OverlapsExtents(first, end int64) bool {
+	return slices.ContainsFunc(m.Objects, func(object Object) bool { return object.overlapsExtents(first, end) })
+}
+
 // GetDiskPrefix returns the common beginning of the names of the objects that disk owns.
 func GetDiskPrefix(disk ids.VMID) string { return fmt.Sprintf("%016x/", uint64(disk)) }
 

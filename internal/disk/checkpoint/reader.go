@@ -115,6 +115,24 @@ func (r *Reader) WithSize(sizeBytes int64) *Reader {
 	return resized
 }
 
+// SplitObjects returns the objects of r that earlier, a checkpoint of the same disk, also lists, and a reader of the others.
+func (r *Reader) SplitObjects(earlier Manifest) (shared Manifest, changes *Reader) {
+	isShared := map[string]bool{}
+	for _, object := range earlier.Objects {
+		isShared[object.Name] = true
+	}
+	changes = r.WithPriority(r.priority)
+	changes.Manifest.Objects = nil
+	for _, object := range r.Manifest.Objects {
+		if isShared[object.Name] {
+			shared.Objects = append(shared.Objects, object)
+		} else {
+			changes.Manifest.Objects = append(changes.Manifest.Objects, object)
+		}
+	}
+	return shared, changes
+}
+
 // ReadExtents returns every block of the extents from first up to end. One that was never written has no stamp.
 func (r *Reader) ReadExtents(ctx context.Context, first, end int64) ([]replicastore.Block, error) {
 	if first < 0 || first >= end || end > min(r.Manifest.getExtentCount(), first+MaxReadExtentCount) {
