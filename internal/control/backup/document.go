@@ -11,6 +11,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/blockstore"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
@@ -122,6 +123,10 @@ func (s *Service) publishDocument(ctx context.Context, expected Document) error 
 	}
 	record, err := vmrecord.Type.Read(ctx, s.Provisioner.Groups, expected.ID)
 	if err != nil || record.Intent == vmrecord.IntentDeleted {
+		return err
+	}
+	// A disk whose group does not answer is no reason to hold back the spec.
+	if err := s.Provisioner.Disks.ValidateHistory(ctx, record.ID); errors.Is(err, blockstore.ErrOutdatedRecord) {
 		return err
 	}
 	document := s.buildDocument(ctx, record)

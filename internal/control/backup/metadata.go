@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 	"evac/internal/format/wire"
@@ -79,8 +81,36 @@ func (s *Service) publishImages(ctx context.Context) error {
 		return err
 	}
 	images, err := s.Provisioner.Images.ListImages(ctx)
+	if err == nil {
+		index, _ := wire.Decode[imageIndex](stored) // One that cannot be decoded is replaced.
+		images, err = keepUnknownImages(ctx, store, images, index.Images)
+	}
 	if content := encodeImageIndex(images); err == nil && !bytes.Equal(stored, content) {
 		return store.PutVerified(ctx, imageIndexName, content, metadataPriority)
 	}
 	return err
+}
+
+// keepUnknownImages adds to images those of published that it has no entry for, as in an old data directory or a
+// recovered catalog. A deleted image keeps its entry until it has left the index, and then loses its manifest.
+func keepUnknownImages(ctx context.Context, store *objectstore.Store, images, published []image.Image) ([]image.Image, error) {
+	isKnown := map[vmrecord.ImageID]bool{}
+	for _, known := range images {
+		isKnown[known.ID] = true
+	}
+	for _, unknown := range slices.DeleteFunc(published, func(i image.Image) bool { return isKnown[i.ID] }) {
+		if _, err := checkpoint.LoadManifest(ctx, store, unknown.Manifest, metadataPriority); err == nil {
+			images = append(images, unknown)
+		} else if !objectstore.IsObjectLost(err) {
+			return nil, err
+		}
+	}
+	// A name belongs to the latest image that has had it.
+	images, createTimes := selectUsableImages(images), map[string]time.Time{}
+	for _, usable := range images {
+		if usable.CreateTime.After(createTimes[usable.Name]) {
+			createTimes[usable.Name] = usable.CreateTime
+		}
+	}
+	return slices.DeleteFunc(images, func(i image.Image) bool { return i.CreateTime.Before(createTimes[i.Name]) }), nil
 }

@@ -83,7 +83,7 @@ func (s *Store) requestCheckpoint(ctx context.Context, disk ids.VMID, pinID stri
 				result, err = finish(version)
 			}
 			if err == nil || errors.Is(err, diskrecord.ErrTooManyPins) || errors.Is(err, diskrecord.ErrInvalidCommand) ||
-				errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, diskrecord.ErrPartialCheckpoint) {
+				errors.Is(err, diskrecord.ErrCorruptCheckpoint) || errors.Is(err, diskrecord.ErrPartialCheckpoint) || errors.Is(err, ErrOutdatedRecord) {
 				return result, err
 			} else if errors.Is(err, objectstore.ErrUnavailable) || errors.Is(err, objectstore.ErrThrottled) {
 				storeErr = err

@@ -48,6 +48,9 @@ type uploader struct {
 	manifest     checkpoint.Manifest
 	manifestName string
 	collector    checkpoint.Collector
+	// confirmHistory sets these. No object of foreignPins is collected.
+	isHistoryConfirmed bool
+	foreignPins        []diskrecord.Pin
 
 	// The task and the scheduler use these fields in turn.
 	hasExcessGarbage bool
@@ -141,12 +144,12 @@ func (w *replicaWorker) maintainCheckpoints(ctx context.Context) error {
 
 // sweepObjects deletes what failed uploads and removed pins have left, and notices missing objects.
 func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Record) error {
-	u, store, latest := &w.uploader, w.store.getObjectStore(), record.Checkpoints.Latest
+	u, latest := &w.uploader, record.Checkpoints.Latest
 	if err := u.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer u.lock.Release(1)
-	names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(w.disk))
+	names, err := w.confirmHistory(ctx)
 	if err != nil || record.Checkpoints.IsSuspended() {
 		return err
 	}
@@ -165,6 +168,7 @@ func (w *replicaWorker) sweepObjects(ctx context.Context, record diskrecord.Reco
 
 // collectGarbage requires the uploader's lock.
 func (w *replicaWorker) collectGarbage(ctx context.Context, record diskrecord.Record, candidates []string) error {
+	record.Checkpoints.Pins = slices.Concat(record.Checkpoints.Pins, w.uploader.foreignPins)
 	return w.store.collectObjects(ctx, &w.uploader.collector, record, candidates)
 }
 
@@ -204,6 +208,11 @@ func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_
 		return diskrecord.Checkpoint{}, false, err
 	}
 	defer u.lock.Release(1)
+	if !u.isHistoryConfirmed {
+		if _, err := w.confirmHistory(ctx); err != nil {
+			return diskrecord.Checkpoint{}, false, err
+		}
+	}
 	record, err := s.readRecord(ctx, w.disk)
 	replica, replicaErr := s.engine.GetReplica(w.disk)
 	if err := cmp.Or(err, replicaErr); err != nil {
@@ -384,6 +393,9 @@ func (w *replicaWorker) reportObjectFailure(ctx context.Context, version uint64,
 		return false
 	}
 	wasKnown := w.getRecord().Checkpoints.NeedsRewrite
+	if !wasKnown && len(w.getRecord().Replicas) == 1 && errors.Is(w.store.ValidateHistory(ctx, w.disk), ErrOutdatedRecord) {
+		return false // A later history has collected the object.
+	}
 	record, proposalErr := w.store.proposeCommand(ctx, w.disk, diskrecord.RequestRewrite(version))
 	if w.adoptRecord(record); proposalErr == nil && !wasKnown {
 		w.store.config.Logger.Error("an object of a checkpoint is missing or damaged; the disk is uploaded again", "disk", w.disk, "error", err)

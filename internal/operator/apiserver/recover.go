@@ -55,5 +55,8 @@ func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.Reco
 	if err != nil {
 		return nil, "", err
 	}
-	return s.Provisioner.RecoverVM(ctx, entry.Summary, request.AllowFormerCopy)
+	if groups, formerCopyHost, err = s.Provisioner.RecoverVM(ctx, entry.Summary, request.AllowFormerCopy); err == nil {
+		err = s.Provisioner.Disks.AcceptOutdatedRecord(ctx, entry.Record.ID)
+	}
+	return groups, formerCopyHost, err
 }

@@ -123,6 +123,7 @@ var errorCodes = []struct {
 	{image.ErrTooMany, connect.CodeResourceExhausted},
 	{backup.ErrNotFound, connect.CodeNotFound},
 	{backup.ErrOutdated, connect.CodeDataLoss},
+	{blockstore.ErrOutdatedRecord, connect.CodeFailedPrecondition},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},

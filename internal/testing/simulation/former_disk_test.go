@@ -30,7 +30,7 @@ func runAtEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 
 func TestSnapshotRestoreSparesADiskThatCannotBeUploaded(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterAtVersion(t, number, nil, func(b *backupCluster) {
+		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
 			b.createFilledVM(1)
 			createSnapshot(b.Cluster, subjectVM, "good")
 			b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
@@ -51,7 +51,7 @@ func TestSnapshotRestoreSparesADiskThatCannotBeUploaded(t *testing.T) {
 // first object after a concurrent deletion of the snapshot has been collected. That read returns readErr unless it is nil.
 func runDeletionRaceAtVersion2(t *testing.T, readErr error, test func(*backupCluster, error)) {
 	t.Parallel()
-	runBackupClusterAtVersion(t, version.V2, nil, func(b *backupCluster) {
+	runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
 		b.createFilledVM(1)
 		snapshot := createSnapshot(b.Cluster, subjectVM, "good")
 		snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
@@ -104,7 +104,7 @@ func TestInterruptedRestoreKeepsTheFormerDiskAtVersion2(t *testing.T) {
 func TestDiskReturnsIfAnObjectThatItSharesWithTheSnapshotIsLost(t *testing.T) {
 	const extentBytes, diskBytes = replicastore.ExtentBytes, 18 * replicastore.ExtentBytes
 	runAtEachVersion(t, func(t *testing.T, number version.Number) {
-		runBackupClusterAtVersion(t, number, nil, func(b *backupCluster) {
+		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
 			spec := newSubjectSpec()
 			spec.DiskBytes = diskBytes
 			b.RequireNoError(getError(b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,11 +17,8 @@ import (
 	"evac/api/client"
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
-	"evac/internal/cluster/clusterversion"
-	"evac/internal/cluster/membership"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/operator/apiserver"
 )
@@ -68,18 +66,18 @@ type backupCluster struct {
 // runBackupCluster returns the objects that the cluster would leave if it were lost when test returns. If source is
 // not nil, the cluster has no store of its own, and reads source as backupSource.
 func runBackupCluster(t *testing.T, source *objectstoretest.Bucket, test func(*backupCluster)) *objectstoretest.Bucket {
-	return runBackupClusterAtVersion(t, version.Supported.Max, source, test)
+	return runBackupClusterWithOptions(t, Options{}, source, test)
 }
 
-func runBackupClusterAtVersion(t *testing.T, clusterVersion version.Number, source *objectstoretest.Bucket, test func(*backupCluster)) (remains *objectstoretest.Bucket) {
+// runBackupClusterWithOptions uses only HostCount and ClusterVersion of overrides.
+func runBackupClusterWithOptions(t *testing.T, overrides Options, source *objectstoretest.Bucket, test func(*backupCluster)) (remains *objectstoretest.Bucket) {
 	b := &backupCluster{}
 	b.clearHook()
-	options := Options{Seed: getFirstSeed(t), HostCount: 3, GroupSize: 3, DiskBytes: 64 << 20, HasObjectStore: source == nil}
-	options.ConfigureMember = func(member *membership.Member) {
-		member.Versions.Max, member.ClusterVersion = clusterVersion, clusterVersion
+	options := Options{
+		Seed: getFirstSeed(t), HostCount: cmp.Or(overrides.HostCount, 3), GroupSize: 3, DiskBytes: 64 << 20, HasObjectStore: source == nil,
+		ClusterVersion: overrides.ClusterVersion,
 	}
 	options.ConfigureNode = func(host *Host, config *agent.NodeConfig) {
-		host.cluster.RequireNoError(clusterversion.SaveVersion(config.FS, config.DataDirectory, clusterVersion))
 		config.OpenBucket = func(objectstore.Location, objectstore.Credentials, *linksched.Scheduler) (objectstore.Bucket, error) {
 			if source != nil {
 				return hookedBucket{source, &b.hook}, nil
