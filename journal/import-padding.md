@@ -11,6 +11,6 @@ overwrites the start of the disk.
 
 The import reads that block first, under its own epoch, and pads with the disk's bytes. A new image in the store has no earlier bytes and is still padded with zeros.
 
-**Cost.** One read for an unaligned image. Such an import fails if that block is unreadable.
+**Cost.** One read for an unaligned image. It also made the import fail if that block was [unreadable](padding-of-an-unreadable-block.md).
 
 **Test.** `TestImportAndExportAreExactAndFenced` now expects the earlier bytes.

@@ -72,6 +72,9 @@ func (s *Service) openCheckpoint(ctx context.Context, source Source, manifestNam
 // RestoreSnapshot overwrites the disk of a stopped VM whose record precondition accepts. It leaves the disk alone
 // unless every object of the snapshot can be read and the disk is saved, and puts it back if one is lost during the copy.
 func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snapshot Snapshot, precondition provision.Precondition) (record vmrecord.Record, err error) {
+	if err := s.Provisioner.Disks.ValidateNotLost(ctx, entry.Record.ID); err != nil {
+		return entry.Record, fmt.Errorf("VM %s is unchanged, and evac image import --snapshot can copy its snapshot: %w", entry.Record.Spec.Name, err)
+	}
 	reader, err := s.openCheckpoint(ctx, Source{}, snapshot.Manifest)
 	if err == nil {
 		_, err = verifyMethod.Call(ctx, s.Transport, s.chooseCopyHost(entry), snapshot.Manifest)

@@ -103,6 +103,28 @@ func (s *Store) HasLostObjects(ctx context.Context, disk ids.VMID) bool {
 	return err == nil && hasLostObjects(record)
 }
 
+// IsObjectOfBlockLost is HasLostObjects for an object that a fetch of the block at offset needs.
+func (s *Store) IsObjectOfBlockLost(ctx context.Context, disk ids.VMID, offset int64) bool {
+	record, err := s.readRecord(ctx, disk)
+	if err != nil || !hasLostObjects(record) || !s.HasObjectStore() {
+		return false
+	}
+	reader, err := checkpoint.Open(ctx, s.getObjectStore(), record.Checkpoints.Latest.Manifest, objectstore.FixedPriority(linksched.ClassGuestIO))
+	if err == nil {
+		_, err = reader.ReadExtents(ctx, offset/extentBytes, offset/extentBytes+1)
+	}
+	return isObjectLost(err)
+}
+
+// ValidateNotLost returns ErrDiskLost if the committed record of disk says so.
+func (s *Store) ValidateNotLost(ctx context.Context, disk ids.VMID) error {
+	record, err := s.readRecord(ctx, disk)
+	if err == nil && record.Lost {
+		return fmt.Errorf("disk %s: %w; see evac status", disk, ErrDiskLost)
+	}
+	return err
+}
+
 func hasLostObjects(record diskrecord.Record) bool {
 	return !record.Lost && record.Checkpoints.NeedsRewrite && !record.Checkpoints.IsSuspended() && len(record.ListFullHosts()) == 0
 }

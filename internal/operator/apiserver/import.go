@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/disk/blockstore"
 	"evac/internal/vm/driver"
@@ -23,6 +25,8 @@ const (
 	maxPendingRequests = 16
 	// diskRequestTimeout ends a transfer whose disk has become unavailable.
 	diskRequestTimeout = 2 * time.Minute
+	// paddingReadTimeout is the interval at which a waiting read is compared with the evidence of a loss.
+	paddingReadTimeout = 15 * time.Second
 )
 
 // attachDisk attaches the disk under the epoch of record, so that a later epoch fences the device.
@@ -51,7 +55,7 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 		return nil, err
 	}
 	defer device.Close()
-	padding, err := readPadding(ctx, device, stream.Msg().SizeBytes)
+	padding, err := readPadding(ctx, device, stream.Msg().SizeBytes, s.newLossCheck(record))
 	if err != nil {
 		return nil, err
 	}
@@ -67,35 +71,81 @@ func (s *Server) ImportDisk(ctx context.Context, stream *connect.ClientStream[ev
 	return &evacv1.ImportDiskResponse{}, nil
 }
 
-// readPadding returns the disk's bytes from imageBytes to the end of their block, which an import must keep.
-func readPadding(ctx context.Context, device *blockstore.Device, imageBytes int64) ([]byte, error) {
+// lossCheck reports whether the block at offset is known to be in no replica and no object.
+type lossCheck func(ctx context.Context, offset int64) bool
+
+func (s *Server) newLossCheck(record vmrecord.Record) lossCheck {
+	return func(ctx context.Context, offset int64) bool {
+		return s.Provisioner.Disks.IsObjectOfBlockLost(ctx, record.ID, offset)
+	}
+}
+
+// readPadding returns the disk's bytes from imageBytes to the end of their block, which an import must keep. It returns
+// none if the block is lost, because an import is how such a disk is repaired.
+func readPadding(ctx context.Context, device exportSource, imageBytes int64, isLost lossCheck) ([]byte, error) {
 	tailBytes := imageBytes % driver.BlockSize
 	if tailBytes == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, diskRequestTimeout)
 	defer cancel()
-	block := make([]byte, driver.BlockSize)
-	if err := device.ReadAt(ctx, block, imageBytes-tailBytes); err != nil {
-		return nil, fmt.Errorf("read the block in which the image of %d bytes ends: %w", imageBytes, err)
+	for block, offset := make([]byte, driver.BlockSize), imageBytes-tailBytes; ; {
+		readCtx, cancelRead := context.WithTimeout(ctx, paddingReadTimeout)
+		err := device.ReadAt(readCtx, block, offset)
+		hasTimedOut := readCtx.Err() != nil && ctx.Err() == nil
+		switch cancelRead(); {
+		case err == nil:
+			return block[tailBytes:], nil
+		case errors.Is(err, blockstore.ErrCorrupt), hasTimedOut && isLost(ctx, offset):
+			return nil, nil
+		case !hasTimedOut:
+			return nil, fmt.Errorf("read the block in which the image of %d bytes ends: %w", imageBytes, err)
+		}
 	}
-	return block[tailBytes:], nil
+}
+
+// probeDisk does what an import does before its first write, under an epoch that leaves the VM able to start.
+func (s *Server) probeDisk(ctx context.Context, vm ids.VMID, request *evacv1.ImportDiskRequest) error {
+	claimCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	record, err := vmrecord.Type.Read(claimCtx, s.Groups, vm)
+	if err != nil || record.HasUnfinishedImport() {
+		return err
+	} else if err := cmp.Or(requireRevision(ctx, request.Revision)(record), record.ValidateStopped()); err != nil {
+		return err
+	} else if err := s.Provisioner.Disks.ValidateNotLost(claimCtx, vm); err != nil {
+		return fmt.Errorf("the disk of VM %s is unchanged: %w", record.Spec.Name, err)
+	}
+	if record, err = vmrecord.Type.Propose(claimCtx, s.Groups, vm, vmrecord.ClaimDisk(record.Epoch)); err != nil {
+		return err
+	}
+	device, err := s.attachDisk(ctx, record)
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	_, err = readPadding(ctx, device, request.SizeBytes, s.newLossCheck(record))
+	return err
 }
 
 // beginImport records the import before its first write.
 func (s *Server) beginImport(ctx context.Context, request *evacv1.ImportDiskRequest) (vmrecord.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	lookupCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	entry, err := s.findVMToErase(ctx, request.Name, request.VmId)
+	entry, err := s.findVMToErase(lookupCtx, request.Name, request.VmId)
 	if err != nil {
 		return entry.Record, err
 	}
 	if diskBytes := entry.Record.Spec.DiskBytes; request.SizeBytes <= 0 || request.SizeBytes > diskBytes {
 		return entry.Record, newError(connect.CodeInvalidArgument, "the image has %d bytes, expected 1 to the %d bytes of the disk of VM %s", request.SizeBytes, diskBytes, request.Name)
 	}
-	if err := s.Provisioner.ValidateFirstUse(ctx, entry); err != nil {
+	if err := s.Provisioner.ValidateFirstUse(lookupCtx, entry); err != nil {
+		return entry.Record, err
+	} else if err := s.probeDisk(ctx, entry.Record.ID, request); err != nil {
 		return entry.Record, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	return s.Provisioner.BeginImport(ctx, entry.Record.ID, "", requireRevision(ctx, request.Revision))
 }
 

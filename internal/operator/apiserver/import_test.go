@@ -1,0 +1,21 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"evac/internal/disk/blockstore"
+)
+
+type failingSource struct{ err error }
+
+func (s failingSource) ReadAt(context.Context, []byte, int64) error { return s.err }
+
+func TestPaddingIsOmittedOnlyForACorruptBlock(t *testing.T) {
+	for readErr, expectedErr := range map[error]error{blockstore.ErrCorrupt: nil, blockstore.ErrStaleEpoch: blockstore.ErrStaleEpoch} {
+		if padding, err := readPadding(t.Context(), failingSource{readErr}, 512, nil); padding != nil || !errors.Is(err, expectedErr) {
+			t.Errorf("after the read error %v, the padding has %d bytes and the error %v, expected none and %v", readErr, len(padding), err, expectedErr)
+		}
+	}
+}
