@@ -66,7 +66,7 @@ func collectPacks(ctx context.Context, store *objectstore.Store) error {
 
 // collectVM deletes the document last, because the next pass finds the remaining objects through it.
 func (s *Service) collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
-	if err := checkpoint.RecordDeletion(ctx, store, s.Transport.GetVersions(), document.ID); err != nil {
+	if err := s.Provisioner.Disks.RecordDeletion(ctx, document.ID); err != nil {
 		return err
 	} else if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
 		return err

@@ -53,6 +53,32 @@ func (d Document) getName() string {
 	return fmt.Sprintf(documentNameFormat, uint64(d.ID), uint64(d.ImageID))
 }
 
+// isDeleted reports a document of ClearDocument.
+func (d Document) isDeleted() bool { return d.Version != 0 && d.Spec.Name == "" }
+
+// ClearDocument precedes the removal of the objects of a deleted VM at cluster version 2, which has no deletion
+// markers. The document stays for the collection, but has no spec and no whole disk, so no release restores it.
+func ClearDocument(ctx context.Context, store *objectstore.Store, vm ids.VMID) error {
+	documents, err := listDocuments(ctx, store, getDocumentPrefix(vm))
+	for _, document := range documents {
+		document.Version, document.IsImporting = formatVersion, true
+		err = errors.Join(err, store.Put(ctx, document.getName(), wire.Encode(document), metadataPriority))
+	}
+	return err
+}
+
+// ValidateImportPublished returns nil if the stored document of record reports its unfinished import. At cluster
+// version 2, nothing else keeps a restore from taking a checkpoint with a part of that import for a whole disk.
+func ValidateImportPublished(ctx context.Context, store *objectstore.Store, record vmrecord.Record) error {
+	stored, err := loadObject[Document](ctx, store, Document{ID: record.ID, ImageID: record.ImageID}.getName())
+	if objectstore.IsObjectLost(err) || err == nil && (!stored.IsImporting || stored.ImportID != record.ImportID) {
+		return fmt.Errorf("the spec of VM %s in the object store does not report its import yet", record.Spec.Name)
+	}
+	return err
+}
+
+func getDocumentPrefix(vm ids.VMID) string { return fmt.Sprintf("%s%016x", documentPrefix, uint64(vm)) }
+
 // listDocuments returns documents that have only their two IDs.
 func listDocuments(ctx context.Context, store *objectstore.Store, prefix string) (documents []Document, err error) {
 	objects, err := store.List(ctx, prefix)

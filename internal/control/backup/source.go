@@ -77,6 +77,7 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 			listing.DocumentErrors[documents[index].ID] = err
 		}
 	}
+	documents = slices.DeleteFunc(documents, Document.isDeleted)
 	slices.SortFunc(documents, func(a, b Document) int {
 		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
 	})
@@ -130,7 +131,7 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if err != nil {
 		return nil, err
 	}
-	listed, err := listDocuments(ctx, store, fmt.Sprintf("%s%016x", documentPrefix, uint64(vm)))
+	listed, err := listDocuments(ctx, store, getDocumentPrefix(vm))
 	if len(listed) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
 	}
@@ -138,7 +139,9 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
 		return nil, err
 	}
-	if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
+	if v.document.isDeleted() {
+		return nil, fmt.Errorf("VM %v was deleted: %w", vm, ErrNotFound)
+	} else if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
 		return nil, err
 	}
 	// A marker precedes the removal of objects, so it is listed after them.

@@ -15,6 +15,7 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -188,11 +189,21 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 	return s.createDisk(ctx, disk, diskrecord.NewClonedRecord(sizeBytes, hosts, first), origin.SizeBytes, voters)
 }
 
+// RecordDeletion precedes the removal of the objects of a deleted disk, so that no restore takes what remains for the disk.
+func (s *Store) RecordDeletion(ctx context.Context, disk ids.VMID) error {
+	if s.config.Transport.GetVersions().IsEnabled(version.V3) {
+		return checkpoint.RecordDeletion(ctx, s.getObjectStore(), disk)
+	} else if s.config.ClearDocument != nil {
+		return s.config.ClearDocument(ctx, s.getObjectStore(), disk)
+	}
+	return nil
+}
+
 // collectObjects is checkpoint.Collector.CollectGarbage, after the marker of a deleted disk.
 func (s *Store) collectObjects(ctx context.Context, collector *checkpoint.Collector, record diskrecord.Record, candidates []string) error {
 	store := s.getObjectStore()
 	if record.Deleted {
-		if err := checkpoint.RecordDeletion(ctx, store, s.config.Transport.GetVersions(), collector.Disk); err != nil {
+		if err := s.RecordDeletion(ctx, collector.Disk); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/disk/objectstore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 )
 
@@ -20,11 +19,8 @@ func GetDeletionName(disk ids.VMID) string {
 }
 
 // RecordDeletion precedes the removal of the latest checkpoint of a deleted disk, so that the restore of a cluster does
-// not take what remains for the disk. Cluster version 2 has no markers.
-func RecordDeletion(ctx context.Context, store *objectstore.Store, versions *version.Tracker, disk ids.VMID) error {
-	if !versions.IsEnabled(version.V3) {
-		return nil
-	}
+// not take what remains for the disk. It requires cluster version 3.
+func RecordDeletion(ctx context.Context, store *objectstore.Store, disk ids.VMID) error {
 	return store.Put(ctx, GetDeletionName(disk), nil, objectstore.FixedPriority(linksched.ClassControl))
 }
 

@@ -11,6 +11,7 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 )
 
 func TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished(t *testing.T) {
@@ -92,9 +93,10 @@ func TestClusterRestoreOrdersTheManifestsOfOneVersion(t *testing.T) {
 	}), 2)
 }
 
-func TestClusterRestoreOmitsADeletedVM(t *testing.T) {
-	t.Parallel()
-	source := runBackupCluster(t, nil, func(b *backupCluster) {
+func TestClusterRestoreOmitsADeletedVM(t *testing.T) { runAtEachVersion(t, runDeletedVMTest) }
+
+func runDeletedVMTest(t *testing.T, number version.Number) {
+	source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
 		b.createBusyVM()
 		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + time.Second))) // A collection has just run.
 		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
@@ -121,6 +123,16 @@ func TestClusterRestoreDetectsAnImportThatTheDocumentLacks(t *testing.T) {
 		b.requireReportedLoss()
 		b.requireDisk(1)
 	})
+}
+
+func TestNoCheckpointOfAnImportPrecedesItsDocumentAtVersion2(t *testing.T) {
+	t.Parallel()
+	requireRestoredDisk(t, runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
+		b.startHalfImport(2)
+		time.Sleep(publicationTime)
+	}), 1)
 }
 
 func TestMetadataInTheBucketIsRepaired(t *testing.T) {
