@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -58,6 +60,29 @@ func TestCallErrorsKeepTheirClass(t *testing.T) {
 		c.hosts[1].Close()
 		_, err = echoMethod.Call(t.Context(), c.hosts[1], 2, nil)
 		requireError(t, err, transport.ErrClosed)
+	})
+}
+
+func TestVersion3RaisesTheSizeLimit(t *testing.T) {
+	// framingBytes covers the encoding of a byte slice and the header of a call.
+	const framingBytes = 64
+	defer debug.SetGCPercent(debug.SetGCPercent(10)) // Each call copies its payload several times.
+	runCluster(t, 2, 0, func(t *testing.T, c cluster) {
+		upload, download := transport.Method[[]byte, int]{Name: "upload"}, transport.Method[int, []byte]{Name: "download"}
+		payload := make([]byte, 256<<20)
+		for _, host := range c.hosts[1:] {
+			host.GetVersions().SetClusterVersion(version.V3)
+		}
+		upload.Handle(c.hosts[2], func(_ context.Context, _ ids.HostID, request []byte) (int, error) { return len(request), nil })
+		download.Handle(c.hosts[2], func(_ context.Context, _ ids.HostID, length int) ([]byte, error) { return payload[:length], nil })
+		for length, expected := range map[int]error{len(payload) - framingBytes: nil, len(payload): transport.ErrTooLarge} {
+			uploadedBytes, err := upload.Call(t.Context(), c.hosts[1], 2, payload[:length])
+			requireError(t, err, expected)
+			response, err := download.Call(t.Context(), c.hosts[1], 2, length)
+			if requireError(t, err, expected); expected == nil && (uploadedBytes != length || len(response) != length) {
+				t.Errorf("the request had %d bytes and the response %d, expected %d", uploadedBytes, len(response), length)
+			}
+		}
 	})
 }
 
