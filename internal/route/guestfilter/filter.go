@@ -36,6 +36,10 @@ const (
 	icmpUnreachable = 3
 )
 
+// azurePlatformAddress serves the configuration and the certificates of the calling machine, as a metadata service
+// does. It also serves DNS and sends health probes, which guests keep.
+var azurePlatformAddress = netip.AddrFrom4([4]byte{168, 63, 129, 16})
+
 // Filter is safe for concurrent use.
 type Filter struct {
 	members membership.Directory
@@ -93,7 +97,11 @@ func (f *Filter) AllowsPacket(packet []byte) bool {
 		return false
 	}
 	destination := netip.AddrFrom4([4]byte(packet[16:]))
-	if destination.IsGlobalUnicast() {
+	if destination == azurePlatformAddress {
+		if isReply(packet) || IsForDNSPort(packet) {
+			return true
+		}
+	} else if destination.IsGlobalUnicast() {
 		if _, isNode := (*f.nodes.Load())[destination.As4()]; !isNode || isReply(packet) {
 			return true
 		}

@@ -57,6 +57,19 @@ func TestOnlyRepliesReachNodes(t *testing.T) {
 	}
 }
 
+func TestAzurePlatformServesGuestsOnlyDNS(t *testing.T) {
+	platform := azurePlatformAddress.String()
+	query := buildPacket(platform, unix.IPPROTO_UDP, 0)
+	query[ipv4MinHeaderSize+3] = DNSPort
+	filter := newTestFilter()
+	if filter.AllowsPacket(buildPacket(platform, unix.IPPROTO_TCP, tcpFlagSYN)) {
+		t.Error("a guest may open a connection to the platform")
+	}
+	if !filter.AllowsPacket(query) || !filter.AllowsPacket(buildPacket(platform, unix.IPPROTO_TCP, tcpFlagSYN|tcpFlagACK)) {
+		t.Error("a DNS query or the answer to a health probe is dropped")
+	}
+}
+
 func FuzzNoUDPReachesNode(f *testing.F) {
 	f.Add(buildPacket(nodeAddress.String(), unix.IPPROTO_UDP, 0))
 	f.Add(buildPacket(nodeAddress.String(), unix.IPPROTO_TCP, tcpFlagACK))
