@@ -58,7 +58,7 @@ func (i *instance) startFirewall() {
 	}
 	i.mu.Unlock()
 	current := &ingress{}
-	i.applyIngress(current)
+	i.applyIngress(current, true)
 	i.watchers.Go(func() {
 		for {
 			var delay time.Duration
@@ -68,12 +68,12 @@ func (i *instance) startFirewall() {
 			if !i.ingressChanged.Wait(i.ctx, delay) {
 				return
 			}
-			i.applyIngress(current)
+			i.applyIngress(current, false)
 		}
 	})
 }
 
-func (i *instance) applyIngress(current *ingress) {
+func (i *instance) applyIngress(current *ingress, isFirstCall bool) {
 	texts := i.getRecord().Spec.Ingress
 	hasChanged := !slices.Equal(texts, current.texts)
 	if hasChanged {
@@ -85,6 +85,9 @@ func (i *instance) applyIngress(current *ingress) {
 		current.hasLabels = slices.ContainsFunc(rules, func(rule vmrecord.IngressRule) bool { return len(rule.Labels) > 0 })
 	}
 	if current.hasLabels {
+		if isFirstCall && i.incoming != nil {
+			i.directory.InheritListings(i.incoming.ctx, i.incoming.source.Host)
+		}
 		changeCount := i.directory.Refresh(i.ctx)
 		hasChanged, current.changeCount = hasChanged || changeCount != current.changeCount, changeCount
 	}

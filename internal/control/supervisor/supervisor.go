@@ -118,7 +118,7 @@ var errShutdown = errors.New("the agent is shutting down")
 func Start(config Config) *Supervisor {
 	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.directory = &directory.Follower{Transport: s.Transport, Members: s.Members}
+	s.directory = directory.NewFollower(s.Transport, s.Members)
 	if s.started, s.adoptionErrors = make(chan struct{}), map[migration.Key]error{}; s.Keeper != nil {
 		s.registerOrphans()
 	}

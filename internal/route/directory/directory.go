@@ -55,7 +55,7 @@ func isFullPage(changes map[catalog.Shard]catalog.Listing) bool {
 
 type digests [catalog.ShardCount]uint64
 
-// changesMethod returns one page of the shards that the gateway knows with other digests.
+// changesMethod returns one page of the shards that the called node knows with other digests.
 var changesMethod = transport.Method[digests, map[catalog.Shard]catalog.Listing]{Name: "directory.changes", Class: linksched.ClassControl}
 
 // Directory is safe for concurrent use. The zero value knows no shard.

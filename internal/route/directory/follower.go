@@ -10,11 +10,15 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
+	"evac/internal/format/version"
 	"evac/internal/network/transport"
 )
 
 // PollInterval is the age up to which a Follower's copy counts as current.
 const PollInterval = 500 * time.Millisecond
+
+// idleAge is the time without a poll after which no VM of the agent has used its copy.
+const idleAge = 4 * PollInterval
 
 // Follower is an agent's Directory. It is safe for concurrent use.
 type Follower struct {
@@ -22,63 +26,107 @@ type Follower struct {
 	Transport *transport.Transport
 	Members   membership.Directory
 
-	// timeout is accessed only by the running poll. It is zero before the first.
+	// timeout and gateway are accessed only by the running poll. They are zero before the first.
 	timeout time.Duration
+	// gateway is kept while it answers, because another may be slightly behind it.
+	gateway ids.HostID
 
 	// mu guards the fields below.
 	mu sync.Mutex
 	// pollEnded is nil unless a poll runs.
-	pollEnded chan struct{}
-	pollTime  time.Time
-	// gateway is kept while it answers, because another may be slightly behind it.
-	gateway     ids.HostID
+	pollEnded   chan struct{}
+	pollTime    time.Time
 	changeCount uint64
+}
+
+// NewFollower returns a Follower that also serves its copy to the targets of the agent's migrations.
+func NewFollower(t *transport.Transport, members membership.Directory) *Follower {
+	f := &Follower{Transport: t, Members: members}
+	f.serveChanges(t)
+	return f
 }
 
 // Refresh polls a gateway unless the copy is current, and returns a number that changes with the copy.
 func (f *Follower) Refresh(ctx context.Context) (changeCount uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if pollEnded := f.pollEnded; pollEnded != nil {
-		f.mu.Unlock()
-		<-pollEnded
-		f.mu.Lock()
-	} else if time.Since(f.pollTime) >= PollInterval {
-		f.pollEnded = make(chan struct{})
-		gateway := f.gateway
-		f.mu.Unlock()
-		gateway, changedCount := f.pollGateway(context.WithoutCancel(ctx), gateway)
-		f.mu.Lock()
-		close(f.pollEnded)
-		f.pollEnded, f.pollTime, f.gateway, f.changeCount = nil, time.Now(), gateway, f.changeCount+uint64(changedCount)
+	if !f.awaitPollLocked() && time.Since(f.pollTime) >= PollInterval {
+		f.runPollLocked(func() int { return f.pollGateway(context.WithoutCancel(ctx)) })
+		f.pollTime = time.Now()
 	}
 	return f.changeCount
 }
 
-// pollGateway asks any gateway if gateway is zero. It returns the one to ask next, and the number of changed shards.
-func (f *Follower) pollGateway(ctx context.Context, gateway ids.HostID) (ids.HostID, int) {
-	if gateway == 0 {
+// InheritListings precedes the arrival of a VM with label rules from source, so that the labels that the VM last
+// knew apply if no gateway knows later ones. It keeps the shards that the agent's other VMs are following.
+func (f *Follower) InheritListings(ctx context.Context, source ids.HostID) {
+	if !f.Transport.GetVersions().IsEnabled(version.V3) {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.awaitPollLocked() {
+	}
+	isIdle := time.Since(f.pollTime) > idleAge
+	f.runPollLocked(func() int {
+		changedCount, _ := f.fetchChanges(ctx, source, isIdle) // After a failure the gateways remain.
+		return changedCount
+	})
+}
+
+// awaitPollLocked reports whether it has waited for a poll, with mu released.
+func (f *Follower) awaitPollLocked() bool {
+	pollEnded := f.pollEnded
+	if pollEnded != nil {
+		f.mu.Unlock()
+		<-pollEnded
+		f.mu.Lock()
+	}
+	return pollEnded != nil
+}
+
+// runPollLocked releases mu during poll, which returns the number of changed shards. No other poll may be running.
+func (f *Follower) runPollLocked(poll func() int) {
+	f.pollEnded = make(chan struct{})
+	f.mu.Unlock()
+	changedCount := poll()
+	f.mu.Lock()
+	close(f.pollEnded)
+	f.pollEnded, f.changeCount = nil, f.changeCount+uint64(changedCount)
+}
+
+func (f *Follower) pollGateway(ctx context.Context) (changedCount int) {
+	if f.gateway == 0 {
 		gateways := slices.DeleteFunc(slices.Clone(f.Members.ListMembers()), func(member membership.Member) bool { return member.Role != membership.RoleGateway })
 		if len(gateways) == 0 {
-			return 0, 0
+			return 0
 		}
-		gateway = gateways[rand.N(len(gateways))].ID
+		f.gateway = gateways[rand.N(len(gateways))].ID
 	}
-	changedCount := 0
+	changedCount, err := f.fetchChanges(ctx, f.gateway, true)
+	// A gateway that has started while a shard is unavailable lacks what the others know.
+	if known := f.getDigests(); err != nil || slices.Contains(known[:], 0) {
+		f.gateway = 0
+	}
+	return changedCount
+}
+
+// fetchChanges stores the listings of peer that differ, but those of known shards only if replacesKnown is set.
+func (f *Follower) fetchChanges(ctx context.Context, peer ids.HostID, replacesKnown bool) (changedCount int, err error) {
 	for hasNextPage := true; hasNextPage && changedCount < catalog.ShardCount; {
 		timeout := max(f.timeout, callTimeout)
 		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		changes, err := changesMethod.Call(callCtx, f.Transport, gateway, f.getDigests())
+		changes, err := changesMethod.Call(callCtx, f.Transport, peer, f.getDigests())
 		cancel()
 		if f.timeout = computeNextTimeout(timeout, err); err != nil {
-			return 0, changedCount
+			return changedCount, err
 		}
 		for shard, listing := range changes {
-			if int(shard) < len(f.shards) {
+			if int(shard) < len(f.shards) && (replacesKnown || f.getShard(shard).Digest == 0) {
 				f.storeListing(shard, listing)
 			}
 		}
 		hasNextPage, changedCount = isFullPage(changes), changedCount+len(changes)
 	}
-	return gateway, changedCount
+	return changedCount, nil
 }
