@@ -14,7 +14,7 @@ The gateway restores what it owns (device, MTU, route, IP forwarding) and report
 |---|---|
 | Compare the kernel's forwarding counters with the gateway's | A guest that sends to a forbidden address could make every gateway unready. |
 | A test packet from the TUN device to itself | A firewall that admits only the clients' interface fails it although clients are served. |
-| The same, counted only after it has passed once and while no client's packet arrives | Chosen. It misses a firewall that was closed at the start. |
+| The same, counted only after it has passed once and while no client's packet arrives | Chosen. A firewall that was [closed at the start](closed-firewall.md) needed another rule. |
 
 The route to the clients is not checked. The gateway does not know their networks, and a remembered client whose network is
 retired would keep all gateways unready.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +16,9 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"evac/internal/base/ids"
+	"evac/internal/route/directory"
+	"evac/internal/route/routelease"
 	"evac/internal/vm/driver"
 )
 
@@ -87,6 +92,49 @@ func TestChangedNetworkConfigurationIsRestored(t *testing.T) {
 	}
 }
 
+// closeFirewall drops all forwarded packets in the test's namespace.
+func (c *testCluster) closeFirewall() (open func()) {
+	var firewall nftables.Conn
+	table := firewall.AddTable(&nftables.Table{Name: "test", Family: nftables.TableFamilyIPv4})
+	firewall.AddChain(&nftables.Chain{
+		Name: "forward", Table: table, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward,
+		Priority: nftables.ChainPriorityFilter, Policy: new(nftables.ChainPolicyDrop),
+	})
+	c.requireSuccess(firewall.Flush())
+	open = sync.OnceFunc(func() {
+		firewall.DelTable(table)
+		c.requireSuccess(firewall.Flush())
+	})
+	c.Cleanup(open)
+	return open
+}
+
+func TestAgentsAvoidGatewayWhoseFirewallWasClosedAtItsStart(t *testing.T) {
+	c := startCluster(t)
+	var state atomic.Int64
+	agent := c.agents[0]
+	// This voucher replaces the endpoint's as the receiver of heartbeats.
+	voucher := routelease.StartVoucher(agent.transport, agent.groups, func(_ ids.HostID, reported routelease.GatewayState) { state.Store(int64(reported)) })
+	defer voucher.Close()
+	openFirewall := c.closeFirewall()
+	c.startGateway(0)
+	c.waitUntil("the gateway reports the loss", func() bool { return state.Load() == int64(routelease.GatewayFailed) })
+	// The firewall might admit clients, which a load balancer sends only to a ready gateway.
+	if stats, err := c.getStats(0); err != nil || stats.ForwardingFailure != "" {
+		t.Errorf("the stats are %+v and the error is %v, expected no forwarding failure", stats, err)
+	}
+	openFirewall()
+	c.waitUntil("the gateway is ready", func() bool { return state.Load() == int64(routelease.GatewayReady) })
+}
+
+func TestDNSAnswerDoesNotShowThatTheKernelForwards(t *testing.T) {
+	network := netip.MustParsePrefix("10.200.0.0/16")
+	path := kernelPath{network: network, dnsAddress: directory.GetServerAddress(network)}
+	if isForVM := path.recordInput(path.dnsAddress, getVMAddress(1)); !isForVM || path.hasInput.Load() {
+		t.Errorf("isForVM is %t and hasInput is %t, expected true and false", isForVM, path.hasInput.Load())
+	}
+}
+
 func TestOverridingRouteAndFirewallAreReportedUntilRemoved(t *testing.T) {
 	c, _, _ := startEchoCluster(t)
 	waitForFailure := func(text string) {
@@ -101,16 +149,9 @@ func TestOverridingRouteAndFirewallAreReportedUntilRemoved(t *testing.T) {
 	c.requireSuccess(netlink.RouteDel(blackhole))
 	waitForFailure("")
 
-	var firewall nftables.Conn
-	table := firewall.AddTable(&nftables.Table{Name: "test", Family: nftables.TableFamilyIPv4})
-	firewall.AddChain(&nftables.Chain{
-		Name: "forward", Table: table, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward,
-		Priority: nftables.ChainPriorityFilter, Policy: new(nftables.ChainPolicyDrop),
-	})
-	c.requireSuccess(firewall.Flush())
+	openFirewall := c.closeFirewall()
 	waitForFailure("firewall")
-	firewall.DelTable(table)
-	c.requireSuccess(firewall.Flush())
+	openFirewall()
 	waitForFailure("")
 }
 

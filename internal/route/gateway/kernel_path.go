@@ -37,7 +37,8 @@ const (
 //
 // It restores the settings that it owns. The firewall is the operator's, so it is only tested: a packet from
 // and to the VM network's first address, which no VM has, is written to the device and must come back.
-// A firewall may forbid just that, so a loss counts only if a test has passed before and no client's packet arrives.
+// A firewall may forbid just that, so a loss is a failure only if a test has passed before and no client's packet
+// arrives. Until either kind of packet has arrived, the gateway stays ready for clients, but agents prefer the others.
 type kernelPath struct {
 	queue      *tunQueue
 	linkIndex  int
@@ -48,8 +49,9 @@ type kernelPath struct {
 	hasTestPassed, hasInput atomic.Bool
 	repairCount             atomic.Int64
 	failure                 atomic.Value // string
-	// lostTestCount belongs to the caller of checkPath.
+	// lostTestCount and hasForwarded belong to the caller of checkPath.
 	lostTestCount int
+	hasForwarded  bool
 }
 
 // configureKernelPath brings the device up and routes network to it.
@@ -141,9 +143,11 @@ func (p *kernelPath) checkPath() (hasRepaired bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if p.hasInput.Swap(false) || hasRepaired || routedIndex != p.linkIndex || !p.hasTestPassed.Load() {
+	hasInput := p.hasInput.Swap(false)
+	p.hasForwarded = p.hasForwarded || hasInput
+	if hasInput || hasRepaired || routedIndex != p.linkIndex {
 		p.lostTestCount = 0
-	} else if p.lostTestCount++; p.lostTestCount > maxLostTestCount {
+	} else if p.lostTestCount++; p.lostTestCount > maxLostTestCount && p.hasTestPassed.Load() {
 		err = fmt.Errorf("the kernel has stopped forwarding test packets from %s to %[1]s; check the firewall's forward chain", link.Attrs().Name)
 	}
 	p.queue.writePacket(buildTestPacket(p.network.Addr()))
@@ -164,7 +168,8 @@ func (p *kernelPath) recordInput(source, destination netip.Addr) bool {
 	if isTest {
 		p.hasTestPassed.Store(true)
 	}
-	if (isForVM || isTest) && !p.hasInput.Load() {
+	// An answer of the DNS server is local output, which passes no forward chain.
+	if (isForVM && source != p.dnsAddress || isTest) && !p.hasInput.Load() {
 		p.hasInput.Store(true)
 	}
 	return isForVM
@@ -186,6 +191,10 @@ func (p *kernelPath) runChecks(ctx context.Context, leases *routelease.Client, l
 		} else if hasRepaired {
 			p.repairCount.Add(1)
 			logger.Warn("another program changed the TUN device, its route or IP forwarding; the gateway has restored them")
+		} else if !p.hasForwarded && p.lostTestCount > maxLostTestCount {
+			if state = routelease.GatewayFailed; p.lostTestCount == maxLostTestCount+1 {
+				logger.Warn("the kernel has forwarded no test packet and no client's packet, so agents prefer other gateways; check the firewall's forward chain")
+			}
 		}
 		leases.SetState(state)
 		p.failure.Store(failure)
