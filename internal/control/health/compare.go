@@ -11,8 +11,10 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/placement"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
+	"evac/internal/route/routelease"
 )
 
 const (
@@ -46,6 +48,10 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 	canReach := m.canReachGateway
 	if request.Kind == KindPeerUnreachable {
 		canReach = func(ctx context.Context, peer ids.HostID) bool { return m.exchangeData(ctx, peer) == nil }
+	} else if request.Kind == KindGatewayUnreachable {
+		canReach = func(ctx context.Context, gateway ids.HostID) bool {
+			return m.canReachGateway(ctx, gateway) && m.isGatewayStable(ctx, gateway)
+		}
 	}
 	var isReached atomic.Bool
 	var probes sync.WaitGroup
@@ -60,6 +66,18 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 	probes.Wait()
 	return isReached.Load(), nil
 }
+
+// isGatewayStable reports whether gateway keeps its paths to the agents. An overloaded one loses other hosts at each
+// moment, which no sample of hosts shows, and would lose the target of a move as well.
+func (m *Monitor) isGatewayStable(ctx context.Context, gateway ids.HostID) bool {
+	if !m.Transport.GetVersions().IsEnabled(version.V3) {
+		return true
+	}
+	stalledCount, err := routelease.StalledAgentCountMethod.Call(ctx, m.Transport, gateway, struct{}{})
+	return err == nil && stalledCount <= getPartialCutLimit(len(m.Members.ListMembers()))
+}
+
+func getPartialCutLimit(hostCount int) int { return max(2, hostCount/hostsPerPartialCut) }
 
 // confirmSymptom confirms the symptom if most of the sampled hosts that answer lack it.
 func (m *Monitor) confirmSymptom(kind Kind, targets []ids.HostID) {
@@ -113,5 +131,5 @@ func (m *Monitor) isWidespread(kind Kind) bool {
 			}
 		}
 	}
-	return 2*degradedCount > agentCount || kind == KindGatewayUnreachable && sameKindCount > max(2, agentCount/hostsPerPartialCut)
+	return 2*degradedCount > agentCount || kind == KindGatewayUnreachable && sameKindCount > getPartialCutLimit(agentCount)
 }

@@ -177,9 +177,7 @@ func (t *tracker) advanceTick(current *symptom, now time.Time, isWidespread func
 	}
 	rule := rules[t.Kind]
 	t.Severity, t.Detail = max(min(t.Severity, SeverityAvoided), rule.initial), current.detail
-	if t.isConfirmed {
-		t.confirmedTickCount++
-	}
+	t.confirmedTickCount = countStreak(t.confirmedTickCount, t.isConfirmed)
 	if t.confirmedTickCount >= confirmationTickCount+current.extraTickCount && (rule.confirmed < SeverityEvacuated || !isWidespread(t.Kind)) {
 		t.Severity = rule.confirmed
 	}

@@ -142,7 +142,9 @@ func (m *Monitor) advanceTick() {
 	for kind, current := range m.symptoms {
 		tracked := &m.trackers[kind]
 		tracked.advanceTick(current, now, m.isWidespread)
-		if current != nil && !tracked.isConfirmed && !m.isComparing[kind] && rules[kind].confirmed > rules[kind].initial {
+		// An overload of a gateway can become evident while the host waits.
+		needsComparison := !tracked.isConfirmed || Kind(kind) == KindGatewayUnreachable && tracked.Severity < SeverityEvacuated
+		if current != nil && needsComparison && !m.isComparing[kind] && rules[kind].confirmed > rules[kind].initial {
 			m.isComparing[kind] = true
 			m.group.Go(func() { m.confirmSymptom(Kind(kind), current.targets) })
 		}

@@ -38,17 +38,21 @@ type Client struct {
 	state GatewayState
 	// triggers holds, for each agent with a heartbeat loop, the channel that starts a heartbeat.
 	triggers map[ids.HostID]chan struct{}
+	// stallEndTimes holds when each agent last answered again after a failed heartbeat, without having restarted.
+	stallEndTimes map[ids.HostID]time.Time
 }
 
 // StartClient starts sending heartbeats to the agents in members.
 func StartClient(t *transport.Transport, members membership.Directory) *Client {
 	c := &Client{
-		transport: t,
-		members:   members,
-		table:     newTable(),
-		updated:   make(chan struct{}, 1),
-		triggers:  make(map[ids.HostID]chan struct{}),
+		transport:     t,
+		members:       members,
+		table:         newTable(),
+		updated:       make(chan struct{}, 1),
+		triggers:      make(map[ids.HostID]chan struct{}),
+		stallEndTimes: make(map[ids.HostID]time.Time),
 	}
+	StalledAgentCountMethod.Handle(t, c.countStalledAgents)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	t.HandleMessage(nudgeMessage, func(agent ids.HostID, _ []byte) {
 		c.mu.Lock()
@@ -135,7 +139,7 @@ func getNextHeartbeatTime(now time.Time, agent ids.HostID, agentCount int64) tim
 }
 
 func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
-	lastReply := time.Now()
+	lastReply, hasFailed := time.Now(), false
 	timer := time.NewTimer(HeartbeatInterval)
 	defer timer.Stop()
 	for {
@@ -146,7 +150,11 @@ func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 		case <-timer.C:
 		}
 		timer.Reset(time.Until(getNextHeartbeatTime(time.Now(), agent, c.agentCount.Load())))
-		if c.sendHeartbeat(agent) == nil {
+		isSameSession, err := c.sendHeartbeat(agent)
+		if hasFailed && isSameSession {
+			c.recordStallEnd(agent)
+		}
+		if hasFailed = err != nil; !hasFailed {
 			lastReply = time.Now()
 		} else if member, _ := c.members.GetMember(agent); !member.Alive && time.Since(lastReply) > agentRetention {
 			break
@@ -156,15 +164,17 @@ func (c *Client) runHeartbeats(agent ids.HostID, trigger <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.triggers, agent)
+	delete(c.stallEndTimes, agent)
 }
 
-func (c *Client) sendHeartbeat(agent ids.HostID) error {
-	sendTime := time.Now()
+// sendHeartbeat reports whether the process that has answered also sent the previous reply.
+func (c *Client) sendHeartbeat(agent ids.HostID) (isSameSession bool, err error) {
+	sendTime, session := time.Now(), c.table.buildRequest(agent).Known.Session
 	reply, err := c.callAgent(c.ctx, agent)
 	if err != nil {
-		return err
+		return false, err
 	}
 	c.table.applyReply(agent, sendTime, reply)
 	workqueue.Notify(c.updated)
-	return nil
+	return reply.Current.Session == session, nil
 }
