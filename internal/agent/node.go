@@ -60,6 +60,7 @@ import (
 type Network interface {
 	health.Overlay
 	OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port
+	IsForwarding() bool
 	Close() error
 }
 
@@ -296,7 +297,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 		FS: config.FS, DataDirectory: config.DataDirectory, SetDiscarded: n.Keys.SetDiscarded, CanRestart: t.GetAuthority().CanRestart, ReadBoot: config.ReadBoot,
 		Name: member.Name, ExpectedNotice: config.ExpectedNotice, Transport: t, Members: config.Members, Liveness: monitor,
 		Groups: n.Groups, Catalog: catalogClient, Ledger: ledger, Placer: placer, Disks: n.Disks, Objects: n.Objects,
-		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, Logger: logger,
+		Standby: n.Standby, Supervisor: n.Supervisor, Evacuator: evacuator, Health: n.Health, IsForwarding: network.IsForwarding, Logger: logger,
 	})
 	n.cleanup.pushCloser(n.Controller.Close)
 	n.Health.Start(n.Controller.ApplyConditions)

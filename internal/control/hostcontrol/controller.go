@@ -65,6 +65,8 @@ type Config struct {
 	Supervisor     *supervisor.Supervisor
 	Evacuator      *evacuation.Evacuator
 	Health         *health.Monitor
+	// IsForwarding is overlay.Endpoint.IsForwarding.
+	IsForwarding func() bool
 	// GetBackupFailure is backup.Service.GetFailure.
 	GetBackupFailure func() backup.Failure
 	// SetDiscarded says whether the data directory is about to be abandoned. It must not block.

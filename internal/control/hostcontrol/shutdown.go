@@ -34,7 +34,7 @@ const (
 )
 
 // DrainForShutdown drains the host, without persisting that, and returns nil when the agent can exit
-// unnoticed: no guest runs here, no group has a voter here, and no disk waits for this host before
+// unnoticed: no guest runs here, no gateway sends here, no group has a voter here, and no disk waits for this host before
 // it acknowledges a write. The disk controllers release a replica only when two other copies are
 // complete. This does not wait for the third copy: the host keeps its files, and needs only the
 // changed blocks when it returns.
@@ -68,6 +68,8 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 		if guestCount+voterCount+diskCount == 0 && lateGuestCount > 0 {
 			return fmt.Errorf("%d guests had not left within the drain timeout of %v; those that were stopped restart elsewhere", lateGuestCount, timeout)
 		} else if guestCount+voterCount+diskCount == 0 {
+			for c.IsForwarding() && workqueue.SleepWhileActive(ctx, releasePollInterval) {
+			}
 			return nil
 		}
 		if guestCount+diskCount == 0 {

@@ -40,7 +40,7 @@ type Status struct {
 
 	TransferBytes        int64
 	ProjectedTime, Slack time.Duration
-	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk or group needs it.
+	// VMsEvacuated stays true until the host stops leaving. Released adds that no disk, group or gateway needs it.
 	VMsEvacuated, Released bool               `cbor:",omitempty"`
 	Migrations             []Migration        `cbor:",omitempty"`
 	Conditions             []health.Condition `cbor:"70,keyasint,omitempty"`
@@ -132,7 +132,7 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	}
 	// No evidence can ever free the files of an unknown disk.
 	hasQuarantinedReplica := slices.ContainsFunc(usage.Quarantined, func(disk ids.VMID) bool { return disk != 0 })
-	status.Released = status.VMsEvacuated && !hasQuarantinedReplica && !c.isNeeded(state, usage.Replicas)
+	status.Released = status.VMsEvacuated && !hasQuarantinedReplica && !c.IsForwarding() && !c.isNeeded(state, usage.Replicas)
 	notice := c.ExpectedNotice
 	if status.Revoked {
 		status.TimeToDeadline = time.Until(state.Deadline)

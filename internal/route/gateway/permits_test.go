@@ -63,6 +63,19 @@ func TestPacketThatAwaitsItsDestinationNeedsAPermit(t *testing.T) {
 	}
 }
 
+func TestSourceForwardsUntilFrozenGatewayAcknowledges(t *testing.T) {
+	c := startCluster(t)
+	runWhileFrozen := c.startGatewayProcess()
+	_, source := c.startMarkerClient()
+	runWhileFrozen(func() {
+		c.requireSuccess(source.Forward(t.Context(), c.agents[1].id, 2))
+		if source.Close(); !c.agents[0].endpoint.IsForwarding() {
+			t.Error("the source does not forward, although no gateway has acknowledged")
+		}
+	})
+	c.waitUntil("the forwarding ends", func() bool { return !c.agents[0].endpoint.IsForwarding() })
+}
+
 func TestDelayedPermitDoesNotUndoALaterSequence(t *testing.T) {
 	var state permitState
 	long, revocation := tunnel.Permit{Sequence: 1, Expiry: readClock() + time.Hour}, tunnel.Permit{Sequence: 2}

@@ -157,6 +157,15 @@ func (e *Endpoint) Close() error {
 	return err
 }
 
+// IsForwarding reports whether a gateway may still send the packets of a VM that has left to this host.
+func (e *Endpoint) IsForwarding() bool {
+	return slices.ContainsFunc(e.listPorts(), func(port *Port) bool {
+		port.mu.Lock()
+		defer port.mu.Unlock()
+		return port.redirectCount > 0
+	})
+}
+
 // GetStats returns the current counters.
 func (e *Endpoint) GetStats() Stats {
 	return Stats{

@@ -46,6 +46,8 @@ type Host struct {
 	process atomic.Pointer[process]
 	// files is replaced under mu, at each crash.
 	files atomic.Pointer[vfs.MemFS]
+	// isForwarding stands for a gateway that has not acknowledged a redirect.
+	isForwarding atomic.Bool
 
 	// mu serializes starts and crashes, neither of which waits for the clock.
 	mu sync.Mutex

@@ -58,6 +58,8 @@ func (e endpoint) Close() error {
 	return nil
 }
 
+func (e endpoint) IsForwarding() bool { return e.process.host.isForwarding.Load() }
+
 func (e endpoint) OpenPort(vm ids.VMID, address netip.Addr, epoch ids.Epoch) supervisor.Port {
 	opened := &port{process: e.process, vm: vm, address: address, epoch: epoch, stale: make(chan struct{})}
 	e.process.mu.Lock()
