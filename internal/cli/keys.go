@@ -19,7 +19,8 @@ func newKeysCommand() *cobra.Command {
 			}
 			return s.printResult(response, func(table io.Writer) {
 				printKeys(table, response.Keys)
-				printLine(table, "\nSigning nodes: %s", formatCountedNames(response.SigningHosts))
+				printLine(table, "")
+				printLine(table, "Signing nodes: %s", formatCountedNames(response.SigningHosts))
 			})
 		})
 	rotate := newClientCommand(&cobra.Command{

@@ -25,6 +25,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -266,10 +267,12 @@ func (s *Service) exchangeWith(ctx context.Context, peer ids.HostID) error {
 
 // publishSigners tells gossip whether the local node signs, and the authority which others do.
 func (s *Service) publishSigners(signers []*membership.Member) {
-	lacksKeys := !s.authority.IsSigner()
-	if member, _ := s.Members.GetMember(s.local.Host); member.LacksSigningKeys != lacksKeys {
-		s.Logger.Info("the node's role has changed", "has_signing_keys", !lacksKeys)
-		s.Members.UpdateLocal(func(member *membership.Member) { member.LacksSigningKeys = lacksKeys })
+	lacksKeys, lacksNewestKey := !s.authority.IsSigner(), s.authority.LacksNewestKey() && s.Transport.GetVersions().IsEnabled(version.V3)
+	if member, _ := s.Members.GetMember(s.local.Host); member.LacksSigningKeys != lacksKeys || member.LacksNewestKey != lacksNewestKey {
+		s.Logger.Info("the node's role has changed", "has_signing_keys", !lacksKeys, "lacks_newest_key", lacksNewestKey)
+		s.Members.UpdateLocal(func(member *membership.Member) {
+			member.LacksSigningKeys, member.LacksNewestKey = lacksKeys, lacksNewestKey
+		})
 	}
 	var addresses []string
 	for _, signer := range signers[:min(len(signers), maxReferralCount)] {

@@ -17,6 +17,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
+	"evac/internal/format/version"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
 )
@@ -275,4 +276,23 @@ func TestHostWithExpiredIdentityUsesTokenAlthoughAnotherHostAnswers(t *testing.T
 		_, _, err := node.authority.IdentifyNode(t.Context(), netip.Addr{}, c.listAddresses(4)[0])
 		return err == nil
 	}, 1)
+}
+
+func TestSigningNodeThatMissedRotationDoesNotCountAsIssuer(t *testing.T) {
+	c := startCluster(t)
+	signer, outdated, host := c.getNode(1), c.getNode(2), c.getNode(3)
+	outdated.Transport.GetVersions().SetClusterVersion(version.V3)
+	outdated.stop()
+	// Only the spot host, which stores no signing key, learns of the rotation before the signing node is lost.
+	signer.stop()
+	c.requireNoError(signer.authority.RotateKeys("caller"))
+	c.waitUntil("the spot host knows the key", func(node *testNode) bool {
+		return node.exchangeWith(t.Context(), 1) == nil && len(node.authority.ListKeys()) == 2
+	}, 3)
+	signer.Transport.Close()
+	outdated.startRounds()
+	c.waitUntil("gossip has the outdated node as no issuer", func(*testNode) bool {
+		member, _ := host.Members.GetMember(2)
+		return !member.CanIssueTokens() && !member.LacksSigningKeys
+	}, 3)
 }

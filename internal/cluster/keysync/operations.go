@@ -94,7 +94,9 @@ func (s *Service) getNewestKey() pki.KeyID {
 func (s *Service) callSigner(ctx context.Context, request signingRequest) (issued pki.IssuedToken, err error) {
 	hosts := []ids.HostID{s.local.Host}
 	for _, signer := range s.listSigners() {
-		hosts = append(hosts, signer.ID)
+		if signer.CanIssueTokens() {
+			hosts = append(hosts, signer.ID)
+		}
 	}
 	for _, host := range hosts[:min(len(hosts), 1+hubAttemptCount)] {
 		if host != s.local.Host {
@@ -114,7 +116,7 @@ func (s *Service) callSigner(ctx context.Context, request signingRequest) (issue
 		s.syncWithHub(ctx)
 		return issued, err
 	}
-	return issued, fmt.Errorf("no signing node answers; start a gateway or an on-demand agent: %w", err)
+	return issued, fmt.Errorf("no signing node answers with the newest key; start a gateway or an on-demand agent that has run since the last rotation, or see evac keys reset: %w", err)
 }
 
 // RevokeToken returns once the revocation is stored locally and another node has it, if there is one.

@@ -59,6 +59,8 @@ type Member struct {
 	ClusterVersion version.Number `cbor:"32,keyasint,omitempty"`
 	// LacksSigningKeys is set on a spot host that has left the cluster's keys to the stable nodes.
 	LacksSigningKeys bool `cbor:"80,keyasint,omitempty"`
+	// LacksNewestKey is set on a signing node that has missed a rotation. It admits hosts, but issues no token.
+	LacksNewestKey bool `cbor:"81,keyasint,omitempty" since:"3"`
 	// Alive is the view of gossip.
 	Alive bool `cbor:"13,keyasint,omitempty"`
 	// LastResort is an advisory cordon: the host accepts work, but gets only what no other host can take.
@@ -93,3 +95,6 @@ type Directory interface {
 	// function must not change ID, Name, Zone or Address, or call the Directory.
 	UpdateLocal(func(*Member))
 }
+
+// CanIssueTokens reports whether the node has the signing key of the cluster's newest key.
+func (m Member) CanIssueTokens() bool { return !m.LacksSigningKeys && !m.LacksNewestKey }

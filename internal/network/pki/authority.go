@@ -278,6 +278,13 @@ func (a *Authority) IsSigner() bool {
 	return a.isSignerLocked()
 }
 
+// LacksNewestKey reports whether the node signs only with older keys, and so can neither issue a token nor rotate.
+func (a *Authority) LacksNewestKey() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.isSignerLocked() && a.getNewestKeyLocked().signer == nil
+}
+
 func (a *Authority) isSignerLocked() bool {
 	return slices.ContainsFunc(a.keys, func(key *clusterKey) bool { return key.signer != nil })
 }

@@ -98,7 +98,7 @@ func (s *Server) ListKeys(ctx context.Context, _ *evacv1.ListKeysRequest) (*evac
 	s.Keys.Refresh(ctx)
 	response := &evacv1.ListKeysResponse{Keys: s.listKeys()}
 	for _, member := range s.Members.ListMembers() {
-		if !member.LacksSigningKeys {
+		if member.CanIssueTokens() {
 			response.SigningHosts = append(response.SigningHosts, member.Name)
 		}
 	}

@@ -17,6 +17,9 @@ func (f *finder) checkAccess() {
 	if len(f.Hosts) > 0 && !slices.ContainsFunc(f.Hosts, func(host clusterstate.Host) bool { return host.IsReachable && !host.Member.LacksSigningKeys }) {
 		f.addProblem(KindNoSigningNode, SubjectCluster, "", "no node with the signing keys answers, so no host can join, no token or credentials can be "+
 			"issued and no key rotated; VMs, evacuations, failovers and revocations continue, and an agent can restart while another one runs")
+	} else if len(f.Hosts) > 0 && !slices.ContainsFunc(f.Hosts, func(host clusterstate.Host) bool { return host.IsReachable && host.Member.CanIssueTokens() }) {
+		f.addProblem(KindNoSigningNode, SubjectCluster, "", "every signing node that answers has missed the last key rotation, so no token or credentials can be "+
+			"issued and no key rotated; start one that has run since then, or see evac keys reset")
 	}
 	var latest pki.Token
 	for _, token := range f.Tokens {
