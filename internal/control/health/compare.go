@@ -46,9 +46,10 @@ func (m *Monitor) handleCompare(ctx context.Context, _ ids.HostID, request compa
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	canReach := m.canReachGateway
-	if request.Kind == KindPeerUnreachable {
+	switch request.Kind {
+	case KindPeerUnreachable:
 		canReach = func(ctx context.Context, peer ids.HostID) bool { return m.exchangeData(ctx, peer) == nil }
-	} else if request.Kind == KindGatewayUnreachable {
+	case KindGatewayUnreachable:
 		canReach = func(ctx context.Context, gateway ids.HostID) bool {
 			return m.canReachGateway(ctx, gateway) && m.isGatewayStable(ctx, gateway)
 		}
