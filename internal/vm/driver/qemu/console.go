@@ -27,7 +27,7 @@ const (
 
 // consoleLog is the end of the serial output of one boot.
 type consoleLog struct {
-	// Offset is the number of bytes that precede Data.
+	// Offset is the position of Data in the output. It only grows during a boot.
 	Offset int64  `cbor:"1,keyasint"`
 	Data   []byte `cbor:"2,keyasint"`
 }
@@ -57,6 +57,10 @@ func newConsole(connection *net.UnixConn, lastLine *os.File) (c *console, err er
 	c = &console{connection: connection, closed: make(chan struct{}), lastLine: lastLine, grown: make(chan struct{})}
 	if c.earlierOutput, err = io.ReadAll(io.NewSectionReader(lastLine, 0, lastLineBytes)); err == nil {
 		c.socket, err = connection.SyscallConn()
+	}
+	if len(c.earlierOutput) > 0 {
+		// Readers still hold offsets of the earlier agent. A serial line sends less than a byte per nanosecond.
+		c.log.Offset = time.Now().UnixNano()
 	}
 	return c, err
 }
