@@ -133,7 +133,7 @@ func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand De
 	return response.Owner, err
 }
 
-// ReserveMemoryUnlessBusy is ReserveMemoryOn, but fails while host receives an urgent disk copy.
+// ReserveMemoryUnlessBusy is ReserveMemoryOn, but fails while host receives an urgent disk copy or expects that the guest would not start.
 func (p *Placer) ReserveMemoryUnlessBusy(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
 	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand, NeedsFreeLink: true})
 	return response.Owner, err
@@ -227,7 +227,7 @@ func (s *memorySearch) getConcessions(candidate Candidate) (needed concessions) 
 	if candidate.Load.IsDegraded {
 		needed |= concedeDegradedHost
 	}
-	if slices.Contains(load.FailedVMs, s.demand.VM) || slices.Contains(candidate.Load.UnusableDrivers, s.demand.Driver) {
+	if candidate.Load.expectsStartFailure(s.demand) {
 		needed |= concedeFailedHost
 	}
 	return needed

@@ -7,6 +7,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,10 @@ type Load struct {
 // isLinkBusy ignores short copies, which are no reason to give up anti-affinity or a standby holder.
 func (l Load) isLinkBusy() bool { return l.UrgentCopyTime > time.Second }
 
+func (l Load) expectsStartFailure(demand Demand) bool {
+	return slices.Contains(l.Memory.FailedVMs, demand.VM) || slices.Contains(l.UnusableDrivers, demand.Driver)
+}
+
 type reserveRequest struct {
 	Demand Demand
 	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.
@@ -80,6 +85,10 @@ func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad
 	reserveMethod.Handle(t, func(_ context.Context, _ ids.HostID, request reserveRequest) (reserveResponse, error) {
 		if request.NeedsFreeLink && getLoad().isLinkBusy() {
 			return reserveResponse{}, ErrLinkBusy
+		}
+		// Such a request names its host, so no search has made this concession.
+		if request.NeedsFreeLink && getLoad().expectsStartFailure(request.Demand) {
+			return reserveResponse{}, fmt.Errorf("%w: the host cannot start the guest", ErrNoCapacity)
 		}
 		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)
 		return reserveResponse{Owner: local, NewerLoad: newerLoad}, err

@@ -81,7 +81,7 @@ func Start(config Config) *Evacuator {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
-		held: map[ids.VMID]reservation{}, failures: targetFailures{}, preemptions: map[ids.VMID]preemption{},
+		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{}, preemptions: map[ids.VMID]preemption{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
 	e.warnings, e.warningEvents = map[migration.Key]guestWarning{}, workqueue.New(e.Logger, e.storeWarningEvent)

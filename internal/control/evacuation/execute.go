@@ -147,7 +147,7 @@ func (e *Evacuator) adoptMigrations(instances []supervisor.InstanceStatus) {
 		e.group.Go(func() {
 			defer e.startLease(m, outgoing.Target)()
 			if err := e.Supervisor.WaitForMigration(e.ctx, instance.Key, outgoing.Epoch); err != nil {
-				e.recordOutcome(outgoing.Target.Host, err)
+				e.recordOutcome(instance.Key.VM, outgoing.Target.Host, err)
 			}
 			e.removeMigration(instance.Key)
 		})
@@ -170,15 +170,18 @@ func (e *Evacuator) cancelMovesToLeavingHosts() {
 func (e *Evacuator) migrateInstance(request supervisor.MigrationRequest) error {
 	request.FailureCount = e.reservations.getFailureCount(request.Target.Host)
 	_, err := e.Supervisor.Migrate(e.ctx, request)
-	e.recordOutcome(request.Target.Host, err)
+	e.recordOutcome(request.Key.VM, request.Target.Host, err)
 	return err
 }
 
-func (e *Evacuator) recordOutcome(target ids.HostID, err error) {
+func (e *Evacuator) recordOutcome(vm ids.VMID, target ids.HostID, err error) {
 	switch {
 	case err == nil:
 		e.reservations.clearFailures(target)
 	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
+	case errors.Is(err, supervisor.ErrStartFailed):
+		// The cause may be the VM's alone. A target that fails to start two VMs reports its driver as unusable.
+		e.reservations.avoidTargetFor(vm, target)
 	default:
 		e.reservations.avoidTarget(target)
 	}

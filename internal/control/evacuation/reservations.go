@@ -38,6 +38,8 @@ type reservations struct {
 	waiting  []vmrecord.Record
 	held     map[ids.VMID]reservation
 	failures targetFailures
+	// startFailures holds, for each VM, the targets that could not start its guest.
+	startFailures map[ids.VMID]targetFailures
 	// preemptions holds the latest preemption for each VM that has found no room since.
 	preemptions map[ids.VMID]preemption
 }
@@ -91,6 +93,18 @@ func (r *reservations) avoidTarget(host ids.HostID) {
 	r.failures.addFailure(host, time.Now())
 	maps.DeleteFunc(r.held, func(_ ids.VMID, held reservation) bool { return held.target.Host == host })
 	workqueue.Notify(r.wake)
+}
+
+// avoidTargetFor is avoidTarget for vm alone, whose migration has taken its reservation.
+func (r *reservations) avoidTargetFor(vm ids.VMID, host ids.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(r.startFailures, func(_ ids.VMID, failures targetFailures) bool { return len(failures.listHosts(now, true)) == 0 })
+	if r.startFailures[vm] == nil {
+		r.startFailures[vm] = targetFailures{}
+	}
+	r.startFailures[vm].addFailure(host, now)
 }
 
 // getFailureCount returns how many migrations to host have failed in a row.
@@ -213,7 +227,8 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 func (r *reservations) listExcluded(record vmrecord.Record, isSelective bool) []ids.HostID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	excluded := slices.Concat(r.failures.listHosts(time.Now(), isSelective), r.evacuator.listUnacceptableHosts(), []ids.HostID{record.Owner.Host})
+	excluded := slices.Concat(r.failures.listHosts(time.Now(), isSelective), r.startFailures[record.ID].listHosts(time.Now(), isSelective),
+		r.evacuator.listUnacceptableHosts(), []ids.HostID{record.Owner.Host})
 	for vm, preempted := range r.preemptions {
 		if time.Now().After(preempted.expiry) {
 			delete(r.preemptions, vm)

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/quorumcheck"
@@ -50,7 +51,9 @@ func (s *Supervisor) handlePrepare(ctx context.Context, _ ids.HostID, request pr
 	s.Groups.AddHints(record.ID.GetGroup(ids.KindVM), request.Voters)
 	i, err := s.addInstance(record, record.Migration.Epoch, &request)
 	if err == nil {
-		err = i.waitForSignal(ctx, i.incoming.prepared)
+		if err = i.waitForSignal(ctx, i.incoming.prepared); err != nil && slices.Contains(s.Ledger.GetMemoryLoad().FailedVMs, record.ID) {
+			err = fmt.Errorf("%w: %w", ErrStartFailed, err)
+		}
 	}
 	if err != nil {
 		return prepareReply{}, err

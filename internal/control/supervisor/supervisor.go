@@ -46,6 +46,7 @@ var (
 	ErrNoInstance       = wire.NewError("no_instance", "the host does not run the VM")
 	ErrOtherIncarnation = wire.NewError("other_incarnation", "the agent has restarted")
 	ErrBusy             = wire.NewError("instance_busy", "the VM is starting or already migrating")
+	ErrStartFailed      = wire.NewError("start_failed", "the host cannot start the guest")
 	errCutFromVoters    = wire.NewError("cut_from_voters", "a majority of the VM's voters has no contact with the host")
 	ErrAborted          = lifecycle.ErrAborted
 )

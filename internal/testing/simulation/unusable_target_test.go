@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/agent"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/vm/driver"
+)
+
+var errNoKernel = errors.New("the kernel file is missing")
+
+// limitedDriver cannot start the guests that canStart rejects. With an empty name, canStart judges the whole driver.
+type limitedDriver struct {
+	guestDriver
+	canStart func(name string) bool
+}
+
+func (d limitedDriver) CheckHost() error {
+	if !d.canStart("") {
+		return errNoKernel
+	}
+	return nil
+}
+
+func (d limitedDriver) Start(ctx context.Context, config driver.Config) (driver.Instance, error) {
+	if !d.canStart(config.Name) {
+		<-d.process.newRegions
+		return nil, errNoKernel
+	}
+	return d.guestDriver.Start(ctx, config)
+}
+
+func limitDrivers(canStart func(host *Host, name string) bool) func(*Host, *agent.NodeConfig) {
+	return func(host *Host, config *agent.NodeConfig) {
+		config.Drivers[driverName] = limitedDriver{config.Drivers[driverName].(guestDriver), func(name string) bool { return canStart(host, name) }}
+	}
+}
+
+func hasEvent(c *Cluster, name string, eventType vmrecord.EventType) bool {
+	events, err := getAPIHost(c).ListEvents(name)
+	c.RequireNoError(err)
+	return slices.ContainsFunc(events, func(event *evacv1.Event) bool { return event.Type == string(eventType) })
+}
+
+func TestVMThatNoTargetStartsDelaysNoOtherVM(t *testing.T) {
+	var isLimited atomic.Bool
+	options := Options{GroupSize: 3, HostCount: 4, LinkBytesPerSecond: 1e6, MemoryBytes: 16 * DefaultMemoryBytes,
+		ConfigureNode: limitDrivers(func(_ *Host, name string) bool { return name != "special" || !isLimited.Load() })}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		source := c.ListHosts()[3]
+		setCordoned(c, true, listOtherHosts(c, source)...)
+		for _, name := range []string{"special", "vm-0", "vm-1", "vm-2", "vm-3", "vm-4", "vm-5", "vm-6", "vm-7"} {
+			spec := &evacv1.VMSpec{Name: name}
+			if name == "special" {
+				spec.Priority = 1
+			}
+			c.RequireNoError(source.CreateVM(spec))
+		}
+		setCordoned(c, false, c.ListHosts()...)
+		c.WaitUntilConverged()
+		isLimited.Store(true)
+		c.RequireNoError(source.Revoke(2 * time.Minute))
+		time.Sleep(time.Minute)
+		for _, name := range []string{"vm-0", "vm-1", "vm-2", "vm-3", "vm-4", "vm-5", "vm-6", "vm-7"} {
+			if getVMHosts(c, name).owner == source || hasEvent(c, name, vmrecord.EventCapacityNeeded) {
+				t.Errorf("VM %s has not moved, or was reported to have no target", name)
+			}
+		}
+		isLimited.Store(false)
+		waitUntilReleased(c, time.Minute, source)
+	})
+}
