@@ -59,6 +59,18 @@ func (l Load) expectsStartFailure(demand Demand) bool {
 	return slices.Contains(l.Memory.FailedVMs, demand.VM) || slices.Contains(l.UnusableDrivers, demand.Driver)
 }
 
+// CanRun reports whether the host has the driver and the platform of demand, whatever room it has.
+func (l Load) CanRun(demand Demand) bool {
+	demand.CPU.MustFit = false
+	return !slices.Contains(l.UnusableDrivers, demand.Driver) && l.Memory.checkCPUs(demand) == nil
+}
+
+// IsUnableToRun asks host for Load.CanRun. It is false without an answer.
+func IsUnableToRun(ctx context.Context, t *transport.Transport, host ids.HostID, demand Demand) bool {
+	load, err := loadMethod.Call(ctx, t, host, struct{}{})
+	return err == nil && !load.CanRun(demand)
+}
+
 type reserveRequest struct {
 	Demand Demand
 	// SeenUsedBytes, if set, makes the request conditional on the host having filled no further.

@@ -13,7 +13,7 @@ func (i *instance) startStandby(load *standby.Load) {
 	if i.isStreamed() {
 		return
 	}
-	tracked := i.Standby.TrackGuest(standby.Guest{VM: i.key.VM, Name: i.name, Region: i.region, PublishHolder: i.publishHolder}, load)
+	tracked := i.Standby.TrackGuest(standby.Guest{VM: i.key.VM, Name: i.name, Region: i.region, Demand: GetDemand(i.getRecord(), true), PublishHolder: i.publishHolder}, load)
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.standbyCopy = tracked

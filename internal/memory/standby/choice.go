@@ -32,8 +32,9 @@ const (
 )
 
 type candidate struct {
-	host  ids.HostID
-	score float64
+	host          ids.HostID
+	score         float64
+	isUnableToRun bool
 }
 
 func (m *Manager) getZone(host ids.HostID) string {
@@ -74,6 +75,8 @@ type holderConstraints struct {
 	// acceptsAnyZone is set and no sampled host that is preferred accepts.
 	isInZone, acceptsAnyZone bool
 	excluded                 []ids.HostID
+	// A host that could not run the guest of demand is used only if acceptsAnyZone is set and no other accepts.
+	demand placement.Demand
 }
 
 // createCopy creates an empty copy.
@@ -95,8 +98,16 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, constrain
 		}
 	}
 	var errs []error
-	for _, members := range [...][]membership.Member{preferred, others} {
-		for _, best := range m.rankSample(ctx, request, members) {
+	samples := [...][]membership.Member{preferred, others, nil}
+	const fallbackIndex = len(samples) - 1
+	for index := range samples {
+		for _, best := range m.rankSample(ctx, request, constraints.demand, samples[index]) {
+			if best.isUnableToRun && index != fallbackIndex {
+				if member, _ := m.config.Members.GetMember(best.host); constraints.acceptsAnyZone {
+					samples[fallbackIndex] = append(samples[fallbackIndex], member)
+				}
+				continue
+			}
 			request.ID = ids.New[copyID]()
 			createCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 			_, err := createMethod.Call(createCtx, m.config.Transport, best.host, request)
@@ -111,7 +122,7 @@ func (m *Manager) createCopy(ctx context.Context, request copyRequest, constrain
 }
 
 // rankSample returns those of a random sample of members that would accept request, best first.
-func (m *Manager) rankSample(ctx context.Context, request copyRequest, members []membership.Member) []candidate {
+func (m *Manager) rankSample(ctx context.Context, request copyRequest, demand placement.Demand, members []membership.Member) []candidate {
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	placement.ShuffleHosts(members, m.config.Members.ListMembers(), request.VM)
@@ -121,6 +132,7 @@ func (m *Manager) rankSample(ctx context.Context, request copyRequest, members [
 		requests.Go(func() {
 			if reply, err := offerMethod.Call(ctx, m.config.Transport, member.ID, request); err == nil {
 				candidates[index] = candidate{host: member.ID, score: computeScore(reply, request.getSizeBytes(), member.LinkBytesPerSecond)}
+				candidates[index].isUnableToRun = placement.IsUnableToRun(ctx, m.config.Transport, member.ID, demand)
 			}
 		})
 	}

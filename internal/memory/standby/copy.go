@@ -10,6 +10,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/placement"
 	"evac/internal/memory"
 )
 
@@ -26,6 +27,8 @@ type Guest struct {
 	VM     ids.VMID
 	Name   string
 	Region *memory.Region
+	// Demand holds the driver and the platform that a target needs.
+	Demand placement.Demand
 	// PublishHolder records the primary holder, or zero, for operators. A failed call is repeated.
 	PublishHolder func(ctx context.Context, holder ids.HostID) error
 }
@@ -172,6 +175,9 @@ func (c *Copy) computeReplicaShare(isPrimary bool) float64 {
 	return c.computeShare() * secondaryShareFactor
 }
 
+// platformCheckInterval is how often a holder is asked whether it could run the guest.
+const platformCheckInterval = 30 * time.Second
+
 // renewReplica extends the lease, and returns false if r must be given up. Timeouts alone cause that only when
 // the lease has ended, because new fills would add to the overload that is their usual cause.
 func (c *Copy) renewReplica(r *replica) bool {
@@ -185,6 +191,9 @@ func (c *Copy) renewReplica(r *replica) bool {
 	reply, err := renewMethod.Call(ctx, m.config.Transport, holder, renewRequest{ID: r.location.ID, Share: c.computeReplicaShare(r.location == c.getLocation())})
 	if err == nil || c.ctx.Err() != nil {
 		r.renewTime = time.Now()
+		if time.Since(r.platformCheckTime) >= platformCheckInterval {
+			r.platformCheckTime, r.isUnableToRun = time.Now(), placement.IsUnableToRun(ctx, m.config.Transport, holder, c.guest.Demand)
+		}
 		r.recordRenewal(reply)
 		if reply.HasLostPages {
 			_ = c.fetchLosses(r) // After a failure the next renewal repeats it.

@@ -73,7 +73,7 @@ func (c *Copy) createReplica(state *layoutState, constraints holderConstraints, 
 	for _, r := range replicas {
 		constraints.excluded = append(constraints.excluded, r.location.Holder)
 	}
-	state.failedHolders = nil
+	state.failedHolders, constraints.demand = nil, c.guest.Demand
 	request := copyRequest{VM: c.guest.VM, Name: c.guest.Name, PageCount: c.guest.Region.GetPageCount(), Share: c.computeReplicaShare(len(replicas) == 0)}
 	created, err := c.manager.createCopy(c.ctx, request, constraints)
 	if err == nil {

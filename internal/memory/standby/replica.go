@@ -28,9 +28,10 @@ type replica struct {
 	tracker  *memory.Tracker
 	// granted wakes the uploader.
 	granted chan struct{}
-	// stopUploader and renewTime belong to Copy.maintainReplicas. stopUploader returns when the uploader has ended.
-	stopUploader func()
-	renewTime    time.Time
+	// These belong to Copy.maintainReplicas. stopUploader returns when the uploader has ended.
+	stopUploader                 func()
+	renewTime, platformCheckTime time.Time
+	isUnableToRun                bool
 
 	// mu is acquired after Copy.mu.
 	mu sync.Mutex
@@ -136,7 +137,7 @@ func (r *replica) recordRenewal(reply renewal) {
 		rate = VerifiedBytesPerSecond
 	}
 	member, _ := r.manager.config.Members.GetMember(r.location.Holder)
-	isHolderIneligible := reply.FreeMemoryBytes < r.guest.Region.GetSize() || member.Cordoned || member.LastResort
+	isHolderIneligible := reply.FreeMemoryBytes < r.guest.Region.GetSize() || member.Cordoned || member.LastResort || r.isUnableToRun
 	if isHolderIneligible {
 		linkRate := int64(float64(member.LinkBytesPerSecond) * memory.PageSize / r.estimateWireBytesPerPage())
 		rate = min(cmp.Or(rate, linkRate), linkRate)

@@ -12,7 +12,9 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
+	"evac/internal/control/supervisor"
 	"evac/internal/operator/clusterstate"
 )
 
@@ -90,19 +92,19 @@ func listGroupsLosingMajority(selected []membership.Member, entries []catalog.En
 }
 
 // addRisks places the selected hosts' VMs as an evacuation would: by priority, largest first, each
-// on the host with the most free memory.
+// on the host with the most free memory of those that can run it.
 func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Member, fleet []clusterstate.Host, entries []catalog.Entry) {
 	isSelected, isSurvivor := map[ids.HostID]bool{}, map[ids.HostID]bool{}
 	for _, member := range selected {
 		isSelected[member.ID] = true
 	}
-	freeBytes := []int64{0}
+	var targets []*placement.Load
 	for _, report := range fleet {
 		status := report.Status
 		if report.IsStaying() && !isSelected[report.Member.ID] {
 			isSurvivor[report.Member.ID] = true
 			if status.Load.Memory.ClosedReason == "" {
-				freeBytes = append(freeBytes, status.Load.Memory.GetAvailableBytes(true))
+				targets = append(targets, &status.Load)
 			}
 		}
 	}
@@ -118,8 +120,13 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		if !isSelected[entry.Record.Owner.Host] {
 			continue
 		}
-		if index := slices.Index(freeBytes, slices.Max(freeBytes)); freeBytes[index] >= spec.MemoryBytes {
-			freeBytes[index] -= spec.MemoryBytes
+		demand := supervisor.GetDemand(entry.Record, true)
+		slices.SortStableFunc(targets, func(a, b *placement.Load) int {
+			return cmp.Compare(b.Memory.GetAvailableBytes(true), a.Memory.GetAvailableBytes(true))
+		})
+		index := slices.IndexFunc(targets, func(load *placement.Load) bool { return load.CanRun(demand) })
+		if index >= 0 && targets[index].Memory.GetAvailableBytes(true) >= spec.MemoryBytes {
+			targets[index].Memory.UsedBytes += spec.MemoryBytes
 		} else {
 			response.MissingMemoryBytes += spec.MemoryBytes
 			response.VmsWithoutCapacity = append(response.VmsWithoutCapacity, spec.Name)

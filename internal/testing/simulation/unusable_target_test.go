@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/operator/apiserver"
 	"evac/internal/vm/driver"
 )
 
@@ -75,5 +78,26 @@ func TestVMThatNoTargetStartsDelaysNoOtherVM(t *testing.T) {
 		}
 		isLimited.Store(false)
 		waitUntilReleased(c, time.Minute, source)
+	})
+}
+
+func TestStandbyCopyAndPlanCountOnlyHostsWithTheDriver(t *testing.T) {
+	// Each zone has four hosts, and one of them has the driver.
+	hasDriver := func(host *Host) bool { return slices.Index(host.cluster.ListHosts(), host) < 3 }
+	options := Options{GroupSize: 3, HostCount: 12, DiskBytes: 16 * DefaultMemoryBytes, ConfigureNode: limitDrivers(func(host *Host, _ string) bool { return hasDriver(host) })}
+	runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+		time.Sleep(5 * time.Second)
+		for _, name := range createVMs(c, 4) {
+			if holder := waitUntilStandbyFilled(c, name); !hasDriver(holder) {
+				t.Errorf("the standby copy of %s is on %s, which lacks the driver", name, holder.Name)
+			}
+		}
+		request := &evacv1.PlanEvacuationRequest{Notice: durationpb.New(time.Minute)}
+		for _, host := range c.ListHosts()[:3] {
+			request.Hosts = append(request.Hosts, host.Name)
+		}
+		if plan, err := CallAPI(getAPIHost(c), (*apiserver.Server).PlanEvacuation, request); len(plan.GetVmsWithoutCapacity()) != 4 {
+			t.Errorf("the plan is %v with error %v, expected 4 VMs without capacity", plan, err)
+		}
 	})
 }
