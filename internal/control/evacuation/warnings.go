@@ -1,16 +1,20 @@
 package evacuation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
 	"evac/internal/memory/migration"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -42,12 +46,13 @@ type warningEvent struct {
 // warnGuests tells the guests what plan means for them, and shuts down those that it cannot save.
 func (e *Evacuator) warnGuests(snapshot *Snapshot, plan Plan, deadline, noticeTime time.Time) {
 	now, stopTime := time.Now(), getTransferDeadline(deadline)
+	lateVMs := snapshot.findLateVMs(plan, e.Placer.Members.ListMembers())
 	for _, vm := range snapshot.VMs {
 		if !vm.Running {
 			continue
 		}
 		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
-		if vm.IsUnplaced || told.isShuttingDown || slices.ContainsFunc(plan.AtRisk, func(transfer Transfer) bool { return transfer.state == vm }) {
+		if vm.IsUnplaced || told.isShuttingDown || lateVMs[vm] {
 			expected.RestartTime = stopTime
 		}
 		if !told.IsMoveComing {
@@ -69,6 +74,38 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, plan Plan, deadline, noticeTi
 		}
 		e.warnings[vm.Key] = told
 	}
+}
+
+// findLateVMs returns the VMs that do not fit the local link or the links of the targets. A warning can end a guest, so
+// unlike a Forecast it assumes the best for a VM that can still get another target: the fastest link, or all together.
+func (s *Snapshot) findLateVMs(plan Plan, members []membership.Member) map[*VM]bool {
+	lateVMs, targetRates := map[*VM]bool{}, map[ids.HostID]float64{}
+	var fastestRate, fleetRate float64
+	for _, member := range members {
+		rate := linksched.ComputeCapacity(cmp.Or(member.LinkBytesPerSecond, s.LinkRate))
+		if targetRates[member.ID] = rate; placement.IsUsable(member) || member.IsDrainAdvisory {
+			fastestRate, fleetRate = max(fastestRate, rate), fleetRate+rate
+		}
+	}
+	for _, transfer := range plan.AtRisk {
+		lateVMs[transfer.state] = true
+	}
+	isLate := func(byteCount int64, rate float64) bool {
+		return rate > 0 && EstimateDuration(byteCount, rate) > s.TimeToDeadline-StopMargin
+	}
+	var fleetBytes int64
+	for _, transfer := range plan.Saved {
+		vm, byteCount, rate := transfer.state, transfer.Bytes, fastestRate
+		if vm.Outgoing != nil {
+			if rate = targetRates[vm.Target.Host]; vm.hasRemoteLoad() {
+				byteCount = max(byteCount, vm.estimateReceivedBytes(s.LinkRate))
+			}
+		}
+		if lateVMs[vm] = isLate(byteCount, rate) || vm.Outgoing == nil && isLate(fleetBytes+byteCount, fleetRate); !lateVMs[vm] {
+			fleetBytes += byteCount
+		}
+	}
+	return lateVMs
 }
 
 // withdrawWarnings follows the end of a notice or a drain.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/agent"
+	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/operator/apiserver"
 	"evac/internal/vm/driver"
@@ -100,4 +102,29 @@ func TestStandbyCopyAndPlanCountOnlyHostsWithTheDriver(t *testing.T) {
 			t.Errorf("the plan is %v with error %v, expected 4 VMs without capacity", plan, err)
 		}
 	})
+}
+
+func TestGuestIsWarnedEarlyIfEveryTargetIsTooSlow(t *testing.T) {
+	for linkRate, isWarningExpected := range map[int64]bool{100e3: true, 2e6: false} {
+		t.Run(fmt.Sprint("link=", linkRate), func(t *testing.T) {
+			options := Options{GroupSize: 3, HostCount: 4, ConfigureMember: func(member *membership.Member) {
+				if member.Name != "host-3" {
+					member.LinkBytesPerSecond = linkRate
+				}
+			}}
+			runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+				source := c.FindHost("host-3")
+				setCordoned(c, true, listOtherHosts(c, source)...)
+				c.RequireNoError(source.CreateVM(&evacv1.VMSpec{Name: subjectVM, MemoryBytes: 4 * DefaultMemoryBytes}))
+				waitUntilBootCount(c, subjectVM, 1, time.Minute)
+				setCordoned(c, false, c.ListHosts()...)
+				c.AllowRestart(subjectVM)
+				c.RequireNoError(source.Revoke(20 * time.Second))
+				time.Sleep(8 * time.Second)
+				if isWarned := hasEvent(c, subjectVM, vmrecord.EventRestartExpected); isWarned != isWarningExpected {
+					t.Errorf("the warning of a restart is %v, expected %v", isWarned, isWarningExpected)
+				}
+			})
+		})
+	}
 }
