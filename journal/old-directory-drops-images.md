@@ -1,6 +1,7 @@
 # An old directory that emptied the list of images
 
 **Found by** an independent test of the operator's procedures (a model). After the loss of a cluster, its signing node's backup ran alone for 10 s. The restore then succeeded without any image.
+An `evac recover` after the loss of all agents had the same effect.
 
 **Cause.** The leader of the settings replaced the bucket's list by its own whenever they differed.
 

@@ -41,6 +41,9 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 		return Listing{}, err
 	}
 	documents, err := listDocuments(ctx, store, documentPrefix)
+	if err == nil {
+		documents, err = addLostDocuments(ctx, store, documents)
+	}
 	if err != nil {
 		return Listing{}, err
 	}
@@ -83,6 +86,27 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 	})
 	listing.Documents = slices.CompactFunc(documents, func(a, b Document) bool { return a.Spec.Name != "" && a.Spec.Name == b.Spec.Name })
 	return listing, nil
+}
+
+// addLostDocuments adds to documents one for each other disk that has a checkpoint. Loading it reports the loss.
+func addLostDocuments(ctx context.Context, store *objectstore.Store, documents []Document) ([]Document, error) {
+	hasDocument := map[ids.VMID]bool{}
+	for _, document := range documents {
+		hasDocument[document.ID] = true
+	}
+	disks, err := checkpoint.ListDisks(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	for _, disk := range slices.DeleteFunc(disks, func(disk ids.VMID) bool { return hasDocument[disk] }) {
+		names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk))
+		if err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(names, checkpoint.IsManifestName) {
+			documents = append(documents, Document{ID: disk})
+		}
+	}
+	return documents, nil
 }
 
 // loadImages accepts a missing index only if no image has objects.

@@ -68,6 +68,25 @@ func ListNames(ctx context.Context, store *objectstore.Store, prefix string) ([]
 	return SelectNames(objects), err
 }
 
+// ListDisks returns the disks that have objects, in ascending order.
+func ListDisks(ctx context.Context, store *objectstore.Store) (disks []ids.VMID, err error) {
+	var directories [16][]string
+	listings, ctx := errgroup.WithContext(ctx)
+	for digit := range directories {
+		listings.Go(func() (err error) {
+			directories[digit], err = store.ListDirectories(ctx, fmt.Sprintf("%x", digit))
+			return err
+		})
+	}
+	err = listings.Wait()
+	for _, directory := range slices.Concat(directories[:]...) {
+		if disk, err := ids.Parse[ids.VMID](directory); err == nil {
+			disks = append(disks, disk)
+		}
+	}
+	return disks, err
+}
+
 // SelectNames is ListNames for a listing.
 func SelectNames(objects []objectstore.ObjectInfo) (names []string) {
 	for _, object := range objects {

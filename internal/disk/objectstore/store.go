@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/time/rate"
@@ -163,6 +164,27 @@ func (s *Store) List(ctx context.Context, prefix string) (objects []ObjectInfo, 
 		})
 	}
 	return objects, err
+}
+
+// ListDirectories returns the distinct first elements of the names that start with prefix and contain a slash. It needs at
+// most one request for each, however many objects they have.
+func (s *Store) ListDirectories(ctx context.Context, prefix string) (directories []string, err error) {
+	for startAfter, isTruncated := "", true; isTruncated && err == nil; {
+		err = s.runRequest(ctx, OperationList, prefix, controlPriority, func(r *request) (err error) {
+			var page []ObjectInfo
+			page, isTruncated, err = r.Bucket.List(r.ctx, r.path, startAfter)
+			for _, object := range page {
+				directory, _, isNested := strings.Cut(strings.TrimPrefix(object.Name, r.Key.GetDirectory()), "/")
+				if startAfter = object.Name; isNested {
+					// Every name has only characters that precede the tilde.
+					directories, startAfter = append(directories, directory), r.Key.GetDirectory()+directory+"/~"
+				}
+			}
+			directories = slices.Compact(directories)
+			return err
+		})
+	}
+	return directories, err
 }
 
 func (r *request) download(offset, maxLength int64) ([]byte, error) {

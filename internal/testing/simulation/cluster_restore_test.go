@@ -228,3 +228,14 @@ func TestClusterRestoreReturnsTheTimeOfTheContent(t *testing.T) {
 		}
 	})
 }
+
+func TestClusterRestoreReportsADiskWhoseDocumentIsLost(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	editObjects(source, "vms/", nil, removeContent)
+	runBackupCluster(t, source, func(b *backupCluster) {
+		if listing := b.listBackups(); len(listing.Vms) != 1 || listing.VmErrors[listing.Vms[0].Id] == "" {
+			b.t.Errorf("the listing is %v, expected one VM with an error", listing)
+		}
+	})
+}

@@ -57,4 +57,8 @@ func CheckConformance(t *testing.T, store *objectstore.Store) {
 	if requireClass("the listing", err, nil); !slices.Equal(names, expected) {
 		t.Fatalf("listed %d names, expected %d in order", len(names), len(expected))
 	}
+	requireClass("the last puts", errors.Join(store.Put(ctx, "disk2/a", nil, priority), store.Put(ctx, "disk3", nil, priority)), nil)
+	if directories, err := store.ListDirectories(ctx, "disk"); err != nil || !slices.Equal(directories, []string{"disk", "disk2"}) {
+		t.Fatalf("the directories are %q with error %v, expected disk and disk2", directories, err)
+	}
 }
