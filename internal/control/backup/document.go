@@ -42,6 +42,9 @@ type Document struct {
 	// MinVersion is a lower bound on the version of a current checkpoint. It keeps a snapshot from passing for a
 	// latest checkpoint whose manifest is lost, and a disk for one that an import has since begun to overwrite.
 	MinVersion uint64 `cbor:"11,keyasint,omitempty" since:"3"`
+
+	// modifiedTime is set only by listDocuments.
+	modifiedTime time.Time
 }
 
 type imageIndex struct {
@@ -83,7 +86,7 @@ func getDocumentPrefix(vm ids.VMID) string { return fmt.Sprintf("%s%016x", docum
 func listDocuments(ctx context.Context, store *objectstore.Store, prefix string) (documents []Document, err error) {
 	objects, err := store.List(ctx, prefix)
 	for _, object := range objects {
-		var document Document
+		document := Document{modifiedTime: object.ModifiedTime}
 		if _, err := fmt.Sscanf(object.Name, documentNameFormat, &document.ID, &document.ImageID); err == nil {
 			documents = append(documents, document)
 		}

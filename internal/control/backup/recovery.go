@@ -126,7 +126,7 @@ func wasNeverStarted(record vmrecord.Record) bool {
 func (r *restoration) needsDisk(disk storedDisk) bool {
 	record := r.Entry.Record
 	return disk.name != "" && (record.HasUnfinishedImport() ||
-		r.copiedName != "" && wasNeverStarted(record) && r.stored.isEarlier(r.copiedName, disk.name))
+		r.copiedName != "" && wasNeverStarted(record) && !disk.isLastResort && r.stored.isEarlier(r.copiedName, disk.name))
 }
 
 // copyLatestDisk tries disk and then earlier ones, until the VM has the latest that can be read.
@@ -171,12 +171,15 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 	case record.HasUnfinishedImport():
 		return fmt.Errorf("%w: %s; VM %s has no disk, and cannot start until an import", ErrOutdated, defect, name)
 	case !wasNeverStarted(record):
-	case r.copiedName == "" && mustRun:
+	case r.copiedName == "" && (mustRun || r.stored.defect != nil && !r.service.isVersion3Enabled()):
 		return fmt.Errorf("VM %s stays stopped, because the source of its disk is unknown; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
 	case r.copiedName != "" && r.stored.isOutdated(r.copiedName):
 		description := "an earlier disk"
 		if !r.CheckpointTime.IsZero() {
 			description = "its disk as of " + r.CheckpointTime.UTC().Format(time.RFC3339)
+		}
+		if r.stored.unprovenNames[r.copiedName] {
+			description += ", which a bucket of version 2 cannot prove to be without a part of an import"
 		}
 		return fmt.Errorf("%w: %s; the VM is stopped and has %s; evac vm start %s accepts that", ErrOutdated, defect, description, name)
 	case mustRun:

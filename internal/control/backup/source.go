@@ -134,6 +134,12 @@ type storedVM struct {
 	latestName    string
 	// stamps orders the manifests that share a version, of which at most one was committed.
 	stamps map[string]diskrecord.Stamp
+	// documentTime is when the store received document.
+	documentTime time.Time
+	// unprovenNames has the checkpoints of cluster version 2 that findNextDisk has accepted beside an unfinished import,
+	// and lastResort the one of them that it returns after all others.
+	unprovenNames map[string]bool
+	lastResort    storedDisk
 	// isBlank reports that findNextDisk has yet to return a disk that never had data.
 	isBlank bool
 	// defect is the first reason to pass over a checkpoint.
@@ -148,6 +154,8 @@ type storedDisk struct {
 	sizeBytes int64
 	// time precedes every write that the disk lacks. It is a guess for a checkpoint of cluster version 2.
 	time time.Time
+	// isLastResort reports that nothing suggests a snapshot, so that the disk must not replace another.
+	isLastResort bool
 }
 
 func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) (*storedVM, error) {
@@ -159,7 +167,7 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if len(listed) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("VM %v: %w", vm, ErrNotFound))
 	}
-	v := &storedVM{store: store}
+	v := &storedVM{store: store, documentTime: listed[0].modifiedTime, unprovenNames: map[string]bool{}}
 	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
 		return nil, err
 	}
@@ -215,9 +223,9 @@ func (v *storedVM) isEarlier(name, otherName string) bool {
 	return version < otherVersion || version == otherVersion && v.stamps[name].IsBefore(v.stamps[otherName])
 }
 
-// isOutdated reports whether a later checkpoint than the given storedDisk.name has existed.
+// isOutdated reports whether a later checkpoint than the given storedDisk.name has existed, or may have.
 func (v *storedVM) isOutdated(name string) bool {
-	return checkpoint.GetVersion(name) < v.latestVersion || v.isEarlier(name, v.latestName)
+	return checkpoint.GetVersion(name) < v.latestVersion || v.isEarlier(name, v.latestName) || v.unprovenNames[name]
 }
 
 // findNextDisk returns the latest whole disk that it has not returned before. It does not find damaged blocks.
@@ -233,20 +241,34 @@ func (v *storedVM) findNextDisk(ctx context.Context) (storedDisk, error) {
 		if err == nil {
 			err = v.validateCheckpoint(ctx, reader)
 		}
-		if err == nil {
-			return storedDisk{name: name, reader: reader, sizeBytes: reader.Manifest.SizeBytes, time: v.getContentTime(reader)}, nil
-		} else if !v.recordDefect(err) {
+		if v.recordDefect(err) {
+			continue
+		} else if err != nil {
 			return storedDisk{}, err
 		}
+		disk := storedDisk{name: name, reader: reader, sizeBytes: reader.Manifest.SizeBytes, time: v.getContentTime(reader)}
+		// Only a pin, or a failed deletion, keeps a checkpoint beside a later one.
+		if disk.isLastResort = v.unprovenNames[name] && checkpoint.GetVersion(name) == checkpoint.GetVersion(v.latestName); !disk.isLastResort {
+			return disk, nil
+		} else if v.lastResort.name == "" {
+			v.lastResort = disk
+		}
 	}
-	return storedDisk{}, nil
+	disk := v.lastResort
+	v.lastResort = storedDisk{}
+	return disk, nil
 }
 
 func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Reader) error {
-	switch manifest := reader.Manifest; {
-	case manifest.IsImporting, !manifest.IsSelfDescribing() && v.document.IsImporting:
+	// Nothing in a bucket of version 2 says which checkpoints precede an import. Those after its document do not.
+	isUnproven := !reader.Manifest.IsSelfDescribing() && v.document.IsImporting
+	switch {
+	case reader.Manifest.IsImporting, isUnproven && v.getContentTime(reader).After(v.documentTime):
 		return errImportUnfinished
-	case manifest.HasCorruptBlocks():
+	case isUnproven:
+		v.unprovenNames[reader.Name], v.defect = true, cmp.Or(v.defect, errImportUnfinished)
+	}
+	if reader.Manifest.HasCorruptBlocks() {
 		return diskrecord.ErrCorruptCheckpoint
 	}
 	return reader.Verify(ctx)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
@@ -237,5 +239,51 @@ func TestClusterRestoreReportsADiskWhoseDocumentIsLost(t *testing.T) {
 		if listing := b.listBackups(); len(listing.Vms) != 1 || listing.VmErrors[listing.Vms[0].Id] == "" {
 			b.t.Errorf("the listing is %v, expected one VM with an error", listing)
 		}
+	})
+}
+
+func TestClusterRestoreReturnsTheDiskBeforeAnImportAtVersion2(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasSnapshot, uploadsImport bool
+		expectedValue              byte
+	}{
+		"snapshot beside a part of the import":  {true, true, 1},
+		"snapshot beside an unproven successor": {true, false, 1},
+		"only an unproven checkpoint":           {false, false, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
+				if b.createFilledVM(1); test.hasSnapshot {
+					createSnapshot(b.Cluster, subjectVM, "old")
+				}
+				if b.fillDisk(2); !test.uploadsImport {
+					b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
+				}
+				b.startHalfImport(3)
+				time.Sleep(2 * publicationTime)
+			})
+			runAtEachVersion(t, func(t *testing.T, number version.Number) {
+				runBackupClusterWithOptions(t, Options{ClusterVersion: number}, source, func(b *backupCluster) {
+					requireErrorCode(b.Cluster, connect.CodeDataLoss, getError(b.restoreBackup()))
+					if getError(b.restoreBackup()) == nil {
+						b.t.Error("the repetition succeeded")
+					}
+					b.requireDisk(test.expectedValue)
+				})
+			})
+		})
+	}
+}
+
+func TestClusterRestoreSkipsAPartOfAnImportAtVersion2(t *testing.T) {
+	t.Parallel()
+	source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
+		b.createVMForImport()
+		b.startHalfImport(1)
+		time.Sleep(2 * publicationTime)
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
 	})
 }
