@@ -103,23 +103,28 @@ func loadObject[Value any](ctx context.Context, store *objectstore.Store, name s
 }
 
 func (s *Service) buildDocument(ctx context.Context, record vmrecord.Record) Document {
+	return s.buildImportDocument(ctx, record, record.HasUnfinishedImport())
+}
+
+// buildImportDocument takes isImporting also for a finished import that no checkpoint is known to have.
+func (s *Service) buildImportDocument(ctx context.Context, record vmrecord.Record, isImporting bool) Document {
 	disk, _, hasDisk := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
 	document := Document{
 		Version: formatVersion, ID: record.ID, Spec: record.GetDesiredSpec(), Address: record.Address, CreateTime: record.CreateTime, ImageID: record.ImageID,
-		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: record.HasUnfinishedImport(), ImportID: record.ImportID,
+		IsRunning: record.Intent == vmrecord.IntentRunning || record.IsRestarting, IsImporting: isImporting, ImportID: record.ImportID,
 	}
 	if disk.Checkpoints.Latest.Version == 0 && record.ImageID == 0 && record.ImportState == vmrecord.ImportNone {
 		document.IsEmpty = record.BootID == 0 || hasDisk && s.Provisioner.Disks.IsBlank(ctx, record.ID, disk)
 	}
 	if s.isVersion3Enabled() {
-		document.MinVersion = computeMinVersion(record, disk.Checkpoints)
+		document.MinVersion = computeMinVersion(record, isImporting, disk.Checkpoints)
 	}
 	return document
 }
 
 // computeMinVersion changes with the pins, and not with every checkpoint.
-func computeMinVersion(record vmrecord.Record, checkpoints diskrecord.Checkpoints) uint64 {
-	if latest := checkpoints.Latest; record.HasUnfinishedImport() && !latest.IsImporting && latest.Stamp.Epoch < record.Epoch {
+func computeMinVersion(record vmrecord.Record, isImporting bool, checkpoints diskrecord.Checkpoints) uint64 {
+	if latest := checkpoints.Latest; isImporting && !latest.IsImporting && latest.Stamp.Epoch < record.Epoch {
 		return latest.Version + 1
 	}
 	minVersion := max(checkpoints.FirstVersion, 1)
@@ -167,13 +172,13 @@ func (s *Service) publishDocument(ctx context.Context, expected Document) error 
 	}
 	// The end of an import is published once the latest checkpoint has all of it.
 	if stored, _ := wire.Decode[Document](data); document.ImportID != 0 && !document.IsImporting && (stored.IsImporting || stored.ImportID != document.ImportID) {
-		document.IsImporting = true
+		document = s.buildImportDocument(ctx, record, true)
 		if err := putDocument(); err != nil {
 			return err
 		} else if _, err := s.Provisioner.Disks.UploadCheckpoint(ctx, document.ID); err != nil {
 			return err
 		}
-		document.IsImporting = false
+		document = s.buildDocument(ctx, record)
 	}
 	return putDocument()
 }

@@ -188,6 +188,15 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 		v.latestName = v.manifestNames[0]
 		v.latestVersion = max(v.latestVersion, checkpoint.GetVersion(v.latestName))
 	}
+	// An upload begins only after the commit of the preceding version, except the first after a forced recovery.
+	var previousVersion uint64
+	for _, name := range checkpoint.SelectNames(v.objects) {
+		version := checkpoint.GetVersion(name)
+		if version > previousVersion && !checkpoint.FollowsRecovery(version, previousVersion) {
+			v.latestVersion = max(v.latestVersion, version-1)
+		}
+		previousVersion = version
+	}
 	if v.document.IsImporting && (v.latestName == "" || checkpoint.GetVersion(v.latestName) < v.latestVersion) {
 		v.defect = errImportUnfinished
 	}

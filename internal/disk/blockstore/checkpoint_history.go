@@ -21,9 +21,6 @@ import (
 // ErrOutdatedRecord reports that the bucket has a checkpoint which the disk's record has never committed.
 var ErrOutdatedRecord = wire.NewError("blockstore.outdated_record", "the disk's record is from an old data directory; start the other hosts, or accept that state with evac vm recover VM")
 
-// maxHistoryGap exceeds the checkpoints of one generation of a disk's group, and is less than the gap of a forced recovery.
-const maxHistoryGap = 1 << 28
-
 // listObjects returns the objects of disk, and a later read of its record. It returns ErrOutdatedRecord if one of the
 // manifests cannot belong to the history of that record.
 func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string, record diskrecord.Record, err error) {
@@ -38,7 +35,7 @@ func (s *Store) listObjects(ctx context.Context, disk ids.VMID) (names []string,
 	for _, name := range manifestNames {
 		version, nextVersion := checkpoint.GetVersion(name), c.GetNextVersion()
 		// Of two forced recoveries from one state, the one with the lower versions can prevail.
-		isOtherRecovery := c.FirstVersion > 0 && version > nextVersion+maxHistoryGap
+		isOtherRecovery := c.FirstVersion > 0 && checkpoint.FollowsRecovery(version, nextVersion)
 		if !isOtherRecovery && (version > nextVersion || version == nextVersion && isLatestCollected) {
 			return nil, record, fmt.Errorf("the bucket has checkpoint %d of disk %s, and its record has %d: %w", version, disk, c.Latest.Version, ErrOutdatedRecord)
 		}

@@ -26,6 +26,8 @@ const (
 	blocksSuffix   = ".blocks"
 	// maxDecodedBytes bounds a manifest or a frame after its decompression.
 	maxDecodedBytes = 256 << 20
+	// maxGenerationLength exceeds the checkpoints between two forced recoveries of a disk, and is less than the gap of one.
+	maxGenerationLength = 1 << 28
 
 	blockSize   = replicastore.BlockSize
 	extentBytes = replicastore.ExtentBytes
@@ -116,6 +118,11 @@ func GetCopyName(manifestName string) string {
 func GetVersion(name string) uint64 {
 	version, _ := parseVersion(name)
 	return version
+}
+
+// FollowsRecovery reports whether laterVersion is so far beyond version that a forced recovery lies between them.
+func FollowsRecovery(laterVersion, version uint64) bool {
+	return laterVersion > version+maxGenerationLength
 }
 
 // parseVersion returns false for a name that generateName has not returned.

@@ -287,3 +287,37 @@ func TestClusterRestoreSkipsAPartOfAnImportAtVersion2(t *testing.T) {
 		requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.restoreBackup()))
 	})
 }
+
+// The document is never updated, as if the cluster were lost before that.
+func TestClusterRestoreInfersALostCheckpointFromLaterBlocks(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		var oldestManifests []string
+		source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+			b.createFilledVM(1)
+			createSnapshot(b.Cluster, subjectVM, "old")
+			oldestManifests = listObjectNames(b.Cluster, ".manifest")
+			document := listObjectNames(b.Cluster, "vms/")[0]
+			var content []byte
+			b.bucket.EditObject(document, func(data []byte) []byte { content = data; return data })
+			b.fillDisk(2)
+			b.fillDisk(3)
+			b.failRequests(objectstore.OperationPut, "vms/", objectstore.ErrUnavailable)
+			b.bucket.EditObject(document, func([]byte) []byte { return content })
+		})
+		editObjects(source, ".manifest", oldestManifests, removeContent)
+		runBackupCluster(t, source, (*backupCluster).requireReportedLoss)
+	})
+}
+
+func TestClusterRestoreReportsAFinishedImportThatHasNoCheckpointYet(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		b.failRequests(objectstore.OperationPut, ".blocks", objectstore.ErrUnavailable)
+		b.fillDisk(2)
+	})
+	runBackupCluster(t, source, func(b *backupCluster) {
+		b.requireReportedLoss()
+		b.requireDisk(1)
+	})
+}
