@@ -121,10 +121,12 @@ func (s stateInputs) applyChange(change Change, now time.Time) stateInputs {
 		s.InjectedDeadline = selectEarlier(s.InjectedDeadline, now.Add(change.Notice))
 	}
 	if cloud := change.Cloud; cloud != nil {
-		if !cloud.IsEstimate {
+		if !cloud.IsEstimate && !cloud.IsPartial {
 			s.CloudDeadline = time.Time{}
 		}
-		s.isCordonedByCloud, s.isDrainedByCloud, s.CloudDeadline = cloud.Cordon, cloud.Drain, selectEarlier(s.CloudDeadline, cloud.Deadline)
+		s.isCordonedByCloud = cloud.Cordon || cloud.IsPartial && s.isCordonedByCloud
+		s.isDrainedByCloud = cloud.Drain || cloud.IsPartial && s.isDrainedByCloud
+		s.CloudDeadline = selectEarlier(s.CloudDeadline, cloud.Deadline)
 	}
 	s.exitDeadline = selectEarlier(s.exitDeadline, change.exitDeadline)
 	return s

@@ -37,16 +37,16 @@ func (s *awsSource) pollSource(ctx context.Context) (observation, error) {
 		return parseAWSInterruption(body), nil
 	}
 	scheduleErr := s.refreshSchedule(ctx, now)
+	current := s.scheduled
 	if s.rebalanceAction != ActionIgnore {
 		if _, exists, err = s.fetchItem(ctx, awsRebalancePath); exists {
-			return mergeObservations(s.scheduled, observation{action: s.rebalanceAction}), nil
+			current = mergeObservations(current, observation{action: s.rebalanceAction})
 		}
 	}
 	// The failure of one item must not delay an evacuation that another demands.
-	if scheduleErr == nil && (s.scheduled.deadlineSeconds != 0 || s.scheduled.action == ActionDrain) {
-		return s.scheduled, nil
-	}
-	return s.scheduled, errors.Join(scheduleErr, err)
+	err = errors.Join(scheduleErr, err)
+	current.isPartial = err != nil && current != observation{}
+	return current, err
 }
 
 func (s *awsSource) refreshSchedule(ctx context.Context, now time.Time) error {

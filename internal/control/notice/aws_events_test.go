@@ -1,7 +1,11 @@
 package notice
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -55,4 +59,29 @@ func TestScheduledStopCombinesWithSpotInterruption(t *testing.T) {
 	f.expectNotice(Notice{Drain: true})
 	f.setDeadline(interruptionTime)
 	f.expectDeadline(interruptionTime)
+}
+
+func TestRecommendationDoesNotHideUnreadableEvents(t *testing.T) {
+	mock := &noticemock.Server{}
+	mock.Update(func(state *noticemock.State) { state.Rebalance = true })
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == awsEventsPath {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			mock.ServeHTTP(writer, request)
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var applied Notice
+	var pollErr error
+	config := Config{Source: SourceAWS, Endpoint: server.URL, PollInterval: time.Millisecond, RebalanceAction: ActionCordon, OnPoll: func(err error) { pollErr = err }}
+	Watch(ctx, config, slog.New(slog.DiscardHandler), func(notice Notice) {
+		applied = notice
+		cancel()
+	})
+	if applied != (Notice{Cordon: true, IsPartial: true}) || pollErr == nil {
+		t.Fatalf("the notice is %+v with error %v, expected a partial cordon and an error", applied, pollErr)
+	}
 }

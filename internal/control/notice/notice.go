@@ -66,6 +66,8 @@ type Notice struct {
 	// IsEstimate is true if Deadline counts from the first observation, so that a deadline from
 	// before a restart of the agent is more accurate.
 	IsEstimate bool
+	// IsPartial is true if a part of the state could not be read. Such a notice withdraws nothing.
+	IsPartial bool
 }
 
 // Config configures Watch.
@@ -106,12 +108,14 @@ type observation struct {
 	deadlineSeconds int64
 	// estimatedNotice is set if the cloud reports a revocation without a time.
 	estimatedNotice time.Duration
+	// isPartial marks an observation that comes with an error.
+	isPartial bool
 }
 
 // convertToNotice turns a deadline that has already passed into a drain. The host evidently still
 // runs, and a deadline would make it stop guests that might yet be migrated.
 func (o observation) convertToNotice(now time.Time, clockOffset time.Duration) Notice {
-	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain}
+	notice := Notice{Cordon: o.action == ActionCordon, Drain: o.action == ActionDrain, IsPartial: o.isPartial}
 	if o.estimatedNotice > 0 {
 		notice.Deadline, notice.IsEstimate = now.Add(o.estimatedNotice), true
 	} else if o.deadlineSeconds != 0 {
@@ -151,13 +155,14 @@ func Watch(ctx context.Context, config Config, logger *slog.Logger, apply func(N
 		if config.OnPoll != nil {
 			config.OnPoll(err)
 		}
-		switch {
-		case ctx.Err() != nil:
+		if ctx.Err() != nil {
 			return
-		case err != nil && time.Since(lastFailureLog) >= failureLogInterval:
+		}
+		if err != nil && time.Since(lastFailureLog) >= failureLogInterval {
 			lastFailureLog = time.Now()
 			logger.Warn("cannot read revocation notices; check --notice-source and --notice-endpoint", "error", err)
-		case err == nil && (applied == nil || current != *applied):
+		}
+		if (err == nil || current.isPartial) && (applied == nil || current != *applied) {
 			applied = &current
 			notice := current.convertToNotice(time.Now(), client.clockOffset)
 			logger.Info("cloud notice state", "cordon", notice.Cordon, "drain", notice.Drain, "deadline", notice.Deadline)
