@@ -58,8 +58,9 @@ func getReadinessTimeout(vm *evacv1.VM) time.Duration {
 	return bootTimeout + vm.Spec.GetProbe().GetStartTimeout().AsDuration()
 }
 
-// listUnreadyVMs asks the owners. A VM on a host that does not answer is not ready.
-func (s *session) listUnreadyVMs(ctx context.Context, vms ...*evacv1.VM) (names []string) {
+// listUnreadyVMs asks the owners. A VM on a host that does not answer is not ready, nor is one that has just moved and
+// was not probed yet. Both may serve, so failing holds only those that are known not to.
+func (s *session) listUnreadyVMs(ctx context.Context, vms ...*evacv1.VM) (unready, failing []string) {
 	hosts, instances := map[string]bool{}, map[string]*evacv1.Instance{}
 	for _, vm := range vms {
 		hosts[vm.Host] = true
@@ -76,11 +77,15 @@ func (s *session) listUnreadyVMs(ctx context.Context, vms ...*evacv1.VM) (names 
 		}
 	}
 	for _, vm := range vms {
-		if instance := instances[vm.Spec.Name]; !isRunning(vm) || instance.GetEpoch() < vm.Epoch || vm.Spec.Probe != nil && !instance.GetProbePassed() {
-			names = append(names, vm.Spec.Name)
+		instance := instances[vm.Spec.Name]
+		if !isRunning(vm) || instance.GetEpoch() < vm.Epoch || vm.Spec.Probe != nil && !instance.GetProbePassed() {
+			unready = append(unready, vm.Spec.Name)
+			if !isRunning(vm) || instance.GetProbeFailed() {
+				failing = append(failing, vm.Spec.Name)
+			}
 		}
 	}
-	return names
+	return unready, failing
 }
 
 // restartVM returns when the VM is ready, or when its new guest has failed.
@@ -97,10 +102,10 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 		if isRunning(vm) {
 			bootID = cmp.Or(bootID, vm.BootId)
 		}
-		switch {
+		switch unready, _ := s.listUnreadyVMs(ctx, vm); {
 		case isStopped(vm), bootID != "" && bootID != vm.BootId:
 			return nil, fmt.Errorf("the new guest ended before it was ready; see evac events --vm %s", name)
-		case len(s.listUnreadyVMs(ctx, vm)) == 0:
+		case len(unready) == 0:
 			return vm, nil
 		case time.Now().After(deadline):
 			return nil, fmt.Errorf("the VM is %s, and not ready after %v", describeVMState(vm), getReadinessTimeout(vm))
@@ -148,10 +153,10 @@ func (s *session) waitForBatch(ctx context.Context, group vmGroup, remaining []*
 			return nil, err
 		}
 		// A stopping VM may be in another caller's restart.
-		unready := s.listUnreadyVMs(ctx, slices.DeleteFunc(current.Vms, func(vm *evacv1.VM) bool {
+		unready, failing := s.listUnreadyVMs(ctx, slices.DeleteFunc(current.Vms, func(vm *evacv1.VM) bool {
 			return vm.State == evacv1.VMState_VM_STATE_STOPPED || vm.State == evacv1.VMState_VM_STATE_DELETING
 		})...)
-		if batch := selectBatch(remaining, unready, maxUnavailable); len(batch) > 0 {
+		if batch := selectBatch(remaining, unready, failing, maxUnavailable); len(batch) > 0 {
 			return batch, nil
 		}
 		if time.Now().After(deadline) {
@@ -163,12 +168,13 @@ func (s *session) waitForBatch(ctx context.Context, group vmGroup, remaining []*
 	}
 }
 
-func selectBatch(remaining []*evacv1.VM, unready []string, maxUnavailable int) (batch []*evacv1.VM) {
+// selectBatch takes a VM that is unready, but may serve, only within the limit.
+func selectBatch(remaining []*evacv1.VM, unready, failing []string, maxUnavailable int) (batch []*evacv1.VM) {
 	var ready []*evacv1.VM
 	for _, vm := range remaining {
 		if !slices.Contains(unready, vm.Spec.Name) {
 			ready = append(ready, vm)
-		} else if len(batch) < maxUnavailable {
+		} else if len(batch) < maxUnavailable && (len(unready) <= maxUnavailable || slices.Contains(failing, vm.Spec.Name)) {
 			batch = append(batch, vm)
 		}
 	}

@@ -1674,7 +1674,10 @@ type Instance struct {
 	// False while the guest is paused or arriving.
 	Running bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
 	// The latest attempt of the VM's probe has passed.
-	ProbePassed   bool `protobuf:"varint,200,opt,name=probe_passed,json=probePassed,proto3" json:"probe_passed,omitempty"`
+	ProbePassed bool `protobuf:"varint,200,opt,name=probe_passed,json=probePassed,proto3" json:"probe_passed,omitempty"`
+	// It has failed. Neither is set before the first attempt after a boot, a migration or an agent restart.
+	// This field needs cluster version 3.
+	ProbeFailed   bool `protobuf:"varint,201,opt,name=probe_failed,json=probeFailed,proto3" json:"probe_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1750,13 @@ func (x *Instance) GetRunning() bool {
 func (x *Instance) GetProbePassed() bool {
 	if x != nil {
 		return x.ProbePassed
+	}
+	return false
+}
+
+func (x *Instance) GetProbeFailed() bool {
+	if x != nil {
+		return x.ProbeFailed
 	}
 	return false
 }
@@ -7987,14 +7997,15 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x14backed_replica_count\x18\xba\x01 \x01(\x05R\x12backedReplicaCount\x1a?\n" +
 	"\x11BilledTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03pid\x18\x03 \x01(\x05R\x03pid\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x18\n" +
 	"\arunning\x18\x05 \x01(\bR\arunning\x12\"\n" +
-	"\fprobe_passed\x18\xc8\x01 \x01(\bR\vprobePassed\"\xe3\x03\n" +
+	"\fprobe_passed\x18\xc8\x01 \x01(\bR\vprobePassed\x12\"\n" +
+	"\fprobe_failed\x18\xc9\x01 \x01(\bR\vprobeFailed\"\xe3\x03\n" +
 	"\x05Event\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +

@@ -11,6 +11,7 @@ import (
 	"evac/internal/control/health"
 	"evac/internal/control/supervisor"
 	"evac/internal/disk/blockstore"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -83,6 +84,7 @@ type Instance struct {
 	MemoryBytes    int64
 	Running        bool
 	HasProbePassed bool `cbor:"200,keyasint,omitempty"`
+	HasProbeFailed bool `cbor:"201,keyasint,omitempty" since:"3"`
 }
 
 // Detail holds a host's inventory and its counters since the agent started.
@@ -191,6 +193,7 @@ func (c *Controller) buildDetail(instances []supervisor.InstanceStatus) *Detail 
 		spec := instance.Record.Spec
 		detail.Instances = append(detail.Instances, Instance{
 			VM: spec.Name, Epoch: instance.Key.Epoch, PID: instance.PID, MemoryBytes: spec.MemoryBytes, Running: instance.Running, HasProbePassed: instance.HasProbePassed,
+			HasProbeFailed: instance.HasProbeFailed && c.Transport.GetVersions().IsEnabled(version.V3),
 		})
 	}
 	detail.StandbyCopies, detail.StandbyCrossZoneBytes = c.Standby.ListHeldCopies(), c.Standby.GetCrossZoneBytes()

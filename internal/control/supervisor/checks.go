@@ -90,6 +90,7 @@ func (i *instance) superviseProbe() {
 		probe := i.record.Spec.Probe
 		i.restartProbe = cancel
 		i.mu.Unlock()
+		i.hasProbeFailed.Store(false)
 		i.storeStartedProbe(probe, i.startedProbeHash.Load() == hashProbe(probe))
 		if probe.Port != 0 {
 			startTimeout := probe.StartTimeout
@@ -127,7 +128,7 @@ func (i *instance) newProbeCheck(probe vmrecord.Probe, startTimeout time.Duratio
 			ctx, cancel := context.WithTimeoutCause(ctx, probe.FailureTimeout, guestcheck.ErrNoAnswer)
 			defer cancel()
 			err := i.prober.ProbePort(ctx, i.guest.DeliverPackets, uint16(probe.Port), probe.HTTPPath)
-			if err == nil {
+			if i.hasProbeFailed.Store(err != nil); err == nil {
 				i.passedProbe.Store(&probe)
 				i.storeStartedProbe(probe, true)
 			} else {

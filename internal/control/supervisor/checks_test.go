@@ -188,3 +188,15 @@ func TestProbeWaitsForTheShutdownOfACanceledStop(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeCountsAsFailedOnlyAfterAnAttempt(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.setProbe(vmrecord.Probe{Port: 80})
+		for _, isFailureExpected := range []bool{false, true} {
+			if status := f.source.ListInstances()[0]; status.HasProbePassed || status.HasProbeFailed != isFailureExpected {
+				t.Errorf("passed is %v and failed is %v, expected false and %v", status.HasProbePassed, status.HasProbeFailed, isFailureExpected)
+			}
+			time.Sleep(20 * time.Second)
+		}
+	})
+}

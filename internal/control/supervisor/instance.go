@@ -56,6 +56,8 @@ type instance struct {
 	zeroByteCount atomic.Int64
 	// passedProbe is the probe whose latest attempt has passed, or nil.
 	passedProbe atomic.Pointer[vmrecord.Probe]
+	// hasProbeFailed is set if the latest attempt of the current probe has failed.
+	hasProbeFailed atomic.Bool
 	// startedProbeHash is the hashProbe of the probe that has passed since the boot and its last change, or zero.
 	startedProbeHash atomic.Uint64
 	throttles        throttles

@@ -82,7 +82,7 @@ type InstanceStatus struct {
 	SentPacketCount      int64
 	// The totals of the guest's disk requests count from the start of the instance, like SentPacketCount.
 	DiskReadBytes, DiskWrittenBytes int64
-	HasProbePassed                  bool
+	HasProbePassed, HasProbeFailed  bool
 	// Profile is set while PID is.
 	Profile            memory.Profile
 	Standby            standby.Status
@@ -97,7 +97,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Key: i.key, Record: i.record, Running: i.state.Guest == lifecycle.GuestRunning, Movable: i.isMovableLocked(),
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
 	}
-	status.IsShuttingDown = i.isShuttingDownForRestartLocked()
+	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
 	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

@@ -167,6 +167,7 @@ func convertDetail(detail *hostcontrol.Detail) *evacv1.HostDetail {
 	for _, instance := range detail.Instances {
 		converted.Instances = append(converted.Instances, &evacv1.Instance{
 			Vm: instance.VM, Epoch: uint64(instance.Epoch), Pid: int32(instance.PID), MemoryBytes: instance.MemoryBytes, Running: instance.Running, ProbePassed: instance.HasProbePassed,
+			ProbeFailed: instance.HasProbeFailed,
 		})
 	}
 	return converted
