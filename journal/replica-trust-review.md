@@ -36,7 +36,7 @@ page, a later write to that extent hides whether the removed replica's blocks ar
 The controller verifies a restarted replica without a seal (`VERIFY_DURING_ROUND`). If the replica was rolled back after
 confirming a batch that has reached no other, the writer can still acknowledge that batch. The replica is then verified
 and lacks it until the next round. Closing this needs a new set version for each restart of each disk's holders, and
-confirmations that count only under one version.
+confirmations that count only under one version. That was [done later](rollback-during-write.md).
 
 ## Wrong guesses
 

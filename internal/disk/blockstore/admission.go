@@ -253,7 +253,7 @@ func (s *Store) createRebuildingReplica(ctx context.Context, request prepareRequ
 	}
 	defer release()
 	return s.retryWithDisplacement(ctx, request, func() error {
-		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true, IsFirstCopy: true}, request.GroupHosts)
+		_, err := s.createReplica(ctx, request.Disk, request.SizeBytes, replicastore.State{Fence: request.Version, Rebuilding: true, IsFollowingChain: true}, request.GroupHosts)
 		return err
 	})
 }

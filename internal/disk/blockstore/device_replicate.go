@@ -104,6 +104,10 @@ func (r *round) sendRequests(record diskrecord.Record) bool {
 	d, isDelivered := r.device, true
 	for _, replica := range record.Replicas {
 		state := r.getDelivery(replica)
+		// Confirmations count only under one version, because a replica may have been rolled back and verified between two.
+		if state.isAcknowledged && state.version != record.GetVersion() && !r.request.Batch.IsProbe() {
+			state.isAcknowledged, state.firstLagTick = false, r.lagTickCount
+		}
 		isDelivered = isDelivered && state.isAcknowledged
 		if state.isAcknowledged || state.isInFlight || state.version == record.GetVersion() && r.tick < state.retryTick {
 			continue

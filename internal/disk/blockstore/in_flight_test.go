@@ -9,7 +9,7 @@ import (
 
 func (c *testCluster) requireInitialReplicaSet() {
 	c.t.Helper()
-	if record := c.readRecord(); record.SetVersion != 1 {
+	if record := c.readRecord(); record.RemovalVersion != 0 || len(record.Replicas) != 3 {
 		c.t.Fatalf("record is %+v, expected no change of the replica set", record)
 	}
 }

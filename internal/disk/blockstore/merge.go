@@ -10,6 +10,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 )
 
 // A merge completes a rebuilding replica without a trusted source. It takes the older blocks from any replica that once
@@ -71,7 +72,7 @@ type replicaTail struct {
 	record diskrecord.Record
 	member diskrecord.Replica
 	status replicastore.Status
-	// preparedProgress is nil if the host has restarted since the replica was added, until verifyTail succeeds.
+	// preparedProgress is nil if the host has restarted since the replica was added, until recordCurrentTail.
 	preparedProgress *diskrecord.Stamp
 }
 
@@ -82,23 +83,42 @@ func (w *replicaWorker) getTail(record diskrecord.Record, status replicastore.St
 	return replicaTail{record: record, member: member, status: status, preparedProgress: w.preparedProgress}
 }
 
-// verifyTail rules out a rollback of a rebuilding replica whose host has restarted, once it has reached a trusted replica.
-func (w *replicaWorker) verifyTail(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
-	if w.getTail(record, replicastore.Status{}).preparedProgress != nil {
+// joinChain brings a rebuild that waits for its turn to the last batch, without the older blocks. It can then expose the
+// rollback of a complete replica, and its own is ruled out.
+func (w *replicaWorker) joinChain(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
+	s := w.store
+	local, err := replica.GetStatus()
+	if err != nil || local.IsFollowingChain && !local.Progress.IsZero() && w.getTail(record, local).preparedProgress != nil {
 		return
 	}
 	// After the seal, no write is acknowledged without the local replica.
-	result := w.store.surveyReplicas(ctx, w.disk, record, record.GetVersion())
-	if local, err := replica.GetStatus(); err == nil && len(result.trusted) > 0 && !local.Progress.IsBefore(result.statuses[result.trusted[0]].Progress) {
-		w.recordCurrentTail()
+	result := s.surveyReplicas(ctx, w.disk, record, record.GetVersion())
+	if local, err = replica.GetStatus(); err != nil || len(result.trusted) == 0 {
+		return
 	}
+	if source := result.statuses[result.trusted[0]]; local.Progress.IsBefore(source.Progress) {
+		// Without State.GapStart, a gap would end the use of the replica as a merge source.
+		if local.First.IsZero() && hasWholeProgress(local) && !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+			return
+		}
+		attempt := &rebuildAttempt{worker: w, replica: replica}
+		if _, err := attempt.catchUpWithSource(ctx, copySource{result.trusted[0], source.Generation}, diskrecord.Version{}, false); err != nil {
+			return
+		}
+	}
+	w.recordCurrentTail(ctx, replica, record)
 }
 
-// recordCurrentTail follows the proof that the local replica has reached every acknowledged batch.
-func (w *replicaWorker) recordCurrentTail() {
+// recordCurrentTail follows the proof that the local replica has reached every batch that was acknowledged under record.
+func (w *replicaWorker) recordCurrentTail(ctx context.Context, replica *replicastore.Replica, record diskrecord.Record) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.preparedProgress = cmp.Or(w.preparedProgress, &diskrecord.Stamp{})
+	latest := w.record
+	w.mu.Unlock()
+	member, _ := record.GetReplica(w.store.host)
+	if current, _ := latest.GetReplica(w.store.host); current.JoinVersion == member.JoinVersion {
+		_ = replica.MarkFollowingChain(ctx, latest.GetVersion()) // The next attempt repeats it.
+	}
 }
 
 // canMergeWith takes the status of the replica on host.

@@ -1,10 +1,14 @@
 package blockstore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
 	"time"
+
+	"evac/internal/cluster/membership"
+	"evac/internal/format/version"
 )
 
 // Host 3 is revoked, and host 4 replaces it. Host 1 then crashes for good, and host 2 restarts.
@@ -81,9 +85,10 @@ func TestRestartedRebuildingReplicaConfirmsRestartedOneUnlessItIsOld(t *testing.
 	}
 }
 
-// Host 3 has not restarted since its removal, and has exactly the batches to which host 2 is rolled back.
+// Host 3 has not restarted since its removal, and has exactly the batches to which host 2 is rolled back. At
+// version 2, a resync that waits fetches no batch.
 func TestResyncThatHasReceivedNoBatchConfirmsNoReplica(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, clusterVersion: version.V2}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		c.writeBlock(device, 0, 1)
 		oldFiles := c.copyDiskFiles(2)
@@ -126,6 +131,78 @@ func TestNoRebuildMovesWhileNoReplicaIsTrusted(t *testing.T) {
 			if hasSearched := !diskController.relocationTime.IsZero(); hasSearched != (host == 2) {
 				t.Fatalf("hasSearched is %v with %d restarted replicas", hasSearched, host)
 			}
+		}
+	})
+}
+
+// Host 4 replaces host 3 on an idle disk, and waits for its turn. All hosts then lose power, and host 1 never returns.
+func TestWaitingRebuildConfirmsRestartedReplicaUnlessItIsOld(t *testing.T) {
+	for _, test := range []struct{ isResync, isRolledBack bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				device, rebuilding := c.attachDisk(1, 1), hostNumber(4)
+				c.fillDisk(device, 1)
+				oldFiles := c.copyDiskFiles(2)
+				if test.isResync {
+					rebuilding = 3
+					c.crashHosts(3, 4)
+				} else {
+					c.hosts[4].store.incomingCopies.tryAcquire(t.Context(), 0) // A last copy delays the rebuild.
+					c.setLeaving(3, true)
+				}
+				c.waitUntil("host 3 is removed", func() bool { return !c.readRecord().HasReplica(3) })
+				if test.isResync || test.isRolledBack {
+					c.writeBlock(device, 0, 2)
+					c.writeBlock(device, 1, 2)
+				}
+				if test.isResync {
+					c.startHost(3)
+					c.hosts[3].store.incomingCopies.tryAcquire(t.Context(), 0)
+				}
+				c.waitUntil("a rebuild is recorded", func() bool { return c.readRecord().HasReplica(rebuilding) })
+				time.Sleep(time.Second)
+				if c.crashHosts(1, 2, 3, 4); len(c.readRecord().ListCompleteHosts()) != 2 {
+					t.Fatalf("the record is %+v, expected two complete replicas", c.readRecord())
+				}
+				if c.startHost(rebuilding); test.isRolledBack {
+					c.hosts[2].diskFS = oldFiles
+				}
+				if c.startHost(2); test.isRolledBack {
+					c.requireUnavailableDisk(rebuilding)
+					return
+				}
+				device = c.attachDisk(rebuilding, 2)
+				c.requireBlock(device, 0, map[bool]uint64{false: 1, true: 2}[test.isResync])
+				c.waitUntilReplicasAre(2, rebuilding)
+				c.requireIdenticalReplicas(device)
+			})
+		})
+	}
+}
+
+// Host 1 confirms a write and restarts without it, before the write reaches hosts 2 and 3.
+func TestReplicaThatIsRolledBackDuringWriteServesNoOldValue(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.startHost(4)
+		c.hosts[4].directory.UpdateLocal(func(member *membership.Member) { member.Cordoned = true })
+		device := c.attachDisk(4, 1)
+		c.writeBlock(device, 0, 1)
+		oldFiles := c.copyDiskFiles(1)
+		c.setBlocked(4, 2, true)
+		c.setBlocked(4, 3, true)
+		written := make(chan error, 1)
+		go func() { written <- device.WriteAt(c.newContext(time.Minute), makeBlock(2), 0) }()
+		time.Sleep(20 * time.Millisecond)
+		c.crashHost(1)
+		c.hosts[1].diskFS = oldFiles
+		c.startHost(1)
+		c.waitUntil("host 1 is verified", func() bool { return c.getStatus(1).Verified })
+		c.setBlocked(4, 2, false)
+		c.setBlocked(4, 3, false)
+		requireNoError(t, <-written)
+		replica, _ := c.readRecord().GetReplica(1)
+		if block := c.readLocalBlocks(1)[0]; replica.Complete && !bytes.Equal(block.Data, makeBlock(2)) {
+			t.Fatalf("the verified replica has block 0 with stamp %s, which is not the acknowledged one", block.Stamp)
 		}
 	})
 }

@@ -86,7 +86,7 @@ func (r *recovery) replayJournal(log *journalLog) error {
 			// The replica may lack acknowledged writes, so it must not serve before a resync.
 			r.config.Logger.Error("replica has lost journal records", "disk", replica.GetDisk(), "progress", replica.state.Progress)
 			replica.state.Rebuilding, replica.state.HasLostRecords = true, replica.state.HasLostRecords || !replica.state.Rebuilding
-			replica.state.IsFirstCopy = false
+			replica.state.IsFollowingChain = false
 		}
 	}
 	r.dropSupersededReplicas(log)

@@ -175,6 +175,9 @@ func Grow(expected Version, sizeBytes int64) Command {
 	return Command{Operation: operationGrow, Expected: expected, SizeBytes: sizeBytes}
 }
 
+// AdvanceSetVersion changes nothing but the version, after which a seal makes the writer repeat its batches in flight.
+func AdvanceSetVersion(expected Version) Command { return Grow(expected, 0) }
+
 // MarkDeleted sets Record.Deleted, after which every other command is rejected.
 func MarkDeleted() Command { return Command{Operation: operationMarkDeleted} }
 
