@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -140,4 +142,38 @@ func TestFillSkipsStoreThatIsKnownToBeSilent(t *testing.T) {
 			t.Fatalf("eight disks took %s to leave, expected one timeout of the store for all", duration)
 		}
 	})
+}
+
+// Hosts 1 and 2 have a deadline, and hosts 4 and 5 have no room.
+func TestNoWriteIsAcknowledgedOnlyOnHostsWithDeadlines(t *testing.T) {
+	for _, isRemovedBefore := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_removed_before=", isRemovedBefore), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				for _, host := range []hostNumber{4, 5} {
+					_, err := c.hosts[host].store.ReserveSpace(8 * testSizeBytes)
+					requireNoError(t, err)
+				}
+				device := c.attachDisk(controlHosts[1], 1)
+				c.fillDisk(device, 1)
+				if isRemovedBefore {
+					c.network.Isolate(c.hosts[3].id)
+					c.waitUntilReplicasAre(1, 2)
+				}
+				for _, host := range []hostNumber{1, 2} {
+					c.hosts[host].monitor.SetLeaving(true, time.Now().Add(time.Minute))
+				}
+				time.Sleep(time.Second)
+				c.network.Isolate(c.hosts[3].id)
+				requireError(t, device.WriteAt(c.newContext(50*time.Second), makeBlock(2), 0), context.DeadlineExceeded)
+				if isRemovedBefore {
+					return
+				}
+				c.crashHosts(1, 2)
+				c.network.Heal()
+				c.startHost(6)
+				c.waitUntilReplicasAre(3, 6)
+				c.requireBlock(c.attachDisk(3, 2), 1, 1)
+			})
+		})
+	}
 }

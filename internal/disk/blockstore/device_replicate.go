@@ -223,14 +223,15 @@ func (r *round) isBlocked(record diskrecord.Record) bool {
 }
 
 // mustAwaitStableReplicas reports whether a write waits for the leader to add replicas on stable hosts. If that finds none, any
-// two live replicas suffice: whatever copies the disk off the leaving hosts also copies the write.
+// two live replicas suffice, unless all have deadlines.
 func (r *round) mustAwaitStableReplicas(record diskrecord.Record) bool {
 	s := r.device.store
 	if r.blockCount == 0 || s.hasRedundancy(record, record.ListHosts()) {
 		return false
 	}
+	liveHosts := filterHosts(record.ListHosts(), s.isAlive)
 	return r.readVersion != record.GetVersion() || r.unchangedReadCount < maxUnchangedReadCount ||
-		len(filterHosts(record.ListHosts(), s.isAlive)) < diskrecord.MinCopyCount
+		len(liveHosts) < diskrecord.MinCopyCount || !slices.ContainsFunc(liveHosts, s.hasNoDeadline)
 }
 
 // countUnchangedRead follows a successful read of record.
@@ -274,6 +275,19 @@ func (r *round) mustDelayRemoval(record diskrecord.Record, failedHosts []ids.Hos
 		r.removalTick = r.tick + failingTickLimit
 	}
 	return r.tick < r.removalTick
+}
+
+// spareLastingReplicas keeps the failed hosts without a deadline until another such host has joined. They may only be
+// paused, and a write that bypasses them would exist only on hosts that are about to end.
+func (r *round) spareLastingReplicas(record diskrecord.Record, failedHosts []ids.HostID) []ids.HostID {
+	s := r.device.store
+	if slices.ContainsFunc(subtractHosts(record.ListHosts(), failedHosts...), s.hasNoDeadline) {
+		return failedHosts
+	}
+	return filterHosts(failedHosts, func(host ids.HostID) bool {
+		replica, _ := record.GetReplica(host)
+		return !s.hasNoDeadline(host) || r.getDelivery(replica).isReplicaUnusable()
+	})
 }
 
 // spareSecondCopy returns the failed hosts that may be removed now. A disk with one complete replica
@@ -357,7 +371,7 @@ func (r *round) updateRecord() error {
 		}
 		return nil
 	}
-	if failedHosts = r.spareSecondCopy(record, failedHosts); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
+	if failedHosts = r.spareLastingReplicas(record, r.spareSecondCopy(record, failedHosts)); len(failedHosts) == 0 || r.mustDelayRemoval(record, failedHosts) {
 		return nil
 	}
 	d.adoptRecord(d.store.removeFailedReplicas(d.ctx, d.disk, record, acknowledged, failedHosts, r.listDiscardableHosts(record, failedHosts)))

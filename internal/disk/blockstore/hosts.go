@@ -60,6 +60,11 @@ func (s *Store) isLeaving(host ids.HostID) bool {
 // isStable reports whether host is expected to outlive the current notices.
 func (s *Store) isStable(host ids.HostID) bool { return !s.isLeaving(host) && !s.isFailed(host) }
 
+// hasNoDeadline is also true for a host that drains, which stays until its replicas have left.
+func (s *Store) hasNoDeadline(host ids.HostID) bool {
+	return s.config.Liveness.GetStatus(host).Deadline.IsZero()
+}
+
 // listUsableMembers returns the stable agents that hold or may receive a replica of record.
 func (s *Store) listUsableMembers(record diskrecord.Record) []membership.Member {
 	var usable []membership.Member
@@ -74,7 +79,7 @@ func (s *Store) listUsableMembers(record diskrecord.Record) []membership.Member 
 // hasRedundancy reports whether hosts contains two stable hosts, or every usable one.
 func (s *Store) hasRedundancy(record diskrecord.Record, hosts []ids.HostID) bool {
 	stableCount := len(filterHosts(hosts, s.isStable))
-	return stableCount >= minStableReplicaCount || len(s.listUsableMembers(record)) < minStableReplicaCount
+	return stableCount >= minStableReplicaCount || stableCount >= len(s.listUsableMembers(record))
 }
 
 func filterHosts(hosts []ids.HostID, isIncluded func(ids.HostID) bool) []ids.HostID {
