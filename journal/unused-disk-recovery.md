@@ -1,13 +1,13 @@
-# A VM that had never run could not be recovered
+# A lost disk that was never written
 
-**Found by** an independent test of the operator's procedures (a model). After the loss of all voters of a VM that was created stopped,
-`evac recover` found no copy of its disk, although all three volumes were attached.
+**Found by** an independent test of the operator's tools (a model). `evac recover` failed for a VM that had never run, if one voter of its groups had survived.
 
-**Cause.** The reconstruction of a disk's record accepted only replicas with a batch. That protects a written disk from an empty replica, but a new disk has no other kind.
+**Cause.** An earlier fix covered only a group without any voter. With a record, a recovery accepted only a written copy, and an unwritten replica that no record
+names is deleted within seconds.
 
-**Fix.** If the VM's record shows no boot and no import, and no host has a written copy, a replica in its initial state is accepted. One such replica is
-still required: the catalog's copy of the record may be outdated, so it alone is no evidence that the disk is empty.
+**Fix.** If neither the VM's record, nor the disk's, nor any replica shows a writer, the recovery makes a rebuilding replica complete as it is, or as the origin of a clone.
+The first attempt created a complete replica instead. That failed, because the leader had already put rebuilding ones on the remaining hosts.
 
-**Cost.** None.
+**Cost.** One more method, which needs cluster version 3.
 
-**Test.** `TestVMThatNeverRanIsRecoveredFromUnwrittenReplicas`.
+**Tests.** `TestOnlyAnUnusedDiskIsRecoveredWithoutAReplica`.

@@ -112,12 +112,16 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 	})
 }
 
+func hasUnusedDisk(record vmrecord.Record) bool {
+	return record.BootID == 0 && (record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportAwaited)
+}
+
 func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summary) (disk diskrecord.Record, err error) {
 	var attachedEpoch ids.Epoch
 	if summary.Record.Booted {
 		attachedEpoch = summary.Record.Epoch
 	}
-	if record := summary.Record; record.BootID == 0 && (record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportAwaited) {
+	if record := summary.Record; hasUnusedDisk(record) {
 		disk, err = p.Disks.ReconstructUnusedRecord(ctx, record.ID, record.GetDesiredSpec().DiskBytes)
 	} else {
 		disk, err = p.Disks.ReconstructRecord(ctx, record.ID, record.GetDesiredSpec().DiskBytes, attachedEpoch)
@@ -151,7 +155,11 @@ func (p *Provisioner) completeRecovery(ctx context.Context, summary catalog.Summ
 	if err := p.reportRecovery(ctx, summary, wasRebuilt); err != nil {
 		return err
 	}
-	return p.Disks.ForceRecoverDisk(ctx, summary.Record.ID)
+	err := p.Disks.ForceRecoverDisk(ctx, summary.Record.ID)
+	if errors.Is(err, blockstore.ErrDiskLost) && hasUnusedDisk(summary.Record) {
+		return p.Disks.RecoverUnusedDisk(ctx, summary.Record.ID)
+	}
+	return err
 }
 
 // reportRecovery does nothing for a VM that needed no recovery, or if recoverVMGroups has reported it under

@@ -95,6 +95,7 @@ func (s *Store) registerReplicaSetHandlers() {
 	leaderVersionMethod.Handle(t, s.handleLeaderVersion)
 	unreachableMethod.Handle(t, s.handleUnreachable)
 	advanceMethod.Handle(t, s.handleAdvance)
+	initializeMethod.Handle(t, s.handleInitialize)
 	mergeMethod.Handle(t, s.handleMerge)
 	unservedMethod.Handle(t, s.handleUnserved)
 	salvageMethod.Handle(t, s.handleSalvage)

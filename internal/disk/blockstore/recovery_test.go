@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,4 +77,27 @@ func TestRevokedHostKeepsLastFullReplicaUntilDeadlineIsNear(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAnUnusedDiskIsRecoveredWithoutAReplica(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_used=", isUsed), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				if isUsed {
+					c.writeBlock(c.attachDisk(1, 1), 0, 1)
+				}
+				c.crashHosts(1, 2, 3)
+				c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+				requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost)
+				err := c.getObserver().RecoverUnusedDisk(c.newContext(time.Minute), testDisk)
+				if isUsed {
+					requireError(t, err, ErrDiskLost)
+					return
+				}
+				requireNoError(t, err)
+				c.waitUntilReplicasAre(4, 5)
+				c.requireBlock(c.attachDisk(4, 1), 0, 0)
+			})
+		})
+	}
 }
