@@ -94,6 +94,7 @@ func TestResyncThatHasReceivedNoBatchConfirmsNoReplica(t *testing.T) {
 		oldFiles := c.copyDiskFiles(2)
 		c.network.Isolate(c.hosts[3].id)
 		c.waitUntilReplicasAre(1, 2)
+		time.Sleep(time.Second) // The writer learns of the removal, so no delayed request has the next batch.
 		c.writeBlock(device, 0, 2)
 		c.hosts[3].store.incomingCopies.tryAcquire(t.Context(), 0) // A last copy delays the resync.
 		c.network.Heal()
