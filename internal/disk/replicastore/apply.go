@@ -96,7 +96,7 @@ func (r *Replica) modifyPageLocked(extent int64, modify func(content *page, slot
 	value, cached := r.table.getRow(extent), r.pages[extent]
 	if cached == nil {
 		view := r.getViewLocked(extent)
-		if _, err := r.loadPage(&view); err != nil {
+		if err := r.loadPageForChange(&view); err != nil {
 			return err
 		}
 		cached = &cachedPage{content: view.page}

@@ -25,7 +25,7 @@ func (r *recovery) preserveJournal(segment, marker uint64, content []byte) error
 // preserveOrphanRecords takes each marker from the first frame, because the manifest may not have it.
 func (r *recovery) preserveOrphanRecords(orphans []Orphan) error {
 	for segment := uint64(0); segment < uint64(len(r.next.files)) && len(orphans) > 0; segment++ {
-		content, err := r.directory.readFile(getJournalName(segment))
+		content, err := r.directory.readJournalFile(getJournalName(segment))
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // recovery builds the replicas and the journal that succeed a start or an I/O error. Content that
-// fails validation becomes damaged blocks or an Orphan. An I/O error fails the recovery.
+// fails validation becomes damaged blocks or an Orphan. So does a lost sector; any other I/O error fails the recovery.
 type recovery struct {
 	*Engine
 	// directory is on an overlayFS if next is read-only.
@@ -208,7 +208,7 @@ func (r *Replica) loadTable(description manifestReplica) error {
 			return fmt.Errorf("table chunk %d is not from 0 up to %d: %w", reference.Index, len(r.table.chunks), ErrInvalidArgument)
 		}
 		file, offset := r.files.locateChunk(reference)
-		if err := file.readRange(content[:], offset); err != nil {
+		if err := r.files.directory.readOrClear(file, content[:], offset); err != nil {
 			return fmt.Errorf("read table chunk %d: %w", reference.Index, err)
 		}
 		isLost := computeDigest(content) != reference.Digest

@@ -29,7 +29,7 @@ func (r *recovery) readJournal(start journalPosition) (*journalLog, error) {
 	var frames []frame
 	for index := range uint64(len(log.files)) {
 		var err error
-		if log.files[index], err = r.directory.readFile(getJournalName(start.Segment + index)); err != nil {
+		if log.files[index], err = r.directory.readJournalFile(getJournalName(start.Segment + index)); err != nil {
 			return nil, err
 		}
 		frames = append(frames, splitFrames(log.files[index], start.Salt+start.Segment+index)...)
@@ -146,7 +146,7 @@ func (r *Replica) invalidateReplacedBlocks(skipped rowChange) error {
 		return nil
 	}
 	copied := extentView{extent: skipped.Extent, row: skipped.Row}
-	if _, err := r.loadPage(&copied); err != nil {
+	if err := r.loadPageForChange(&copied); err != nil {
 		return err
 	}
 	return r.modifyPageLocked(skipped.Extent, func(content *page, _ slotID) error {

@@ -67,7 +67,7 @@ func (d directory) openReplicaFiles(id fileID, disk ids.VMID, dataFileCount, chu
 // loadJournalKey replaces a missing or damaged key. Data under the old one then fails its checksums.
 func (f *replicaFiles) loadJournalKey() (err error) {
 	header := make([]byte, BlockSize)
-	if err := f.index.readRange(header, 0); err != nil {
+	if err := f.directory.readOrClear(f.index, header, 0); err != nil {
 		return err
 	}
 	key := header[:journalKeySize]

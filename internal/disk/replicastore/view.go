@@ -74,9 +74,13 @@ func (r *Replica) loadPage(view *extentView) (isLost bool, err error) {
 		return false, fmt.Errorf("read entries of extent %d: %w", view.extent, err)
 	}
 	if isLost = view.page == nil; isLost {
-		view.page = r.newUniformPage(view.extent, entry{Stamp: view.getStampBound(), State: stateDamaged})
+		view.page = r.newLostPage(*view)
 	}
 	return isLost, nil
+}
+
+func (r *Replica) newLostPage(view extentView) *page {
+	return r.newUniformPage(view.extent, entry{Stamp: view.getStampBound(), State: stateDamaged})
 }
 
 // readView returns the selected blocks, whose verified data is in buffer. hasDamage reports that the
