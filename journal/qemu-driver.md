@@ -41,7 +41,7 @@ that waits for a receive buffer, and then reads one more. With a stream socket i
 
 The link is therefore a datagram socket pair of which the agent keeps both ends. It writes two filler
 frames before the stop, afterwards takes back what is unread, and puts those frames and the two
-before them into the device state. Normally the two are the fillers. Reading the virtqueue index
+before them into the device state. The two are the fillers, unless the guest's ring is full ([repeated-frames.md](repeated-frames.md)). Reading the virtqueue index
 through QMP would be exact, but breaks on filtered frames and device resets.
 
 **Wrong guess.** The first test used ping, and lost 80 to 663 of some thousand replies. The guest's

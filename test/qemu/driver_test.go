@@ -238,8 +238,9 @@ func TestPauseLosesNoPacket(t *testing.T) {
 			countDuplicates()
 		}
 	}
-	if duplicateCount := countDuplicates(); duplicateCount > 2*pauseCount {
-		t.Fatalf("%d pauses duplicated %d packets, expected at most 2 each", pauseCount, duplicateCount)
+	// A stop that falls between two of QEMU's reads can repeat one packet.
+	if duplicateCount := countDuplicates(); duplicateCount > pauseCount/10 {
+		t.Fatalf("%d pauses duplicated %d packets, expected at most %d", pauseCount, duplicateCount, pauseCount/10)
 	}
 }
 

@@ -45,8 +45,9 @@ const (
 //
 // QEMU reads a frame only after it has passed the previous one to the guest. After a stop, every
 // frame is therefore in guest memory except those still in the socket and the discardedFrameCount
-// before them. These are delivered again. Filler frames that precede the stop normally take their
-// position; if QEMU was behind, the guest can receive up to two frames twice.
+// before them. These are delivered again. Before the stop, filler frames replace the unread ones, so that
+// QEMU has either read the fillers or waits for a receive buffer. A frame is repeated only if the guest
+// provides that buffer between QEMU's last read and the stop.
 type link struct {
 	router      router
 	sendPackets func(packets [][]byte)
@@ -211,6 +212,7 @@ func (l *link) closeInput() {
 	_ = l.socket.Control(func(descriptor uintptr) { // It fails only after the instance has ended.
 		l.mu.Lock()
 		l.isOpen = false
+		l.withdrawUnreadLocked()
 		for range discardedFrameCount {
 			if _, err := unix.Write(int(descriptor), l.router.buildFrame(etherTypeFiller, make([]byte, 46))); err == nil {
 				l.recordLocked(nil)
@@ -224,6 +226,30 @@ func (l *link) closeInput() {
 			sleepBriefly()
 		}
 	})
+}
+
+// withdrawUnreadLocked returns the frames in the socket to the queue. QEMU may read some in between.
+func (l *link) withdrawUnreadLocked() {
+	var frames [][]byte
+	buffer := make([]byte, frameBufferBytes)
+	_ = l.useRemote(func(descriptor int) error { // It ends with EAGAIN.
+		for {
+			length, _, err := unix.Recvfrom(descriptor, buffer, unix.MSG_DONTWAIT)
+			if err != nil {
+				return err
+			}
+			frames = append(frames, bytes.Clone(buffer[:length]))
+		}
+	})
+	index := len(l.history)
+	for _, frame := range slices.Backward(frames) {
+		for index--; index >= 0 && !bytes.Equal(l.history[index], frame); index-- {
+		}
+		if index >= 0 {
+			l.history = slices.Delete(l.history, index, index+1)
+		}
+	}
+	l.queue.prependFrames(frames)
 }
 
 // getUnreadBytes returns the kernel memory of the frames that QEMU has not read, or 0 after an error.
