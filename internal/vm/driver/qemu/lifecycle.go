@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -156,20 +155,14 @@ func (i *instance) saveMachine(ctx context.Context) ([]byte, error) {
 	if i.isStreamed {
 		return nil, i.monitor.executeCommands(ctx, command{Name: "stop"})
 	}
-	stream, err := i.monitor.openStream(ctx, "migrate", command{Name: "stop"})
+	machine, err := i.monitor.readStoppedMachine(ctx, maxMachineStateBytes)
 	if err != nil {
 		return nil, err
 	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	machine := bytes.NewBuffer(make([]byte, 0, 512<<10))
-	if _, err := machine.ReadFrom(io.LimitReader(stream, maxMachineStateBytes)); err != nil {
-		return nil, fmt.Errorf("read QEMU's migration stream: %w", errors.Join(context.Cause(ctx), err))
-	}
-	if machine.Len() == maxMachineStateBytes {
+	if len(machine) == maxMachineStateBytes {
 		return nil, fmt.Errorf("QEMU's migration stream exceeds %d bytes, so it includes guest memory", maxMachineStateBytes)
 	}
-	return machine.Bytes(), i.monitor.waitForMigration(ctx)
+	return machine, i.monitor.waitForMigration(ctx)
 }
 
 // Load ends the instance if QEMU rejects the state, for example because its firmware has another size.

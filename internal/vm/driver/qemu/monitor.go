@@ -2,10 +2,12 @@ package qemu
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -204,16 +206,46 @@ func (m *monitor) openStream(ctx context.Context, name string, setup ...command)
 	if err != nil {
 		return nil, err
 	}
+	if err := m.startMigration(ctx, remote, name, setup...); err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	return stream, nil
+}
+
+// startMigration passes remote to QEMU as the migration stream, and closes it.
+func (m *monitor) startMigration(ctx context.Context, remote *os.File, name string, setup ...command) error {
 	defer remote.Close()
 	m.mu.Lock()
 	m.state.migrationStatus = ""
 	m.mu.Unlock()
-	err = m.executeCommands(ctx, append(setup,
+	return m.executeCommands(ctx, append(setup,
 		command{Name: "getfd", Arguments: arguments{"fdname": "m"}, file: remote}, command{Name: name, Arguments: arguments{"uri": "fd:m"}})...)
+}
+
+// readStoppedMachine stops the guest and returns up to maxBytes of its migration stream. It reads from the start, because
+// QEMU writes the device state under the lock that it needs for its reply, and that state exceeds the socket's buffer.
+func (m *monitor) readStoppedMachine(ctx context.Context, maxBytes int64) ([]byte, error) {
+	stream, remote, err := driver.CreateSocketPair(unix.SOCK_STREAM, 0)
 	if err != nil {
-		return nil, errors.Join(err, stream.Close())
+		return nil, err
 	}
-	return stream, nil
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	started := make(chan error, 1)
+	go func() {
+		err := m.startMigration(ctx, remote, "migrate", command{Name: "stop"})
+		if started <- err; err != nil {
+			stream.Close() // QEMU may keep its end.
+		}
+	}()
+	machine := bytes.NewBuffer(make([]byte, 0, 512<<10))
+	_, readErr := machine.ReadFrom(io.LimitReader(stream, maxBytes))
+	stream.Close()
+	if err := <-started; err != nil {
+		return nil, err
+	} else if readErr != nil {
+		return nil, fmt.Errorf("read QEMU's migration stream: %w", errors.Join(context.Cause(ctx), readErr))
+	}
+	return machine.Bytes(), nil
 }
 
 func (s machineState) isMigrationOver() bool {
