@@ -102,3 +102,20 @@ func (c *Client) ViewHosts(ctx context.Context) []HostEntry {
 	})
 	return hosts
 }
+
+// IsHostInService reports whether the catalog has recorded host, and neither its release nor its end. Unlike a view it needs
+// the shards' quorums, so it fails on a node that is cut off. It asks every shard if name is empty.
+func (c *Client) IsHostInService(ctx context.Context, host ids.HostID, name string) (bool, error) {
+	entries, errs := collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]HostEntry, error) {
+		if name != "" && shard != GetShard(name) {
+			return nil, nil
+		}
+		info, err := c.Groups.GetGroupInfo(ctx, shard.GetGroup())
+		if err != nil {
+			return nil, err
+		}
+		view, err := viewMethod.Call(ctx, c.Transport, info.Leader, ViewRequest{Shard: shard})
+		return view.Hosts, err
+	})
+	return slices.ContainsFunc(entries, func(entry HostEntry) bool { return entry.ID == host && !entry.IsReleased && entry.DownTime.IsZero() }), errs.ToError()
+}

@@ -14,6 +14,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/network/pki"
+	"evac/internal/operator/clusterstate"
 )
 
 // maxListedTokenCount bounds the registry that every node holds in memory.
@@ -135,11 +136,22 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 	}
 	if index < 0 && (idErr != nil || id.String() != request.Host) {
 		return nil, fmt.Errorf("host %.80q: %w; see evac host list, or give its ID", request.Host, errHostNotFound)
-	} else if index >= 0 {
-		host := reports[index]
-		if id = host.Member.ID; (host.IsReachable || host.Member.Alive) && !host.Status.Released {
-			return nil, newError(connect.CodeFailedPrecondition, "host %s is running, or has not been silent for long; drain it until it is released, or stop it", host.Member.Name)
+	}
+	var host clusterstate.Host
+	if index >= 0 {
+		host, id = reports[index], reports[index].Member.ID
+	}
+	isInService := (host.IsReachable || host.Member.Alive) && !host.Status.Released
+	// A host that is silent for this agent may serve the rest of the cluster.
+	if !isInService && !host.Status.Released {
+		readCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if isInService, err = s.Catalog.IsHostInService(readCtx, id, host.Member.Name); err != nil {
+			return nil, newError(connect.CodeUnavailable, "host %s is not removed, because the catalog does not confirm that it is down: %v", request.Host, err)
 		}
+	}
+	if isInService {
+		return nil, newError(connect.CodeFailedPrecondition, "host %s is running, or has not been silent for long; drain it until it is released, or stop it", request.Host)
 	}
 	return &evacv1.RemoveHostResponse{HostId: id.String()}, s.Keys.RemoveHost(ctx, id, getCaller(ctx).DescribeCaller())
 }
