@@ -199,6 +199,7 @@ func (n *Node) startComponents(config NodeConfig) (err error) {
 			ids.KindAddress: addressrecord.Type.GetMachine(), ids.KindCatalog: catalog.Machine{},
 		},
 		GetGenerationBound: func(group ids.GroupID) multiraft.Generation { return catalog.GetGenerationBound(config.Members, group) },
+		ListFenceArchives:  func() []ids.HostID { return membership.ListGateways(config.Members) },
 		Locate: func(ctx context.Context, group ids.GroupID) []ids.HostID {
 			return catalog.LocateGroup(ctx, config.Transport, config.Members, group)
 		},

@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -99,6 +101,32 @@ func (c *Client) IsUnlisted(ctx context.Context, vm ids.VMID) bool {
 		return nil, err
 	})
 	return !slices.ContainsFunc(errs[:], func(err error) bool { return !errors.Is(err, ErrNotFound) })
+}
+
+// IsRemoved reports whether any live replica of the VM's shard has a tombstone of it. It needs no quorum.
+func (c *Client) IsRemoved(ctx context.Context, record vmrecord.Record) bool {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	var isRemoved atomic.Bool
+	var calls sync.WaitGroup
+	request := locateRequest{Shard: GetShard(record.Spec.Name), VM: record.ID}
+	for _, host := range listShardHosts(c.Members, request.Shard) {
+		calls.Go(func() {
+			if location, err := locateMethod.Call(ctx, c.Transport, host, request); err == nil && location.IsRemoved {
+				isRemoved.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return isRemoved.Load()
+}
+
+// LacksEntry reports whether a linearizable read of the VM's shard, within groupProbeTimeout, finds no entry of it.
+func (c *Client) LacksEntry(ctx context.Context, record vmrecord.Record) bool {
+	ctx, cancel := context.WithTimeout(ctx, groupProbeTimeout)
+	defer cancel()
+	_, err := runQuery[Entry](ctx, c, GetShard(record.Spec.Name), query{VM: record.ID})
+	return errors.Is(err, ErrNotFound)
 }
 
 func listShardHosts(members membership.Directory, shard Shard) []ids.HostID {

@@ -35,7 +35,9 @@ func TestStoreFailureReachesWriterAndCloseReturns(t *testing.T) {
 			}
 			isFailing.Store(true)
 			value := make([]byte, 4096)
-			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			// Writes wait for a flush after a few memtables, so the failure arrives within this count at any speed.
+			const maxWriteCount = 4096
+			for index := 0; err == nil && index < maxWriteCount; index++ {
 				var w writeBatch
 				w.setValue([]byte(rand.Text()), value)
 				err = s.commitBatch(&w)

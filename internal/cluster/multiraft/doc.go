@@ -68,7 +68,7 @@
 // member or not, and deletes a replica of an earlier generation. A message or a request carries the fence
 // of its group, so no host that knows of a recovery is answered by the old generation. A host executes a
 // request only after the caller has merged all of its fences, so a leader of the old generation is
-// retired by its first request to such a host.
+// retired by its first request to such a host. Fence archives order recoveries that have no host in common.
 //
 // # Formats
 //

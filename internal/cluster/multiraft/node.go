@@ -32,8 +32,10 @@ type Config struct {
 	// GetGenerationBound returns a generation that group may have reached on hosts that are all down. A forced
 	// recovery starts a higher one. It may be nil.
 	GetGenerationBound func(group ids.GroupID) Generation
-	Removals           removal.Gate
-	Logger             *slog.Logger
+	// ListFenceArchives returns the live nodes that run RunFenceArchive. It may be nil.
+	ListFenceArchives func() []ids.HostID
+	Removals          removal.Gate
+	Logger            *slog.Logger
 }
 
 // bootID identifies one call of Open. It is random, because a counter repeats after a rollback.

@@ -98,6 +98,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 			err = fmt.Errorf("recover group %s: %w", group, err)
 		}
 	}()
+	bound := n.fetchGenerationBound(ctx, group)
 	found := n.inspectGroup(ctx, group, appendMissing([]ids.HostID{n.host}, slices.Concat(n.GetHints(group), agents)...))
 	reachable, holders := slices.Sorted(maps.Keys(found)), found.listHolders()
 	// The first reachable host orders the calls for a group that has no holder.
@@ -123,10 +124,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 			return fmt.Errorf("host %s: %w", host, ErrMemberSilent)
 		}
 	}
-	request, newest := createRequest{Group: group, Token: lock.Token}, found.getNewestGeneration()
-	if n.config.GetGenerationBound != nil {
-		newest = max(newest, n.config.GetGenerationBound(group))
-	}
+	request, newest := createRequest{Group: group, Token: lock.Token}, max(bound, found.getNewestGeneration())
 	if request.Generation, err = newest.drawSuccessor(); err != nil || ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
@@ -137,7 +135,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 		return err
 	}
 	// A host that misses this call gets the fence from the others.
-	callEachHost(ctx, n, addFencesMethod, reachable, fenceUpdate{Fences: []fence{{group, request.Generation}}})
+	callEachHost(ctx, n, addFencesMethod, slices.Concat(reachable, n.listFenceArchives()), fenceUpdate{Fences: []fence{{group, request.Generation}}})
 	_, err = n.GetGroupInfo(ctx, group)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,7 +56,11 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 	var recoveries errgroup.Group
 	recoveries.SetLimit(maxRecoveryFanout / max(len(membership.ListAgents(p.Placer.Members)), 1))
 	recoveries.Go(func() error {
-		addResult(p.RecoverCatalog(ctx))
+		groups, recreatedCount, err := p.recoverCatalog(ctx)
+		if addResult(groups, err); recreatedCount > 0 {
+			addResult(nil, fmt.Errorf("%d catalog shards had no replica left, so a VM that has lost all of its own hosts too is neither recovered nor listed; "+
+				"compare evac vm list with the VMs that you expect, and start their hosts or use evac cluster restore", recreatedCount))
+		}
 		return nil
 	})
 	for _, summary := range p.Catalog.DiscoverVMs(ctx) {
@@ -78,10 +83,19 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 // RecoverCatalog starts a new generation of each catalog shard that has no majority, and returns those
 // shards once their leaders have rebuilt them from the VM groups.
 func (p *Provisioner) RecoverCatalog(ctx context.Context) ([]ids.GroupID, error) {
+	recovered, _, err := p.recoverCatalog(ctx)
+	return recovered, err
+}
+
+// recoverCatalog also counts the recovered shards that had no replica.
+func (p *Provisioner) recoverCatalog(ctx context.Context) ([]ids.GroupID, int32, error) {
+	var recreatedCount atomic.Int32
 	recovered, err := p.recoverGroups(ctx, catalog.ListGroups(), func(group ids.GroupID, agents []ids.HostID) error {
 		err := p.Groups.ForceRecover(ctx, group, agents)
 		if errors.Is(err, multiraft.ErrGroupUnknown) {
-			err = p.Groups.RecreateGroup(ctx, group, agents, p.chooseInitialVoters(ctx, group), nil)
+			if err = p.Groups.RecreateGroup(ctx, group, agents, p.chooseInitialVoters(ctx, group), nil); err == nil {
+				recreatedCount.Add(1)
+			}
 		}
 		return err
 	})
@@ -89,9 +103,9 @@ func (p *Provisioner) RecoverCatalog(ctx context.Context) ([]ids.GroupID, error)
 		err = p.waitUntilCatalogRebuilt(ctx)
 	}
 	if err != nil {
-		return recovered, fmt.Errorf("recover the catalog: %w", err)
+		err = fmt.Errorf("recover the catalog: %w", err)
 	}
-	return recovered, nil
+	return recovered, recreatedCount.Load(), err
 }
 
 // chooseInitialVoters falls back on this host if every other is cordoned. The reconciler adds the rest.

@@ -23,6 +23,8 @@ const (
 	// recoveryEpochGap exceeds the epochs that a group can have allocated in the entries that its
 	// survivor lacks, beyond those that the catalog and the disk and address groups know.
 	recoveryEpochGap = 1024
+	// lostGenerationEpochGap exceeds the epochs that a generation without any survivor can have allocated.
+	lostGenerationEpochGap = 1 << 16
 	// blockedStartTimeout exceeds the time for which a start waits for a disk replica that does not answer.
 	blockedStartTimeout      = 15 * time.Second
 	blockedStartPollInterval = 500 * time.Millisecond
@@ -34,7 +36,7 @@ var errNoRecoveryNeeded = errors.New("the VM needs no recovery")
 // was healthy, it gets an event that warns of lost writes and restarts under a new highest epoch.
 // formerCopyHost names the host of a copy that only allowsFormerCopy has permitted.
 func (p *Provisioner) RecoverVM(ctx context.Context, summary catalog.Summary, allowsFormerCopy bool) (recovered []ids.GroupID, formerCopyHost string, err error) {
-	if recovered, err = p.recoverVMGroups(ctx, summary); err != nil {
+	if recovered, err = p.recoverVMGroups(ctx, summary, false); err != nil {
 		return recovered, "", err
 	}
 	if err = p.completeRecovery(ctx, summary, len(recovered) > 0); !allowsFormerCopy || !errors.Is(err, blockstore.ErrDiskLost) {
@@ -56,7 +58,7 @@ func (p *Provisioner) recoverVMIfNeeded(ctx context.Context, summary catalog.Sum
 	if summary.Record.Revision == 0 {
 		return nil, errNoRecoveryNeeded // Its creation is unfinished.
 	}
-	recovered, err := p.recoverVMGroups(ctx, summary)
+	recovered, err := p.recoverVMGroups(ctx, summary, true)
 	if err == nil && len(recovered) == 0 {
 		err = p.requireUnusableDisk(ctx, summary.Record.ID)
 	}
@@ -91,11 +93,16 @@ func computeRecoveryEpoch(summary catalog.Summary) ids.Epoch {
 }
 
 // recoverVMGroups raises the epoch before a new generation of the VM group can allocate one.
-func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summary) ([]ids.GroupID, error) {
+func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summary, requiresEntry bool) ([]ids.GroupID, error) {
 	return p.recoverGroups(ctx, listVMGroups(summary.Record.ID), func(group ids.GroupID, agents []ids.HostID) error {
+		if err := p.validateNotDeleted(ctx, summary.Record, requiresEntry); err != nil {
+			return err
+		}
 		var commands [][]byte
+		summary := summary
 		switch group.Kind {
 		case ids.KindVM:
+			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
 		case ids.KindDisk:
 			commands = [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
@@ -114,6 +121,21 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 
 func hasUnusedDisk(record vmrecord.Record) bool {
 	return record.BootID == 0 && (record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportAwaited)
+}
+
+// validateNotDeleted returns multiraft.ErrGroupNotFound if the catalog has removed the VM. A VM that it does not know
+// is refused if requiresEntry is set, because the catalog may have lost either its entry or its tombstone.
+func (p *Provisioner) validateNotDeleted(ctx context.Context, record vmrecord.Record, requiresEntry bool) error {
+	// A removal between the two reads must not look like a missing entry.
+	lacksEntry := requiresEntry && p.Catalog.LacksEntry(ctx, record)
+	if p.Catalog.IsRemoved(ctx, record) {
+		return fmt.Errorf("VM %s has been deleted: %w", record.Spec.Name, multiraft.ErrGroupNotFound)
+	}
+	if lacksEntry {
+		return fmt.Errorf("a host has its replicas, but the catalog does not list it, so it may have been deleted; "+
+			"evac vm recover %s lists it again, to be used or deleted", record.ID)
+	}
+	return nil
 }
 
 func (p *Provisioner) reconstructDisk(ctx context.Context, summary catalog.Summary) (disk diskrecord.Record, err error) {
@@ -176,7 +198,7 @@ func (p *Provisioner) reportRecovery(ctx context.Context, summary catalog.Summar
 	}
 	highestEpoch := max(record.LastEpoch, disk.Epoch, address.Epoch)
 	isReported := highestEpoch == record.LastEpoch && slices.ContainsFunc(record.Events, func(event vmrecord.Event) bool {
-		return event.Type == vmrecord.EventRecovered && event.Epoch == computeRecoveryEpoch(summary)
+		return event.Type == vmrecord.EventRecovered && event.Epoch >= computeRecoveryEpoch(summary)
 	})
 	if isReported || !wasRebuilt && !disk.Lost && (record.Booted || record.Intent != vmrecord.IntentRunning) {
 		return nil

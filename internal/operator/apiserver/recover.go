@@ -1,13 +1,16 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
 	"evac/internal/control/provision"
 )
 
@@ -51,12 +54,25 @@ func (s *Server) recoverSelectedGroups(ctx context.Context, request *evacv1.Reco
 		groups, err = s.Provisioner.RecoverCatalog(ctx)
 		return groups, "", err
 	}
-	entry, err := s.findTargetVM(ctx, request.Vm, request.VmId)
+	summary, err := s.findVMToRecover(ctx, request)
 	if err != nil {
 		return nil, "", err
 	}
-	if groups, formerCopyHost, err = s.Provisioner.RecoverVM(ctx, entry.Summary, request.AllowFormerCopy); err == nil {
-		err = s.Provisioner.Disks.AcceptOutdatedRecord(ctx, entry.Record.ID)
+	if groups, formerCopyHost, err = s.Provisioner.RecoverVM(ctx, summary, request.AllowFormerCopy); err == nil {
+		err = s.Provisioner.Disks.AcceptOutdatedRecord(ctx, summary.Record.ID)
 	}
 	return groups, formerCopyHost, err
+}
+
+// findVMToRecover takes request.Vm for an ID if no VM has that name. An ID also selects a VM that the catalog does not list.
+func (s *Server) findVMToRecover(ctx context.Context, request *evacv1.RecoverGroupsRequest) (catalog.Summary, error) {
+	entry, err := s.findTargetVM(ctx, request.Vm, request.VmId)
+	if vm, parseErr := ids.Parse[ids.VMID](request.Vm); errors.Is(err, catalog.ErrNotFound) && parseErr == nil && vm.String() == request.Vm {
+		for _, summary := range s.Catalog.DiscoverVMs(ctx) {
+			if summary.Record.ID == vm && summary.Record.Revision > 0 && cmp.Or(request.VmId, request.Vm) == request.Vm {
+				return summary, nil
+			}
+		}
+	}
+	return entry.Summary, err
 }

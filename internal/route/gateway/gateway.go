@@ -38,6 +38,7 @@ import (
 	"evac/internal/cluster/clusterversion"
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -55,7 +56,7 @@ type Config struct {
 	Name, Release string
 	// Zone makes the agents of that zone prefer the gateway. It may be empty.
 	Zone string
-	// DataDirectory holds the member cache and the cluster version.
+	// DataDirectory holds the member cache, the cluster version and the recovery fences.
 	DataDirectory string
 	Address       netip.AddrPort
 	Seeds         []string
@@ -195,6 +196,13 @@ func Run(ctx context.Context, config Config) error {
 	workers.Go(func() error { return versions.FollowVersion(workerCtx) })
 	workers.Go(func() error {
 		membership.RelayCatalogGeneration(workerCtx, members, host)
+		return nil
+	})
+	workers.Go(func() error {
+		multiraft.RunFenceArchive(workerCtx, multiraft.FenceArchiveConfig{
+			Transport: peers, FS: vfs.Default, Directory: config.DataDirectory, Logger: logger,
+			ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(members) },
+		})
 		return nil
 	})
 	reserveThreads()

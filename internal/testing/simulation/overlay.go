@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
@@ -37,6 +39,12 @@ func (c *Cluster) startGateway() *gateway {
 	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
 	ctx, cancel := context.WithCancel(context.Background())
 	c.tasks.Go(func() { membership.RelayCatalogGeneration(ctx, directory, id) })
+	c.tasks.Go(func() {
+		multiraft.RunFenceArchive(ctx, multiraft.FenceArchiveConfig{
+			Transport: peers, FS: vfs.NewMem(), Directory: "/", Logger: c.logger,
+			ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(directory) },
+		})
+	})
 	g := &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory)}
 	c.serveGatewayStats(g, peers)
 	return g

@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/operator/apiserver"
+	"evac/internal/testing/knownbug"
+)
+
+func recoverAll(c *Cluster) *evacv1.RecoverGroupsResponse {
+	c.t.Helper()
+	response, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{All: true})
+	c.RequireNoError(err)
+	return response
+}
+
+func hasFailure(response *evacv1.RecoverGroupsResponse, text string) bool {
+	return slices.ContainsFunc(response.Failures, func(failure string) bool { return strings.Contains(failure, text) })
+}
+
+// Each host is recovered while the other is off, so only the gateways know of both recoveries.
+func TestLaterOfTwoRecoveriesWithoutCommonAgentPrevails(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 2, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		names, hosts := createVMs(c, 3), c.ListHosts()
+		for _, survivor := range hosts {
+			for _, name := range names {
+				c.AllowRestart(name)
+			}
+			for _, host := range listOtherHosts(c, survivor) {
+				host.Crash()
+			}
+			if !survivor.IsRunning() {
+				for _, name := range names {
+					c.AllowLostWrites(name)
+				}
+				c.AllowLostChanges()
+				survivor.Start()
+			}
+			time.Sleep(gossipTimeout)
+			if response := recoverAll(c); len(response.RecoveredVms) != len(names) || len(response.Failures) > 0 {
+				t.Fatalf("the recovery on %s returned %v, expected %d VMs", survivor.Name, response, len(names))
+			}
+			time.Sleep(restartLimit)
+			requireUniqueRoutes(c)
+			waitUntilServed(c, names, time.Now().Add(restartLimit), survivor)
+		}
+		groups := hosts[1].GetNode().Groups.ListLocalGroups()
+		restoreCluster(c)
+		for _, info := range groups {
+			if generation := hosts[0].GetNode().Groups.GetNewestGeneration(info.Group); generation != info.Generation {
+				t.Errorf("group %s has generation %d, expected %d of the later recovery", info.Group, generation, info.Generation)
+			}
+		}
+	})
+}
+
+func TestRecoveryFailsIfCatalogHasNoSurvivor(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		for _, host := range c.ListHosts() {
+			host.Crash()
+		}
+		c.AddHost()
+		time.Sleep(gossipTimeout)
+		c.AllowLostChanges()
+		if response := recoverAll(c); !hasFailure(response, "had no replica left") {
+			t.Errorf("the recovery returned %v, expected a failure for the VMs that it cannot know", response)
+		}
+		restoreCluster(c)
+	})
+}
+
+// deleteVMWithoutVoter deletes the VM while one of its voters is down, and erases the other voters with their tombstones.
+func deleteVMWithoutVoter(c *Cluster) (voter *Host, vm ids.VMID) {
+	createVMs(c, 1)
+	voter, vm = getVMHosts(c, subjectVM).voters[0], getSubjectID(c)
+	voter.Crash()
+	time.Sleep(restartLimit)
+	voters := getVMHosts(c, subjectVM).voters
+	c.RequireNoError(getAPIHost(c).DeleteVM(subjectVM))
+	time.Sleep(restartLimit)
+	for _, host := range voters {
+		host.EraseData()
+	}
+	return voter, vm
+}
+
+// eraseRunningHosts starts each running host again without its data.
+func eraseRunningHosts(c *Cluster) {
+	for _, host := range c.ListRunningHosts() {
+		host.EraseData()
+		host.Start()
+	}
+}
+
+func requireNoGeneration(t *testing.T, host *Host, vm ids.VMID) {
+	t.Helper()
+	if generation := host.GetNode().Groups.GetNewestGeneration(vm.GetGroup(ids.KindVM)); generation != 0 {
+		t.Errorf("the group of the deleted VM was recovered to generation %d", generation)
+	}
+}
+
+func TestRecoveryDoesNotReviveVMThatCatalogHasRemoved(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		voter, vm := deleteVMWithoutVoter(c)
+		voter.Start()
+		if response := recoverAll(c); len(response.RecoveredVms)+len(response.Failures) > 0 {
+			t.Errorf("the recovery returned %v, expected no VM and no failure", response)
+		}
+		requireNoGeneration(t, voter, vm)
+	})
+}
+
+func TestRecoveryReportsVMThatCatalogDoesNotList(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		voter, vm := deleteVMWithoutVoter(c)
+		eraseRunningHosts(c)
+		time.Sleep(gossipTimeout)
+		requireRecovery(c, "")
+		voter.Start()
+		time.Sleep(time.Minute)
+		if response := recoverAll(c); len(response.RecoveredVms) > 0 || !hasFailure(response, "evac vm recover "+vm.String()) {
+			t.Errorf("the recovery returned %v, expected no VM and a failure with the ID %s", response, vm)
+		}
+		requireNoGeneration(t, voter, vm)
+	})
+}
+
+// The VM loses its majority, and its survivor is down while the catalog is rebuilt.
+func TestVMThatCatalogDoesNotListIsRecoveredByID(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		survivor, vm := getVMHosts(c, subjectVM).replicas[0], getSubjectID(c)
+		c.AllowRestart(subjectVM)
+		survivor.Crash()
+		eraseRunningHosts(c)
+		time.Sleep(gossipTimeout)
+		requireRecovery(c, "")
+		survivor.Start()
+		time.Sleep(gossipTimeout)
+		requireRecovery(c, vm.String())
+		c.WaitUntilConverged()
+		if id := getSubjectID(c); id != vm {
+			t.Errorf("the name leads to VM %s, expected %s", id, vm)
+		}
+	})
+}
+
+// The voter returns before the catalog is rebuilt, and no other host is left that knew of the deletion.
+func TestRebuiltCatalogDoesNotListDeletedVM(t *testing.T) {
+	runClusterWithSeparateCatalog(t, func(t *testing.T, c *Cluster) {
+		voter, _ := deleteVMWithoutVoter(c)
+		eraseRunningHosts(c)
+		voter.Start()
+		time.Sleep(gossipTimeout)
+		requireRecovery(c, "")
+		listing, err := CallAPI(voter, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
+		c.RequireNoError(err)
+		knownbug.ExpectFailure(t, "deletion-lost-with-its-hosts", func(t testing.TB) {
+			if len(listing.Vms) > 0 {
+				t.Errorf("the VMs are %v, expected none", listing.Vms)
+			}
+		})
+	})
+}
