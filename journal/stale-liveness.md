@@ -83,10 +83,10 @@ episodes with more network faults and requests, or with more damage and storage 
 | 806592 | A takeover copied a corrupt batch over the last intact blocks. | Fixed by 1b551b4, which keeps that replica |
 | 2006835 | In a fleet of three, the metadata of quarantined files took the room for the third copy, which their removal awaits. | Fixed by 31b3d19: 17 of 24 repeats failed before, and none after |
 | 2006443, 4043341, 4044223 | After damage and crashes, a disk with two recorded complete replicas stays reported lost. | [Intended](former-copies.md#a-single-lagging-replica): the files cannot tell. The simulation now plays the operator |
-| 3046133 | After a wave with storage faults, a disk group names a voter that has no replica of it. | **Not traced.** It predates exact replay, and never recurred |
+| 3046133 | After a wave with storage faults, a disk group names a voter that has no replica of it. | Not traced, because it predates exact replay. [A cause with that result](voter-without-replica.md) is fixed |
 | 5007978 | A group shrank to a voter that had just crashed. | [Fixed](vote-handover.md) |
 | 6000705 | A snapshot pinned a truncated object. | [Fixed](checkpoint-review.md) |
-| 7006308 | After a recovery, a returning host kept the replicas of a deleted VM. | **Not fixed.** No data is lost; [a stated limit](../docs/guarantees.md) |
+| 7006308 | After a recovery, a returning host kept the replicas of a deleted VM. | [Reported, and no longer revived](revived-vm.md) |
 | 8012287 | With objects lost from the store, acknowledged blocks were lost. | [Fixed](checkpoint-review.md) |
 | 8000502 | With objects lost from the store and full volumes, every replica became backed and a guest's read stalled. | [The inferred sequence is fixed](checkpoint-review.md#found-later-by-the-simulation), and two variants of it are **open** |
 | 5006839, 7007529, 7007597, 7012420 | Faults of the simulation itself, among them a race and a deadlock. | Fixed |

@@ -208,3 +208,30 @@ func TestElectionFinishesAlthoughSyncsOutlastItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Only the leader of the disk group knows of the lost replica, and only that of the VM group would replace it.
+func TestDiskGroupWithLostReplicaFollowsLeaderOfVMGroupAfterFailedTransfer(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		diskGroup := testVM.GetGroup(ids.KindDisk)
+		c.createRegister(0, 1, 2)
+		c.requireQuiescence()
+		backup := c.copyDisk(2)
+		c.requireSuccess(c.getNode(1).CreateGroup(c.newContext(requestTimeout), diskGroup, c.getIDs(1, 2, 0), nil))
+		time.Sleep(tickInterval / 2)
+		inspectReplica(c, 1, func(r *replica) bool {
+			disk := r.node.replicas[diskGroup]
+			disk.leadership.transferFailures[disk.storage.Config.Members[2].ID] = time.Now()
+			return true
+		})
+		c.requireQuiescence()
+		c.crashHost(2)
+		c.hosts[2].fs = backup
+		c.startHost(2)
+		c.waitUntil(requestTimeout, "the leader of the VM group knows of the lost replica or has restored it", func() bool {
+			info, _ := c.getNode(0).GetLocalInfo(diskGroup)
+			_, isRestored := c.getNode(2).GetLocalInfo(diskGroup)
+			return isRestored || len(info.Unverified) > 0
+		})
+	})
+}

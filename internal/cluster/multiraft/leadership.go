@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -95,6 +96,12 @@ func (r *replica) isUnverified(m member) bool {
 	return inactive && time.Since(since) >= unverifiedTimeout && !r.node.getHostStatus(m.Host).Suspect
 }
 
+// hasUnverifiedMember reports whether r needs a call of SetMembers, which only the leader knows. A disk or address
+// group gets that call only if it has the leader of its VM group, so colocation is then no mere optimization.
+func (r *replica) hasUnverifiedMember() bool {
+	return slices.ContainsFunc(r.storage.Config.Members, r.isUnverified)
+}
+
 // chooseTransferee returns the voter that should lead instead of r, if there is one.
 func (r *replica) chooseTransferee() (member, bool) {
 	l := r.leadership
@@ -115,7 +122,7 @@ func (r *replica) chooseTransferee() (member, bool) {
 		switch {
 		case m.ID == r.id, m.isOutgoing(), !r.isResponsive(m), matchIndexes[m.ID] < r.storage.Commit:
 		case !mustTransfer && r.node.getHostStatus(m.Host).Leaving:
-		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested):
+		case requiredHost != 0 && (m.Host != requiredHost || hasFailed && !isSuggested && !r.hasUnverifiedMember()):
 		case !hasFailed || time.Since(failureTime) >= transferRetryDelay:
 			return m, true
 		}
@@ -128,7 +135,8 @@ func (r *replica) chooseTransferee() (member, bool) {
 // chose the host, and either reaches it or finds it stalled too.
 func (r *replica) getColocationHost() ids.HostID {
 	// With slow syncs, the election would stop the group for much longer than colocation saves.
-	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive() || r.node.getPeakWriteLatency() >= slowSyncDuration
+	isBusy := r.awakeTicks < idleTicks || len(r.requests) > 0 || r.leadership.target.isActive() ||
+		r.node.getPeakWriteLatency() >= slowSyncDuration && !r.hasUnverifiedMember()
 	if r.group.Kind != ids.KindDisk && r.group.Kind != ids.KindAddress || isBusy && !r.leadership.hasStalledHost || r.storage.Config.isJoint() {
 		return 0
 	}

@@ -32,6 +32,10 @@ func (r *Reconciler) resolveOrphans(ctx context.Context) {
 			orphans[disk] = true
 		}
 	}
+	// The local tombstone of a deleted VM's group ends its guest.
+	for _, vm := range r.ListUnconfirmedVMs() {
+		orphans[vm] = true
+	}
 	for vm := range orphans {
 		r.separationQueue.Add(vm)
 		r.group.Go(func() { r.resolveOrphan(ctx, vm) })

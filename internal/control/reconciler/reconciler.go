@@ -45,7 +45,9 @@ type Config struct {
 	Placer      *placement.Placer
 	Catalog     *catalog.Client
 	Provisioner *provision.Provisioner
-	Logger      *slog.Logger
+	// ListUnconfirmedVMs returns the VMs with a local guest whose groups do not answer.
+	ListUnconfirmedVMs func() []ids.VMID
+	Logger             *slog.Logger
 }
 
 // vmState is what a host remembers about a VM of whose VM or address group it has a replica.

@@ -114,15 +114,31 @@ func (s *Supervisor) auditOwnership() {
 		}
 		var reads sync.WaitGroup
 		for _, listed := range s.listInstances() {
-			listed.mu.Lock()
-			confirmTime := listed.confirmTime
-			listed.mu.Unlock()
-			if confirmTime.Before(lastDisruption) || time.Since(confirmTime) > 2*SyncInterval {
+			if confirmTime := listed.getConfirmTime(); confirmTime.Before(lastDisruption) || time.Since(confirmTime) > confirmationValidity {
 				reads.Go(listed.refreshRecord)
 			}
 		}
 		reads.Wait()
 	}
+}
+
+// confirmationValidity is the time after which an instance asks for a record that no leader has sent.
+const confirmationValidity = 2 * SyncInterval
+
+func (i *instance) getConfirmTime() time.Time {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.confirmTime
+}
+
+// ListUnconfirmedVMs returns the VMs of the instances whose groups have been silent for confirmationValidity.
+func (s *Supervisor) ListUnconfirmedVMs() (vms []ids.VMID) {
+	for _, listed := range s.listInstances() {
+		if time.Since(listed.getConfirmTime()) > confirmationValidity {
+			vms = append(vms, listed.key.VM)
+		}
+	}
+	return vms
 }
 
 func (i *instance) refreshRecord() {

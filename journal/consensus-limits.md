@@ -1,0 +1,29 @@
+# Reports about voters and releases that led to no change
+
+A model went through these leads and limits. "Not reproduced" means that the named simulation test passed 20 runs without a change to the product.
+
+## Not reproduced
+
+| Report | Test | Remark |
+|---|---|---|
+| A cut in one direction evicted a VM. | `TestOneWayCutBetweenTwoZonesRestartsNoVM` | Contact means a round trip, so such a cut acts like a full one. An owner that a majority of its voters has lost is evicted by design. |
+| A partition between two zones restarted a VM with three voters. | `TestPartitionBetweenTwoZonesRestartsNoVM`, 200 seeds | The rule against a [zone majority](partial-partitions.md) was added after that failure. |
+| A voter that only one other voter hears is kept after it has failed. | `TestDisputedVoterIsReplacedAfterItsCrash`, `TestGroupSurvivesCrashOfOnlyContactOfVoter` | The other voter's contact ends 1.5 s after the crash, and the leader asks again every 2 s. |
+| A released host got `host_down`. | `TestReleasedHostGetsNoDownEvent` | A host that outlives its deadline is no longer released, so its later end does get that event. |
+| SIGTERM blocks on a stalled Raft volume. | `TestShutdownDoesNotWaitForStalledRaftVolume` | The host's removal takes effect in memory, before its write. |
+
+## Limits that break no promise, or cannot be removed
+
+| Limit | Reason |
+|---|---|
+| One of two hosts is not released. | A leaving host keeps its replica until two staying hosts have one, and a release says that nothing needs the host. It is released when a successor joins: `TestOneOfTwoHostsIsReleasedOnceSuccessorJoins`. |
+| A restart beside two lost voters of five stops the group (`restart-beside-two-lost-voters`). | Take an entry that only the two lost voters and the restarted one had, and a start from a copy that lacks it. The three running voters cannot tell that from a plain restart, and would lose the entry. An unchanged boot ID of the machine proves nothing, because a directory can be restored while the agent is down. |
+| Two copies of one data directory both run during a partition. | No claim can cross the cut, and one that needed a majority would prevent the start after a power loss. They never both count: the copy votes only after a majority without that host has verified it, which then ignores the original (`TestProcessDoesNotVoteAfterCopyOfItsStoreWasVerified`). One restarted holder of a disk is not trusted alone. |
+| Raft tombstones and the watermarks of former peers never expire. | A member of any age may return, and only they stop it from acting on a state that it has lost. Any expiry trades that safety for 75 MB per 100,000 VMs. |
+| A machine vanished 11 s after its host's release. | A released host has nothing that the cluster needs, and the run's checks of data and restarts held. Its logs are gone, so the cause cannot be traced. |
+| Overloaded gateways made healthy hosts evacuate. | Those moves are live. A host that loses a gateway cannot tell that from a fault of its own path, for which a move is the right answer. An exact limit on their number would need consensus on the path of every such evacuation. |
+
+## Not settled
+
+Two runs of `wave` collapsed under overload and left no logs. [Three causes](wave-overload.md) of such collapses have been fixed since, and a fourth is a [commit that outlasts its caller](slow-commits.md).
+Whether they explain those runs cannot be known, and the drill was not repeated for this review. Nor was the start of several agents at once that took 4.6 s, which is longer than the default failover timeout.
