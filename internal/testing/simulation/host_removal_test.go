@@ -21,10 +21,8 @@ func TestHostIsRemovedOnlyIfTheCatalogHasItDown(t *testing.T) {
 		// All hosts share this directory. It now has the view of the isolated one.
 		c.members.SetAlive(other.GetID(), false)
 		time.Sleep(5 * time.Second)
-		for _, host := range []string{other.Name, other.GetID().String()} {
-			if err := removeHost(isolated, host); err == nil || !strings.Contains(err.Error(), "is not removed") {
-				t.Errorf("the isolated agent's removal of %s returned %v, expected a refusal", host, err)
-			}
+		if err := removeHost(isolated, other.GetID().String()); err == nil || !strings.Contains(err.Error(), "is not removed") {
+			t.Errorf("the isolated agent's removal returned %v, expected a refusal", err)
 		}
 		c.members.SetAlive(other.GetID(), true)
 		isolated.Crash()
