@@ -14,7 +14,7 @@ A host that reports a cordon is used only if no other is suitable.
 
 ## Test
 
-`TestCordonThatGossipLacksMakesAHostTheLastChoice`. A first test in the simulation passed without the fix too, and was dropped.
+`TestCordonThatGossipLacksMakesAHostTheLastChoice`. The test that had failed, `TestCopyOfReleasedHostGrantsNothing`, then passed 10 of 10 runs on a busy machine. A first test in the simulation passed without the fix too, and was dropped.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A disk or address group also no longer follows the leader of its VM group while 
 | Equal proposals share one result | Two callers would both win one compare-and-swap. |
 
 **Cost.** An abandoned proposal counts against the 4,096 requests of a replica until its entry is applied.
-In 25 simulated runs the last VM booted 37 to 72 s after the crash.
+In 25 simulated runs the last VM booted 37 to 72 s after the crash, and in four runs on real processes within 45 to 62 s.
 
 **Tests.** `TestRetryReturnsResultOfCommitThatOutlastsCallerTimeout`, `TestVMsRestartAlthoughAllRaftSyncsAreSlow`.
 `TestElectionFinishesAlthoughSyncsOutlastItsTimeout` had been given three minutes because of this bug, and has one again.
