@@ -20,6 +20,7 @@ A model went through these leads and limits. "Not reproduced" means that the nam
 | A restart beside two lost voters of five stops the group (`restart-beside-two-lost-voters`). | Take an entry that only the two lost voters and the restarted one had, and a start from a copy that lacks it. The three running voters cannot tell that from a plain restart, and would lose the entry. An unchanged boot ID of the machine proves nothing, because a directory can be restored while the agent is down. |
 | Two copies of one data directory both run during a partition. | No claim can cross the cut, and one that needed a majority would prevent the start after a power loss. They never both count: the copy votes only after a majority without that host has verified it, which then ignores the original (`TestProcessDoesNotVoteAfterCopyOfItsStoreWasVerified`). One restarted holder of a disk is not trusted alone. |
 | Raft tombstones and the watermarks of former peers never expire. | A member of any age may return, and only they stop it from acting on a state that it has lost. Any expiry trades that safety for 75 MB per 100,000 VMs. |
+| Copies of damaged journals, and objects from before a recovery, are kept. | They may be the last trace of a disk's writes, and no committed record can show that they are not. Each arises only from damage or from an operator's command. |
 | A machine vanished 11 s after its host's release. | A released host has nothing that the cluster needs, and the run's checks of data and restarts held. Its logs are gone, so the cause cannot be traced. |
 | Overloaded gateways made healthy hosts evacuate. | Those moves are live. A host that loses a gateway cannot tell that from a fault of its own path, for which a move is the right answer. An exact limit on their number would need consensus on the path of every such evacuation. |
 
