@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -63,7 +64,9 @@ func classifyError(ctx context.Context, err error) error {
 	if !ok || ctx.Err() != nil || connect.IsWireError(err) {
 		return err
 	}
-	if code := apiError.Code(); code == connect.CodeCanceled || code == connect.CodeUnknown || code == connect.CodeInvalidArgument || errors.Is(err, io.ErrUnexpectedEOF) {
+	// Only its text tells a failed read between two messages of a stream from the other internal errors.
+	isTruncated := errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(apiError.Message(), "incomplete envelope")
+	if code := apiError.Code(); code == connect.CodeCanceled || code == connect.CodeUnknown || code == connect.CodeInvalidArgument || isTruncated {
 		// The cause is not wrapped, because it can be context.Canceled.
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the connection to the agent was lost, and a change may have taken effect: %s", apiError.Message()))
 	}
