@@ -144,26 +144,35 @@ func (p *pacedReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// waitForFetchQuota follows changes of the fetch rate and of the priority while it waits.
-func (p *pacedReader) waitForFetchQuota(byteCount int) error {
-	for p.direction == linksched.Ingress && p.BackgroundFetchRate > 0 && p.priority.isBackground() {
-		if time.Since(p.fetchRateTime) >= fetchRatePollInterval {
-			if connection, err := p.store.connect(); err == nil {
-				p.BackgroundFetchRate = connection.BackgroundFetchRate
-			}
-			p.fetchRateTime = time.Now()
+// getFetchRate returns the limit that now applies to p, or zero.
+func (p *pacedReader) getFetchRate() int64 {
+	if p.direction != linksched.Ingress || !p.priority.isBackground() {
+		return 0
+	}
+	if p.BackgroundFetchRate > 0 && time.Since(p.fetchRateTime) >= fetchRatePollInterval {
+		if connection, err := p.store.connect(); err == nil {
+			p.BackgroundFetchRate = connection.BackgroundFetchRate
 		}
-		p.store.fetchLimiter.SetLimit(rate.Limit(p.BackgroundFetchRate))
+		p.fetchRateTime = time.Now()
+	}
+	return p.BackgroundFetchRate
+}
+
+// waitForFetchQuota keeps its reservation, and therefore its turn, unless the fetch rate or the priority changes.
+func (p *pacedReader) waitForFetchQuota(byteCount int) error {
+	for fetchRate := p.getFetchRate(); fetchRate > 0; fetchRate = p.getFetchRate() {
+		p.store.fetchLimiter.SetLimit(rate.Limit(fetchRate))
 		reservation := p.store.fetchLimiter.ReserveN(time.Now(), byteCount)
-		if delay := reservation.Delay(); delay == 0 {
+		for reservation.Delay() > 0 && p.getFetchRate() == fetchRate {
+			if err := workqueue.Sleep(p.ctx, min(reservation.Delay(), fetchRatePollInterval)); err != nil {
+				reservation.Cancel()
+				return err
+			}
+		}
+		if reservation.Delay() == 0 {
 			return nil
-		} else if delay <= fetchRatePollInterval {
-			return workqueue.Sleep(p.ctx, delay)
 		}
 		reservation.Cancel()
-		if err := workqueue.Sleep(p.ctx, fetchRatePollInterval); err != nil {
-			return err
-		}
 	}
 	return nil
 }

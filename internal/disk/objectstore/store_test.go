@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,6 +232,33 @@ func TestUrgentReadOutlastsThrottling(t *testing.T) {
 		time.AfterFunc(8*time.Second, func() { bucket.SetFaults(objectstoretest.Faults{}) })
 		if _, err := store.Get(t.Context(), "a", urgent); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestSmallDownloadsDoNotStarveALargeOneUnderTheFetchRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fetchRate, objectBytes = 2000, 5 << 18
+		scheduler, bucket, priority := linksched.New(1<<30), objectstoretest.NewBucket(), background
+		defer scheduler.Close()
+		store := objectstore.New(scheduler, func() (objectstore.Connection, error) {
+			return objectstore.Connection{Bucket: bucket, BackgroundFetchRate: fetchRate}, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*objectBytes/fetchRate*time.Second)
+		var smallDownloads sync.WaitGroup
+		defer smallDownloads.Wait()
+		defer cancel()
+		if err := errors.Join(store.Put(ctx, "large", make([]byte, objectBytes), priority), store.Put(ctx, "small", make([]byte, fetchRate/2), priority)); err != nil {
+			t.Fatal(err)
+		}
+		smallDownloads.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = store.Get(ctx, "small", priority)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		if _, err := store.Get(ctx, "large", priority); err != nil {
+			t.Errorf("the large download got less than half of the rate: %v", err)
 		}
 	})
 }
