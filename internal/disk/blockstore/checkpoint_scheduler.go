@@ -231,7 +231,8 @@ func (s *Store) GetCheckpointUsage() (usage CheckpointUsage) {
 			usage.BackedReplicaCount, usage.AbsentBytes = usage.BackedReplicaCount+1, usage.AbsentBytes+local.status.AbsentExtentCount*extentBytes
 			failure = cmp.Or(failure, s.getTaskFailure(&local.worker.backing.fill))
 		}
-		if failure != nil {
+		// A leaving host repeats no task, so its last failure says nothing about the store.
+		if failure != nil && !s.isLeaving(s.host) {
 			if usage.FailingDisks = append(usage.FailingDisks, local.worker.disk); time.Since(failure.since) >= usage.FailureDuration {
 				usage.FailureDuration, usage.Failure = time.Since(failure.since), failure.err.Error()
 			}

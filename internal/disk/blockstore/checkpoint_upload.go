@@ -43,6 +43,8 @@ const (
 // uploader is the state of the checkpoints that one replica uploads.
 type uploader struct {
 	task objectTask
+	// waiterCount counts the callers that wait for an upload, and therefore for the one that holds lock.
+	waiterCount atomic.Int32
 	// lock is held by an upload or a sweep, and guards the next fields.
 	lock         *semaphore.Weighted
 	manifest     checkpoint.Manifest
@@ -204,6 +206,10 @@ type upload struct {
 // isAwaited omits the compaction, and continues on a leaving host.
 func (w *replicaWorker) uploadCheckpoint(ctx context.Context, isAwaited bool) (_ diskrecord.Checkpoint, hasExcessGarbage bool, _ error) {
 	s, u, store := w.store, &w.uploader, w.store.getObjectStore()
+	if isAwaited {
+		u.waiterCount.Add(1)
+		defer u.waiterCount.Add(-1)
+	}
 	if err := u.lock.Acquire(ctx, 1); err != nil {
 		return diskrecord.Checkpoint{}, false, err
 	}
@@ -297,7 +303,7 @@ func (a *upload) getPriority() (linksched.Class, int) {
 	if a.worker.store.config.Failpoints.IsArmed(failpoint.Seeding, "", "") {
 		return linksched.ClassGuestIO, 0
 	}
-	if tailBytes := a.tailBytes.Load(); (tailBytes == 0 || tailBytes >= urgentTailFactor*c.tailShareBytes.Load()) && !c.isMigrating.Load() {
+	if (a.worker.uploader.waiterCount.Load() > 0 || a.tailBytes.Load() >= urgentTailFactor*c.tailShareBytes.Load()) && !c.isMigrating.Load() {
 		return linksched.ClassUrgentRepair, uploadOrder
 	}
 	return linksched.ClassRepair, uploadOrder
