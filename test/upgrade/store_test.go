@@ -1,0 +1,95 @@
+//go:build cluster
+
+package upgrade
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"evac/test/sandboxtest"
+)
+
+// storeURL is that of testdata/record-store, which describes the archive.
+const storeURL = "http://10.99.0.250:9000/evac"
+
+// extractClusterWithStore starts only the store.
+func extractClusterWithStore(t *testing.T) *cluster {
+	c := extractCluster(t, "version2/store.tar.zst")
+	for name, value := range map[string]string{"EVAC_SERVER": "10.99.0.1", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": ""} {
+		t.Setenv(name, value)
+	}
+	store := exec.Command("evac", "drill", "object-store", "--listen", "10.99.0.250:9000", "--data-dir", "store")
+	store.Dir = c.directory
+	requireNoError(t, store.Start())
+	c.nodes = append(c.nodes, store)
+	return c
+}
+
+func (c *cluster) waitUntilEvacSucceeds(arguments ...string) {
+	c.Helper()
+	c.waitUntilSuccess(func() error {
+		_, err := c.tryProgram(nil, "evac", arguments...)
+		return err
+	})
+}
+
+// checkExport runs an export without its last argument, and expects the file of letter followed by zeros.
+func (c *cluster) checkExport(letter string, arguments ...string) {
+	c.Helper()
+	path := filepath.Join(c.TempDir(), "export.raw")
+	c.runEvac(append(arguments, path)...)
+	content, err := os.ReadFile(path)
+	requireNoError(c.T, err)
+	if rest, hasPrefix := bytes.CutPrefix(content, c.readExpectedFile(letter+".raw")); !hasPrefix || len(bytes.Trim(rest, "\x00")) > 0 {
+		c.Errorf("the %d bytes of evac %v differ from %s.raw", len(content), arguments, letter)
+	}
+}
+
+func (c *cluster) checkImages() {
+	for name, letter := range map[string]string{"base": "a", "copy": "b"} {
+		c.runEvac("vm", "create", "from-"+name, "--from-image", name, "--disk", "4MiB", "--stopped")
+		c.checkExport(letter, "vm", "disk", "export", "from-"+name)
+	}
+}
+
+func TestSnapshotsAndImagesOfVersion2RestoreAfterTheUpgrade(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		c := extractClusterWithStore(t)
+		c.startAgent(1)
+		c.waitUntilEvacSucceeds("vm", "snapshot", "create", "db", "third")
+		for _, snapshot := range []struct{ vm, name, letter string }{
+			{"db", "first", "b"}, {"db", "third", "d"}, {"db", "second", "c"}, {"clone", "first", "a"}, {"interrupted", "first", "b"},
+		} {
+			c.waitUntilEvacSucceeds("vm", "snapshot", "list", snapshot.vm)
+			c.checkExport(snapshot.letter, "vm", "snapshot", "export", snapshot.vm, snapshot.name)
+			c.runEvac("vm", "snapshot", "restore", snapshot.vm, snapshot.name)
+			c.checkExport(snapshot.letter, "vm", "disk", "export", snapshot.vm)
+		}
+		c.checkImages()
+	})
+}
+
+func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		c := extractClusterWithStore(t)
+		c.waitUntilEvacSucceeds("init", "--data-dir", "host-2", "--object-store", storeURL, "--object-store-key", "new-key")
+		t.Setenv("EVAC_SERVER", "10.99.0.2")
+		t.Setenv("EVAC_CREDENTIALS", "host-2/admin-credentials.json")
+		c.startAgent(2)
+		c.waitUntilEvacSucceeds("vm", "create", "probe", "--disk", "4MiB", "--stopped")
+		for range 2 {
+			_, err := c.tryProgram(nil, "evac", "cluster", "restore", "--object-store", storeURL, "--object-store-key", "key")
+			if err == nil || !strings.Contains(err.Error(), "1 of 5 restores failed") || !strings.Contains(err.Error(), "vm interrupted") {
+				t.Fatalf("the restore returned %v, expected a failure of only the interrupted import", err)
+			}
+		}
+		for name, letter := range map[string]string{"clone": "c", "db": "d", "interrupted": "b"} {
+			c.checkExport(letter, "vm", "disk", "export", name)
+		}
+		c.checkImages()
+	})
+}
