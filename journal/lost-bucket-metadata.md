@@ -4,7 +4,7 @@
 
 **Cause.** Leaders compared the specs and the list of images with their own memory, and only the setup wrote the cluster's ID.
 
-**Fix.** All three are read back every 30 s and stored again if they differ. A failure is a problem in `evac status`. Snapshots and images, which nothing checked either, are listed
-every hour and read once a day. **Cost:** by arithmetic, 200 reads per second or $7 per day at 6,000 VMs, and a daily download of the snapshots' objects.
+**Fix.** All three are read back every 30 s and stored again if they differ. A failure is a problem in `evac status`.
+**Cost:** by arithmetic, 200 reads per second or $7 per day at 6,000 VMs.
 
-**Tests.** `TestMetadataInTheBucketIsRepaired`, `TestStatusReportsALostObjectOfASnapshot`.
+**Tests.** `TestMetadataInTheBucketIsRepaired`.

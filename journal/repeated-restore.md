@@ -5,6 +5,5 @@
 **Cause.** The decision to start described the bucket, not the disk that had been copied.
 
 **Fix.** The VM's record names the checkpoint that it imported. A repetition compares that with the latest, and copies again while the VM has never been started.
-Reading the code showed a related case: a failed commit leaves a second manifest of one version, and their random names decided. Their stamps now do.
 
-**Tests.** `TestRepeatedClusterRestoreReplacesAnEarlierCheckpoint`, `TestClusterRestoreOrdersTheManifestsOfOneVersion`.
+**Tests.** `TestRepeatedClusterRestoreReplacesAnEarlierCheckpoint`.

@@ -5,7 +5,6 @@
 **Cause.** The document called every disk without a checkpoint empty.
 
 **Fix.** A disk is empty only if its VM has never booted or a current replica confirms that it has no data, and the bucket has no object of it. "Never booted" alone would
-fail every guest that does not use its disk. Any other VM is created without a disk and reported. The document also has a lower bound on the latest version, because a
-snapshot passed for the latest checkpoint in the same way once the later manifests were lost.
+fail every guest that does not use its disk. Any other VM is created without a disk and reported.
 
-**Tests.** `TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished`, `TestClusterRestoreDoesNotTakeASnapshotForALostLatestCheckpoint`.
+**Tests.** `TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished`.

@@ -10,8 +10,6 @@ host, the snapshot is the only way to a whole disk for as long as the operator t
 an import has finished. The record and the pin are in two Raft groups. The restore therefore first marks the pin with the VM's epoch, and a
 removal must show a later one, which proves that it has seen the import or has made its start impossible.
 
-A restore also uploads the disk first. The disk's record keeps that checkpoint during the import, and it is copied back if the store loses an object in between.
+**Cost.** Two more proposals per export. At cluster version 2 there are no such pins: no snapshot can be deleted during an import, and a race of the two checks is [made harmless](snapshot-deletion-race-at-version-2.md).
 
-**Cost.** Two more proposals per export, and an upload of the tail per restore. At cluster version 2 there are no such pins: no snapshot can be deleted during an import, and a race of the two checks is [made harmless](snapshot-deletion-race-at-version-2.md).
-
-**Tests.** `TestSnapshotOutlastsItsUnfinishedRestore`, `TestCopyOfASnapshotOutlastsItsDeletion`, `TestDiskReturnsIfItsSnapshotIsLostDuringTheCopy`.
+**Tests.** `TestSnapshotOutlastsItsUnfinishedRestore`, `TestCopyOfASnapshotOutlastsItsDeletion`.
