@@ -27,4 +27,6 @@ A model went through these leads and limits. "Not reproduced" means that the nam
 ## Not settled
 
 Two runs of `wave` collapsed under overload and left no logs. [Three causes](wave-overload.md) of such collapses have been fixed since, and a fourth is a [commit that outlasts its caller](slow-commits.md).
-Whether they explain those runs cannot be known, and the drill was not repeated for this review. Nor was the start of several agents at once that took 4.6 s, which is longer than the default failover timeout.
+Whether they explain those runs cannot be known, and the drill was not repeated for this review.
+
+Agents that started together once needed 4.6 s, and their VMs restarted. That did not recur on real processes: in nine simultaneous kills of five agents, ten VMs kept their guests.

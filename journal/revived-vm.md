@@ -10,9 +10,11 @@ it has lost one of the two. `evac recover` then names the VM and fails, and `eva
 
 Listing such a VM again without a recovery was rejected: that is a revival too, and its unconfirmed entry would keep DNS from denying any name.
 
+The first version worked only in the simulation, which calls the server directly. On the real programs the client looked the ID up as a name, and gave up.
+
 **Cost.** Up to 3 s per VM while its shard is unavailable too, in parallel with the other VMs. A VM whose only survivor returns after the catalog's recovery needs the second command.
 
-**Tests.** `TestRecoveryDoesNotReviveVMThatCatalogHasRemoved`, `TestRecoveryReportsVMThatCatalogDoesNotList`, `TestVMThatCatalogDoesNotListIsRecoveredByID`.
+**Tests.** `TestRecoveryDoesNotReviveVMThatCatalogHasRemoved`, `TestRecoveryReportsVMThatCatalogDoesNotList`, `TestVMThatCatalogDoesNotListIsRecoveredByID`, `TestVMRecoverAcceptsIDOfUnlistedVM`.
 
 ## What cannot be fixed
 

@@ -2,6 +2,10 @@ package client
 
 import (
 	"context"
+	"regexp"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 )
@@ -46,9 +50,17 @@ func (c *Client) WriteConsole(ctx context.Context, request *evacv1.WriteConsoleR
 	return sendChange(ctx, c, request, c.EvacServiceClient.WriteConsole)
 }
 
-// RecoverGroups is the API call with its preconditions filled in.
+var vmIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
+
+// RecoverGroups is the API call with its preconditions filled in. If no VM has the name request.Vm, it may be an ID.
 func (c *Client) RecoverGroups(ctx context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
-	return sendChange(ctx, c, request, c.EvacServiceClient.RecoverGroups)
+	response, err := sendChange(ctx, c, request, c.EvacServiceClient.RecoverGroups)
+	if connect.CodeOf(err) != connect.CodeNotFound || request.VmId != "" || !vmIDPattern.MatchString(request.Vm) {
+		return response, err
+	}
+	request = proto.CloneOf(request)
+	request.VmId = request.Vm
+	return c.EvacServiceClient.RecoverGroups(ctx, request)
 }
 
 // RevokeHost is the API call with its preconditions filled in.

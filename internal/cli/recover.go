@@ -32,7 +32,7 @@ func newRecoverAllCommand() *cobra.Command {
 
 func newVMRecoverCommand() *cobra.Command {
 	return newRecoverCommand(&evacv1.RecoverGroupsRequest{}, &cobra.Command{
-		Use: "recover NAME", Short: "Rebuild a VM's groups after most of their hosts are gone for good", Long: vmRecoveryWarning,
+		Use: "recover NAME|ID", Short: "Rebuild a VM's groups after most of their hosts are gone for good", Long: vmRecoveryWarning,
 		// An empty name would select the catalog.
 		Args: cobra.MatchAll(cobra.ExactArgs(1), rejectEmptyArguments), ValidArgsFunction: completeVMs,
 	})

@@ -47,3 +47,27 @@ func TestPartialResultIsPrintedOnceAndNamesWhatIsMissing(t *testing.T) {
 		}
 	}
 }
+
+// unlistedVMService lists no VM, and recovers only the one with unlistedID.
+type unlistedVMService struct {
+	evacv1connect.UnimplementedEvacServiceHandler
+}
+
+const unlistedID = "3a1a9cf00e2d52b1"
+
+func (unlistedVMService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{}, nil
+}
+
+func (unlistedVMService) RecoverGroups(_ context.Context, request *evacv1.RecoverGroupsRequest) (*evacv1.RecoverGroupsResponse, error) {
+	if request.Vm != unlistedID || request.VmId != unlistedID {
+		return nil, errors.New("the request does not name the ID twice")
+	}
+	return &evacv1.RecoverGroupsResponse{RecoveredGroups: []string{"vm/" + unlistedID}}, nil
+}
+
+func TestVMRecoverAcceptsIDOfUnlistedVM(t *testing.T) {
+	startService(t, unlistedVMService{})
+	runCommand(t, 0, "vm", "recover", unlistedID, "--accept-data-loss")
+	runCommand(t, exitNotFound, "vm", "recover", "lobby", "--accept-data-loss")
+}
