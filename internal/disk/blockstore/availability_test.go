@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/objectstore/objectstoretest"
 )
 
@@ -176,4 +177,22 @@ func TestNoWriteIsAcknowledgedOnlyOnHostsWithDeadlines(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderRemovesNoReplicaThatAnotherVoterHears(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.writeBlock(c.attachDisk(3, 1), 0, 1)
+		for _, voter := range controlHosts {
+			defer c.hosts[voter].monitor.Watch(c.hosts[3].id)()
+			if _, info, _ := diskrecord.Type.GetLocal(c.hosts[voter].groups, testDisk); info.IsLeader {
+				c.setBlocked(voter, 3, true)
+				c.setBlocked(3, voter, true)
+			}
+		}
+		if time.Sleep(20 * time.Second); !c.readRecord().HasReplica(3) {
+			t.Fatal("host 3 was removed, although only the leader is cut from it")
+		}
+		c.crashHost(3)
+		c.waitUntilReplicasAre(1, 2, 4)
+	})
 }

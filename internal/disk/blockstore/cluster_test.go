@@ -30,6 +30,7 @@ import (
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -188,6 +189,7 @@ func (c *testCluster) startHost(number hostNumber) {
 		ID: id, Name: number.String(), Zone: fmt.Sprint(uint64(number % 3)), Cordoned: number >= controlHosts[0],
 	})
 	monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
+	quorumcheck.Serve(endpoint, monitor)
 	groups, err := multiraft.Open(multiraft.Config{
 		FS: host.groupFS, Directory: "/groups", Transport: endpoint, Liveness: monitor, Logger: newTestLogger(number).With("local_id", id),
 		Machines: map[ids.GroupKind]multiraft.Machine{ids.KindDisk: diskrecord.Type.GetMachine()},

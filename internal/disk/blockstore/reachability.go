@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -35,6 +36,15 @@ func (s *Store) handleUnreachable(ctx context.Context, _ ids.HostID, request unr
 	isAttached := slices.ContainsFunc(slices.Collect(maps.Keys(s.devices)), func(d *Device) bool { return d.disk == request.Disk })
 	s.mu.Unlock()
 	return isAttached && len(s.listResponsiveHosts(ctx, []ids.HostID{request.Host})) == 0, nil
+}
+
+// listDisputedHosts returns the staying hosts that have failed in the local view, but have contact with another voter of the
+// disk's group. They may be the only ones that the writer reaches, and the writer removes them otherwise.
+func (s *Store) listDisputedHosts(ctx context.Context, disk ids.VMID, hosts []ids.HostID) []ids.HostID {
+	failed := filterHosts(hosts, func(host ids.HostID) bool { return s.isFailed(host) && !s.isLeaving(host) })
+	_, info, _ := diskrecord.Type.GetLocal(s.config.Groups, disk)
+	contacts := quorumcheck.FetchContacts(ctx, s.config.Transport, s.config.Liveness, info.Voters, failed)
+	return filterHosts(failed, func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 })
 }
 
 // isCutFromWriter reports whether a replica on host would only stall the writer until that removes it. A disk
