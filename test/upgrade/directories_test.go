@@ -310,7 +310,7 @@ func TestKilledClusterOfVersion1OpensWithAllContents(t *testing.T) {
 }
 
 func TestClustersOfVersion2OpenWithAllContents(t *testing.T) {
-	for _, mode := range []string{"stopped", "recovered-stopped", "killed"} {
+	for _, mode := range []string{"stopped", "recovered-stopped", "killed", "resyncing"} {
 		t.Run(mode, func(t *testing.T) {
 			sandboxtest.RunTest(t, func() {
 				c := extractCluster(t, "version2/"+mode+".tar.zst")

@@ -102,12 +102,16 @@ func TestHoldersAreReleasedAfterCopyingOnlyTheTail(t *testing.T) {
 		if time.Sleep(5 * time.Second); c.countReplicaFiles(1, 2, 3) < 3 || len(c.readRecord().ListCompleteHosts()) < 5 {
 			t.Fatalf("record is %+v, expected backed replicas beside those of the hosts without a deadline", c.readRecord())
 		}
+		deadline := time.Now().Add(releaseTime + 5*time.Second)
 		for host := range hostNumber(3) {
-			c.hosts[host+1].monitor.SetLeaving(true, time.Now().Add(releaseTime))
+			c.hosts[host+1].monitor.SetLeaving(true, deadline)
+		}
+		if time.Sleep(4 * time.Second); c.countReplicaFiles(1, 2, 3) < 3 {
+			t.Fatalf("record is %+v, expected the full replicas until releaseTime before their deadline", c.readRecord())
 		}
 		c.waitUntil("the holders have no files", func() bool { return c.countReplicaFiles(1, 2, 3) == 0 })
-		if hosts := c.readRecord().ListFullHosts(); len(hosts) > 0 {
-			t.Fatalf("the holders were kept until hosts %v were full", hosts)
+		if hosts := c.readRecord().ListFullHosts(); len(hosts) > 0 || time.Until(deadline) < releaseTime/2 {
+			t.Fatalf("the holders were kept until %s before their deadline, with full replicas on %v", time.Until(deadline), hosts)
 		}
 		c.requireFilledDisk(device)
 		c.waitUntilFull()

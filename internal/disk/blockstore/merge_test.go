@@ -140,6 +140,7 @@ func TestEarliestRebuildStaysWhileOnlyFormerCopyOutlastsNotices(t *testing.T) {
 		c.waitUntil("two rebuilds have begun", func() bool { return len(c.readRecord().Replicas) == 5 })
 		c.crashHost(3)
 		c.writeBlock(device, 0, 2)
+		c.writeBlock(device, 1, 2) // A later rebuild receives the last batch.
 		c.startHost(6)
 		c.startHost(7)
 		c.setLeaving(4, true)
@@ -220,7 +221,9 @@ func TestLagTimeoutStartsAgainAfterWriterHasAdvancedReplica(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 2, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		diskController, record := newController(c.getObserver(), testDisk), c.readRecord()
 		hosts := c.getIDs(1, 2)
-		lagging := survey{current: hosts, trusted: hosts[:1]}
+		// No replica has the trusted progress, so the controller cannot advance the other one itself.
+		ahead := replicastore.Status{State: replicastore.State{Progress: diskrecord.Stamp{Epoch: 1}}}
+		lagging := survey{current: hosts, trusted: hosts[:1], statuses: map[ids.HostID]replicastore.Status{hosts[0]: ahead}}
 		diskController.advanceLaggingReplicas(t.Context(), record, lagging)
 		diskController.advanceLaggingReplicas(t.Context(), record, survey{current: hosts, trusted: hosts})
 		if time.Sleep(2 * lagTimeout); !diskController.advanceLaggingReplicas(t.Context(), record, lagging) {
@@ -367,7 +370,7 @@ func TestDiscardedWriteIsRepeatedIfEarlierValueIsLostAndUnobserved(t *testing.T)
 		c.crashHosts(1, 2, 3)
 		device = c.attachDisk(backedHosts[0], 3)
 		c.writeBlock(device, 8, 4)
-		device.accessed.addRead(9, 1, 0) // As if the store had served it.
+		device.accessed.addRead(9, 1, 0) // As if the store had served it through a replica that is gone.
 		c.deleteBlockObjects()
 		c.options.bucket.SetFaults(objectstoretest.Faults{})
 		c.waitUntil("the record reports the lost objects", func() bool { return c.readRecord().Checkpoints.NeedsRewrite })
