@@ -196,3 +196,17 @@ func TestLeaderRemovesNoReplicaThatAnotherVoterHears(t *testing.T) {
 		c.waitUntilReplicasAre(1, 2, 4)
 	})
 }
+
+func TestHungDeviceDelaysTakeoverByOneTimeout(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(4, 1)
+		c.fillDisk(device, 1)
+		c.hosts[1].stallsReads.Store(true)
+		c.hosts[1].isStalled.Store(true)
+		c.startUnacknowledgedWrite(device, 4, 0, 2)
+		start := time.Now()
+		if c.attachDisk(5, 2); time.Since(start) > time.Duration(silentTickLimit)*roundTickInterval+time.Second/2 {
+			t.Fatalf("the attachment took %s, expected the survey to count toward the timeout of the replica", time.Since(start))
+		}
+	})
+}

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func (d *Device) attemptAttachment(batches *pipeline) error {
 	if err := batches.replicateBatch(replicastore.Batch{Stamp: stamp, Previous: head}); err != nil {
 		return err
 	}
+	batches.surveyTickCounts = nil
 	d.watchDiscardedWrites(head)
 	return nil
 }
@@ -104,8 +106,12 @@ func (d *Device) describeLoss(record diskrecord.Record) error {
 // reconcileReplicas fences the replicas and brings all to the most advanced trusted progress.
 func (d *Device) reconcileReplicas(batches *pipeline) (head diskrecord.Stamp, err error) {
 	for {
-		record := d.watchReplicas()
+		record, start := d.watchReplicas(), time.Now()
 		result := d.store.surveyReplicas(d.ctx, d.disk, record, record.GetVersion())
+		batches.surveyTickCounts = make(map[ids.HostID]int)
+		for _, host := range subtractHosts(record.ListHosts(), slices.Collect(maps.Keys(result.statuses))...) {
+			batches.surveyTickCounts[host] = int(min(time.Since(start), callTimeout) / roundTickInterval)
+		}
 		if batch, ok := d.selectHead(record, result); ok {
 			if err := d.validateHead(record, batch.Stamp); err != nil || isEveryReplicaAt(record, result, batch.Stamp) {
 				return batch.Stamp, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"evac/internal/base/bufferpool"
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
@@ -42,6 +43,8 @@ type pipeline struct {
 	headRejectionCount int
 	// surveyedVersion is the set version of the attachment's last survey.
 	surveyedVersion uint64
+	// surveyTickCounts has, during an attachment, how long its last survey waited for each host that did not answer.
+	surveyTickCounts map[ids.HostID]int
 	// hasDiscardedIntactReplica makes every later round wait for two replicas.
 	hasDiscardedIntactReplica bool
 	// unchangedReadCount counts the periodic reads of the record that have returned readVersion.

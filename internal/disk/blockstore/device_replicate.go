@@ -257,8 +257,8 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 		if state.isAcknowledged {
 			continue
 		}
-		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) || r.isLate(state, silentTickLimit) ||
-			r.device.store.isSuspect(replica.Host) {
+		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) ||
+			r.isLate(state, silentTickLimit-r.surveyTickCounts[replica.Host]) || r.device.store.isSuspect(replica.Host) {
 			hosts = append(hosts, replica.Host)
 		}
 	}
