@@ -12,7 +12,7 @@ complete replica can supply them (`blockstore/device_discarded.go`). Until then 
 
 Waiting for a full replica at every takeover was rejected: a crash of the last one would keep the VM down beside a healthy store.
 
-**Cost.** One bit per block, 3 MB for 100 GB, while the disk has no full replica. A block stays unreadable if the guest has read its earlier value, or if
+**Cost.** One bit per block, 3 MB for 100 GB, while the disk has no full replica. A block stays unreadable if the guest has read its earlier value from a replica that is then lost, or if
 another device has attached since, which cannot know what was read.
 
 **Test.** `TestDiscardedWriteIsRepeatedIfEarlierValueIsLostAndUnobserved`.

@@ -56,7 +56,7 @@ Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild s
 
 ## Limits
 
-These follow from the code and were not reproduced. Each needs damage, a recent write to that extent and the absence of both other
+These follow from the code. The first has a [test](remaining-disk-limits.md). Each needs damage, a recent write to that extent and the absence of both other
 holders. The blocks then fail to read.
 
 - The writer is gone too, and the absence lasts more than 30 s.

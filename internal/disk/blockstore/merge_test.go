@@ -360,24 +360,25 @@ func (c *testCluster) requireIdenticalBlocks(host hostNumber, expected map[int64
 // An unacknowledged batch has overwritten blocks 7 and 8 on every full replica, and the store loses their previous values after the takeover.
 func TestDiscardedWriteIsRepeatedIfEarlierValueIsLostAndUnobserved(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
-		device := c.attachDisk(1, 2)
-		c.backNewReplicas()
-		backedHosts := subtractHosts(c.readRecord().ListHosts(), 1, 2, 3)
-		for _, host := range backedHosts {
-			c.setBlocked(1, host, true)
-		}
-		requireError(t, device.WriteAt(c.newContext(20*time.Millisecond), slices.Repeat(makeBlock(3), 3), 7*blockSize), context.DeadlineExceeded)
-		c.crashHosts(1, 2, 3)
-		device = c.attachDisk(backedHosts[0], 3)
+		device, _ := discardWriteOfFullReplicas(c)
 		c.writeBlock(device, 8, 4)
 		device.accessed.addRead(9, 1, 0) // As if the store had served it through a replica that is gone.
-		c.deleteBlockObjects()
-		c.options.bucket.SetFaults(objectstoretest.Faults{})
-		c.waitUntil("the record reports the lost objects", func() bool { return c.readRecord().Checkpoints.NeedsRewrite })
-		c.startHost(2)
+		loseBlockObjects(c)
 		c.requireBlock(device, 6, 1)
 		c.requireBlock(device, 7, 3)
 		c.requireBlock(device, 8, 4)
 		requireError(t, device.ReadAt(c.newContext(time.Minute), make([]byte, blockSize), 9*blockSize), context.DeadlineExceeded)
+	})
+}
+
+// The read makes one backed replica store the extent.
+func TestBlockThatWasReadSinceTakeoverOutlastsItsObject(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		device, _ := discardWriteOfFullReplicas(c)
+		c.options.bucket.SetFaults(objectstoretest.Faults{})
+		c.requireBlock(device, 9, 1)
+		loseBlockObjects(c)
+		c.waitUntil("a replica is full", func() bool { return len(c.readRecord().ListFullHosts()) > 0 })
+		c.requireBlock(device, 9, 1)
 	})
 }
