@@ -82,8 +82,9 @@ discarded, no resync began beside a tail holder, and a pair of replicas counted 
 | `copy-floor` | Any addition; `canMergeWith` must accept the pair | 350,541 | A rebuilding replica is a source; [a tail holder may be ahead](tail-holder-ahead-of-source.md) |
 | `copy-floor-gap` | The same with two writes | 1,924,853 | `GapStart` |
 | `merge-resync` | A merge from a source in a resync, across a takeover | 5,141,383 | The source reports its whole progress; no block after `Base` is installed |
+| `verification` | The [fence of a verification](rollback-during-write.md), without an assumption about open rounds | 3,762,427 | The seal at a new version; confirmations count under one version |
 
-The second found a lost disk in the code. Together they take about 30 CPU seconds. `NO_SOURCE_RETENTION` is gone, because the model now permits what that switch permitted.
+The second found a lost disk in the code. Together they take about 45 CPU seconds. `NO_SOURCE_RETENTION` is gone, because the model now permits what that switch permitted.
 
 With the bound on installed blocks, the chain check of a merge had no counter-example in 16 million states with two writers, or 8 million with three: a
 batch of the model overwrites nothing. `merge` therefore keeps the stricter rule under which a merge gives up no block, without the bound. The writer's discards,

@@ -103,6 +103,13 @@ var configurations = []configuration{
 		weakenings: []string{"NO_LATER_DELIVERY_RESET", "NO_SET_VERSION_VALIDATION", "NO_VERIFICATION_FENCE", "VERIFY_DURING_ROUND"},
 	},
 	{
+		name: "verification",
+		search: search{
+			model: "replicaset.pml", defines: []string{"ROLLBACK", "CONFIRMATION", "FENCED_VERIFICATION", "WRITER_COUNT=1", "BATCH_COUNT=2"}, memoryMiB: 800,
+		},
+		weakenings: []string{"NO_CONFIRMATION_FENCE", "NO_CONFIRMATION_RESET"},
+	},
+	{
 		name:   "checkpoint",
 		search: search{model: "checkpoint.pml", memoryMiB: 600},
 		weakenings: []string{

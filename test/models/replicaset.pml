@@ -18,7 +18,8 @@
  * answer at a time, and may discard only a replica that lacks an acknowledged batch.
  *
  * CONFIRMATION adds a rebuild on host 2 to a ROLLBACK of hosts 0 and 1. A rollback before the first
- * write loses only the fence, as the restart of a read-only replica does.
+ * write loses only the fence, as the restart of a read-only replica does. FENCED_VERIFICATION lets the
+ * controller verify the restarted replica at any time, after it has sealed the replicas at a new version.
  */
 #define HOST_COUNT 3
 #ifndef WRITER_COUNT
@@ -99,6 +100,10 @@ byte target, source, attemptVersion, sourceProgress, sourceAnnounced;
 /* History: the batches that were acknowledged or read, and those that a read found missing. */
 byte durable = BIT(1), discarded;
 bool hasRolledBack;
+#ifdef FENCED_VERIFICATION
+/* The version that fenceConfirmations has committed since the rollback, or 0. */
+byte sealedVersion;
+#endif
 
 hidden byte i, head, committedStamp, latest, current, witnesses, firstStamp, isAccepted, hasGap, isTrusted;
 hidden byte sentStamp, sentPrevious, sentAnnounced, isSentMerged;
@@ -194,6 +199,10 @@ inline removeReplica(host) {
 #define IN_LATER_ROUNDS(hosts) ((hosts) | (hosts) << HOST_COUNT)
 
 inline adoptRecord() {
+#if defined(FENCED_VERIFICATION) && !defined(NO_CONFIRMATION_RESET)
+	/* round.sendRequests counts confirmations only under one version. */
+	device.rejoined = (device.version == version -> device.rejoined : 7);
+#endif
 	device.version = version;
 	device.members = members;
 	device.complete = complete;
@@ -534,8 +543,8 @@ inline startAttempt(from) {
 #define MAY_REMOVE(host) true
 #endif
 
-/* inspectReplicas seals nothing, so it assumes that no round which the replica confirmed before its rollback is still open. */
-#ifdef VERIFY_DURING_ROUND
+/* Without fenceConfirmations, as in format version 2, no round that the replica confirmed before its rollback may still be open. */
+#if defined(VERIFY_DURING_ROUND) || defined(FENCED_VERIFICATION)
 #define HAS_OPEN_ROUND(writer) false
 #else
 #define HAS_OPEN_ROUND(writer) (((devices[writer].delivered | devices[writer].laterDelivered) & IN_LATER_ROUNDS(BIT(host))) != 0)
@@ -543,6 +552,11 @@ inline startAttempt(from) {
 
 /* inspectReplicas and handleVerify */
 inline verifyReplica(answering) {
+#ifdef FENCED_VERIFICATION
+	for (i : 0 .. HOST_COUNT - 1) {
+		fence[i] = (HAS(answering, i) -> MAX(fence[i], sealedVersion) : fence[i])
+	}
+#endif
 	compareReplicas(answering, members, complete);
 	if
 	:: isTrusted && HAS(current, host) && progress[host] == head ->
@@ -554,7 +568,12 @@ inline verifyReplica(answering) {
 	fi
 }
 
-#define VERIFY(answering) d_step { HAS(unverified & complete, host) && IS_SUBSET(answering, members) && \
+#if defined(FENCED_VERIFICATION) && !defined(NO_CONFIRMATION_FENCE)
+#define IS_FENCED (sealedVersion != 0)
+#else
+#define IS_FENCED true
+#endif
+#define VERIFY(answering) d_step { IS_FENCED && HAS(unverified & complete, host) && IS_SUBSET(answering, members) && \
 	!HAS_OPEN_ROUND(0) && !HAS_OPEN_ROUND(WRITER_COUNT - 1) -> verifyReplica(answering) }
 
 /* addHosts. A former host keeps its files. */
@@ -574,6 +593,9 @@ inline addReplica() {
 
 proctype Host(byte host) {
 	do
+#ifdef FENCED_VERIFICATION
+	:: d_step { HAS(unverified & complete, host) && sealedVersion == 0 -> version++; sealedVersion = version }
+#endif
 #ifdef CONFIRMATION
 	:: VERIFY(3) :: VERIFY(5) :: VERIFY(7)
 	:: START_ATTEMPT(0) :: START_ATTEMPT(1)
