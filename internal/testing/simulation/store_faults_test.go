@@ -114,6 +114,9 @@ func TestObjectsOfADeletedVMAreCollectedAlthoughEveryHostRestarts(t *testing.T) 
 			}
 			return nil
 		})
+		// An outage would abandon a standby pack in transit, so it begins when the guest has sent its last one.
+		c.SetWorkload(name, Workload{Interval: BusyWorkload.Interval})
+		time.Sleep(20 * time.Second)
 		c.bucket.SetFaults(objectstoretest.Faults{IsDown: true})
 		c.RequireNoError(getAPIHost(c).DeleteVM(name))
 		c.WaitUntilConverged()
@@ -123,18 +126,26 @@ func TestObjectsOfADeletedVMAreCollectedAlthoughEveryHostRestarts(t *testing.T) 
 		}
 		c.bucket.SetFaults(objectstoretest.Faults{})
 		c.WaitUntil(2*time.Minute, func() error {
-			if names := listObjectNames(c, ""); len(names) != 2+len(listObjectNames(c, standby.PackPrefix)) {
-				return fmt.Errorf("the bucket has %v, expected only the cluster's ID, the index of the images and standby packs", names)
+			if names := listObjectNames(c, ""); len(names) != 2 {
+				return fmt.Errorf("the bucket has %v, expected only the cluster's ID and the index of the images", names)
 			}
 			return nil
 		})
-		// The outage can interrupt a standby fill, whose pack names no VM and expires.
-		c.WaitUntil(standby.PackLifetime+time.Minute, func() error {
-			if names := listObjectNames(c, standby.PackPrefix); len(names) > 0 {
-				return fmt.Errorf("the bucket has the standby packs %v, expected none", names)
-			}
-			return nil
-		})
+	})
+}
+
+// An outage between the upload of a pack and its download leaves it in the bucket. It names no VM.
+func TestAbandonedStandbyPackIsCollectedAtTheEndOfItsLifetime(t *testing.T) {
+	runParallelCluster(t, Options{HasObjectStore: true, GroupSize: 3, HostCount: 3}, func(t *testing.T, c *Cluster) {
+		c.RequireNoError(c.bucket.OpenStore(nil).Put(t.Context(), standby.PackPrefix+"abandoned", []byte("pages"), oraclePriority))
+		time.Sleep(standby.PackLifetime - time.Second)
+		if names := listObjectNames(c, standby.PackPrefix); len(names) != 1 {
+			t.Errorf("the bucket has the packs %v, expected the one that a holder may still read", names)
+		}
+		time.Sleep(time.Minute)
+		if names := listObjectNames(c, standby.PackPrefix); len(names) > 0 {
+			t.Errorf("the bucket has the packs %v, expected none", names)
+		}
 	})
 }
 
