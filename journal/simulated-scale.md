@@ -151,4 +151,4 @@ The collector of a shard now depends on the shard. It was the lowest ID, and so 
 
 Without its variable the test compares 50 and 100 hosts with 3 VMs each, in about 40 s. A first version compared every row and failed three
 of five runs: such a fleet is released after either 1.1 or 2.7 s, and its busiest host varies by a factor of 2. It now compares the median evacuation and the means over 5 s.
-That catches traffic that grows with the number of hosts, but **not concentration**, for which only the large run is a check.
+That catches traffic that grows with the number of hosts, and, since the busiest host may send at most five times the mean, a gross concentration. That ratio was 1.7 to 2.5 in eight fleets. Only the large run checks the limit of 1.5.

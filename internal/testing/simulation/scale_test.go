@@ -31,6 +31,8 @@ const (
 	scaleNotice        = 2 * time.Minute
 	// maxScaleRatio bounds a measure of one fleet size relative to the same measure of another.
 	maxScaleRatio = 1.5
+	// maxConcentration bounds the control bytes of the busiest host relative to the mean of the same wave.
+	maxConcentration = 5
 	// trafficWindow is the virtual time over which idle traffic is counted, and to which the traffic
 	// between the notices and the last release is normalized.
 	trafficWindow = 5 * time.Second
@@ -73,6 +75,9 @@ func TestWaveCostIsIndependentOfFleetSize(t *testing.T) {
 		})
 	}
 	for _, first := range results {
+		if first.maxWaveBytes > maxConcentration*first.waveBytes {
+			t.Errorf("the busiest of %d hosts sends %d control bytes, expected at most %d times the mean of %d", first.hostCount, first.maxWaveBytes, maxConcentration, first.waveBytes)
+		}
 		for _, second := range results {
 			for name, value := range first.listMeasures(isSmall) {
 				if other := second.listMeasures(isSmall)[name]; float64(value) > maxScaleRatio*float64(other) {
