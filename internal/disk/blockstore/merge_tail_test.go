@@ -1,9 +1,12 @@
 package blockstore
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
+
+	"evac/internal/testing/knownbug"
 )
 
 // Host 4 is prepared again while it has a batch that host 2 never receives. No later batch arrives.
@@ -29,5 +32,43 @@ func TestTailHolderMergesWithCopyThatPrecedesItsPreparation(t *testing.T) {
 		c.requireBlock(device, 0, 2)
 		c.requireBlock(device, 1, 3)
 		c.requireBlock(device, testBlockCount-1, 1)
+	})
+}
+
+// Only host 1 is lost. Hosts 2 and 3 and the first writer return with their files.
+func TestAcknowledgedValueSurvivesDiscardedWriteOnMergeSource(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		writer := controlHosts[1]
+		device := c.attachDisk(writer, 1)
+		c.fillDisk(device, 1)
+		c.crashHosts(3, 4)
+		c.writeBlock(device, 0, 2)
+		c.writeBlock(device, 1, 2) // A rebuild that waits for its turn still fetches the last batches.
+		c.writeBlock(device, 1, 3)
+		c.startHost(4)
+		release := c.blockRebuilds(4)
+		c.waitUntil("host 4 is in the set", func() bool { return c.readRecord().HasReplica(4) })
+		c.writeBlock(device, 1, 4)
+		c.setBlocked(2, 4, true)
+		c.startUnacknowledgedWrite(device, writer, 0, 3, 1, 4)
+		c.crashHost(2)
+		c.requireBlock(c.attachDisk(1, 2), 0, 2)
+		c.crashHost(1)
+		release()
+		c.network.Heal()
+		for _, host := range []hostNumber{2, 3, writer} {
+			c.startHost(host)
+		}
+		time.Sleep(time.Minute)
+		data := make([]byte, blockSize)
+		err := c.attachDisk(4, 3).ReadAt(c.newContext(2*time.Minute), data, 0)
+		if err == nil && !bytes.Equal(data, makeBlock(2)) {
+			t.Fatalf("block 0 starts with %x, expected value 2 or an error", data[:8])
+		}
+		knownbug.ExpectFailure(t, "discarded-write-on-merge-source", func(t testing.TB) {
+			if err != nil {
+				t.Errorf("the read of block 0 returned %v, expected its acknowledged value", err)
+			}
+		})
 	})
 }

@@ -74,6 +74,8 @@ type Options struct {
 	MemoryBytes, DiskBytes, LinkBytesPerSecond int64
 	// Workload (IdleWorkload) is the initial workload of each VM.
 	Workload Workload
+	// BlockStride (1) is the distance between the disk blocks that a guest reads and writes.
+	BlockStride int
 	// LogLevel is the lowest level that the log keeps (debug).
 	LogLevel slog.Leveler
 	// ConfigureMember and ConfigureNode may change a host's configuration before each start.
@@ -86,7 +88,7 @@ func (o Options) applyDefaults() Options {
 	o.HostCount, o.ZoneCount, o.GatewayCount = cmp.Or(o.HostCount, 6), cmp.Or(o.ZoneCount, 3), cmp.Or(o.GatewayCount, 2)
 	o.MemoryBytes, o.DiskBytes = cmp.Or(o.MemoryBytes, 8<<20), cmp.Or(o.DiskBytes, 2<<20)
 	o.LinkBytesPerSecond, o.Workload = cmp.Or(o.LinkBytesPerSecond, 8e6), cmp.Or(o.Workload, IdleWorkload)
-	o.GroupSize = cmp.Or(o.GroupSize, placement.DefaultGroupSize)
+	o.GroupSize, o.BlockStride = cmp.Or(o.GroupSize, placement.DefaultGroupSize), cmp.Or(o.BlockStride, 1)
 	o.LogLevel = cmp.Or[slog.Leveler](o.LogLevel, slog.LevelDebug)
 	return o
 }

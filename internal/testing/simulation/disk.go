@@ -94,19 +94,19 @@ func (d *diskModel) isContradicted(block int, value blockValue) bool {
 
 // runDiskWorkload ignores errors. They mean that the instance has lost the disk, and a stale one keeps trying.
 func (g *guest) runDiskWorkload() {
-	random, blockCount := g.oracle.cluster.NewRandom(uint64(g.config.Epoch)), g.getBlockCount()
+	random, blockCount, stride := g.oracle.cluster.NewRandom(uint64(g.config.Epoch)), g.getBlockCount(), g.oracle.cluster.options.BlockStride
 	if !g.config.IsMigrationTarget {
 		_ = g.verifyDisk() // A write would hide the loss of its block.
 	}
 	for {
 		workload, isRunning := g.getWorkload()
 		// The last blocks are seldom written, so their values have to outlast several faults.
-		switch block, kind := random.IntN(1+random.IntN(blockCount)), random.IntN(300); {
+		switch block, kind := stride*random.IntN(1+random.IntN(blockCount/stride)), random.IntN(300); {
 		case !isRunning:
 		case kind == 0:
 			g.changeBlocks(0, blockCount, true)
 		case kind < 20:
-			g.changeBlocks(block, min(block+1+random.IntN(3), blockCount), true)
+			g.changeBlocks(block, min(block+stride*(1+random.IntN(3)), blockCount), true)
 		case kind < 200:
 			g.changeBlocks(block, block+1, false)
 		default:
@@ -196,7 +196,7 @@ func (g *guest) recordValueLocked(block int, value blockValue, epochBefore ids.E
 }
 
 func (g *guest) verifyDisk() error {
-	for block := range g.getBlockCount() {
+	for block := 0; block < g.getBlockCount(); block += g.oracle.cluster.options.BlockStride {
 		if err := g.readBlock(block); err != nil {
 			return err
 		}

@@ -26,6 +26,16 @@ func (h *Host) IsolateBriefly() {
 	c.isolated[id] = true
 }
 
+// EndIsolation undoes Isolate, and no other fault.
+func (h *Host) EndIsolation() {
+	c, id := h.cluster, h.GetID()
+	c.Logf("end the isolation of %s", h.Name)
+	c.network.EndIsolation(id)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.isolated, id)
+}
+
 // BlockInput makes the host one that can send but not receive, until Cluster.Heal.
 func (h *Host) BlockInput() {
 	h.cluster.Logf("block the input of %s", h.Name)

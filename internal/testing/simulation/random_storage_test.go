@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	evacv1 "evac/api/evac/v1"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
-	"evac/internal/operator/apiserver"
 )
 
 // planSilentDamage damages the replicas of one host, while it runs or while it is down.
@@ -47,7 +45,7 @@ func (e *episode) planDamageAndDataLoss() {
 func (e *episode) recoverAmbiguousDisks() {
 	e.t.Helper()
 	e.WaitUntil(ConvergenceTimeout, func() error {
-		for _, id := range e.listAmbiguousDisks(func(host *Host) bool { return host.process.Load() != e.initialProcesses[host] }) {
+		for _, id := range e.listAmbiguousDisks(e.hasRestarted) {
 			leader, _ := e.takeSnapshot().getLeader(id.GetGroup(ids.KindDisk))
 			if leader == nil {
 				return fmt.Errorf("the group of the ambiguous disk %s has no leader", id)
@@ -55,12 +53,7 @@ func (e *episode) recoverAmbiguousDisks() {
 			if disk, _, _ := diskrecord.Type.GetLocal(leader.node.Groups, id); !disk.Lost {
 				return fmt.Errorf("disk %s is ambiguous, but not reported lost: %+v", id, disk)
 			}
-			e.oracle.mu.Lock()
-			name := e.oracle.vms[id].name
-			e.oracle.mu.Unlock()
-			e.t.Logf("an operator recovers the disk of %s", name)
-			e.AllowRestart(name)
-			if _, err := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}); err != nil {
+			if err := e.recoverDisk(id); err != nil {
 				return err
 			}
 		}

@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// The last of episodeCount episodes is that of planPartialFaults.
-	episodeCount   = 5
 	initialVMCount = 4
 	// nameCount VMs would need more memory than the hosts offer to new VMs.
 	nameCount = 14
@@ -68,22 +66,39 @@ func TestReplayableSeed(t *testing.T) {
 	})
 }
 
-// runRandomFaults passes the cluster's log to handleLog, also after a failure.
+// runRandomFaults runs one cluster, or two for a quarter of the seeds, and passes their logs to handleLog, also after a failure.
 // EVAC_SIMULATION_EPISODES, such as 0,3, selects episodes of the seed.
 func runRandomFaults(t *testing.T, seed uint64, handleLog func([]byte)) {
-	selection, options := os.Getenv("EVAC_SIMULATION_EPISODES"), drawOptions(seed, chooseGroupSize(t, seed))
-	RunCluster(t, options, func(t *testing.T, c *Cluster) {
-		t.Logf("%d hosts with room for %d disks, groups of %d, object store: %t", options.HostCount, options.DiskBytes/DefaultDiskBytes, options.GroupSize, options.HasObjectStore)
-		t.Cleanup(func() { handleLog(c.log.copyBytes()) })
-		createVMs(c, initialVMCount)
-		backups := map[*Host]*vfs.MemFS{}
-		for index := range episodeCount {
+	var log []byte
+	defer func() { handleLog(log) }()
+	groupSize, selection := chooseGroupSize(t, seed), os.Getenv("EVAC_SIMULATION_EPISODES")
+	runEpisodes := func(options Options, createInitialVMs func(*Cluster), firstIndex int, planners ...func(*episode) []string) {
+		var indexes []int
+		for index := firstIndex; index < firstIndex+len(planners); index++ {
 			if selection == "" || slices.Contains(strings.Split(selection, ","), strconv.Itoa(index)) {
-				e := &episode{Cluster: c, random: c.NewRandom(1<<32 + uint64(index)), backups: backups, busyNames: map[string]bool{}}
-				e.runEpisode(index)
+				indexes = append(indexes, index)
 			}
 		}
-	})
+		if len(indexes) == 0 {
+			return
+		}
+		RunCluster(t, options, func(t *testing.T, c *Cluster) {
+			t.Logf("%d hosts with %d bytes for disks and links of %d B/s, groups of %d, object store: %t",
+				options.HostCount, options.DiskBytes, c.options.LinkBytesPerSecond, options.GroupSize, options.HasObjectStore)
+			t.Cleanup(func() { log = append(log, c.log.copyBytes()...) })
+			createInitialVMs(c)
+			backups := map[*Host]*vfs.MemFS{}
+			for _, index := range indexes {
+				e := &episode{Cluster: c, random: c.NewRandom(1<<32 + uint64(index)), backups: backups, busyNames: map[string]bool{}}
+				e.runEpisode(index, planners[index-firstIndex])
+			}
+		})
+	}
+	mixed, aimed := (*episode).planMixedFaults, (*episode).planAimedCrash
+	runEpisodes(drawOptions(seed, groupSize), func(c *Cluster) { createVMs(c, initialVMCount) }, 0, mixed, mixed, mixed, mixed, (*episode).planPartialFaults)
+	if selection != "" || rand.New(rand.NewPCG(seed, 1<<35)).IntN(4) == 0 {
+		runEpisodes(drawSlowCopyOptions(seed, groupSize), createMultiExtentVMs, 5, aimed, aimed, aimed)
+	}
 }
 
 // drawOptions returns a fleet in which a host admits two new VMs and a third displaced one, and a zone has
@@ -125,7 +140,7 @@ type episode struct {
 	lostIDs []ids.HostID
 }
 
-func (e *episode) runEpisode(index int) {
+func (e *episode) runEpisode(index int, planActions func(*episode) []string) {
 	e.initialProcesses = map[*Host]*process{}
 	for _, host := range e.ListHosts() {
 		e.initialProcesses[host] = host.process.Load()
@@ -134,11 +149,7 @@ func (e *episode) runEpisode(index int) {
 			e.backups[host] = host.CopyData()
 		}
 	}
-	planActions := e.planMixedFaults
-	if index == episodeCount-1 {
-		planActions = e.planPartialFaults
-	}
-	plans := planActions()
+	plans := planActions(e)
 	// A short window makes the actions meet within one protocol run.
 	window := drawElement(e, []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, maxWindow})
 	e.t.Logf("episode %d at %s: %v within %v", index, formatTime(time.Now()), plans, window)

@@ -156,6 +156,11 @@ func (n *Network) BlockConnections(host ids.HostID) {
 // Isolate blocks all packets from and to host until Heal.
 func (n *Network) Isolate(host ids.HostID) { n.changeTopology(func() { n.isolated[host] = true }) }
 
+// EndIsolation undoes Isolate.
+func (n *Network) EndIsolation(host ids.HostID) {
+	n.changeTopology(func() { delete(n.isolated, host) })
+}
+
 // Heal undoes SetBlocked, SetSizeLimit, BlockConnections and Isolate. Crashed transports stay crashed.
 func (n *Network) Heal() {
 	n.changeTopology(func() {

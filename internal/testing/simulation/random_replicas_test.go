@@ -1,0 +1,268 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/operator/apiserver"
+)
+
+// This file crashes a holder of a disk just after a change of its replica set, and keeps it down until the disk is usable.
+
+const (
+	multiExtentVMCount   = 2
+	multiExtentDiskBytes = 5 * replicastore.ExtentBytes / 2
+	// blockedStartTimeout is the time after which an operator acts on a disk that is not reported lost.
+	blockedStartTimeout = time.Minute
+	// recordPollInterval bounds the time from the commit of a change to its detection.
+	recordPollInterval = 20 * time.Millisecond
+)
+
+// drawSlowCopyOptions returns a fleet whose links need 1 to 5 s for the 40 blocks that a guest uses.
+func drawSlowCopyOptions(seed uint64, groupSize int) Options {
+	random := rand.New(rand.NewPCG(seed, 1<<34))
+	return Options{
+		Seed: seed, GroupSize: groupSize, HostCount: 3 + random.IntN(5), HasObjectStore: random.IntN(3) == 0,
+		BlockStride: 8, Workload: Workload{Interval: IdleWorkload.Interval}, ConfigureNode: disableStandby,
+		DiskBytes: 2 * multiExtentVMCount * multiExtentDiskBytes, LinkBytesPerSecond: []int64{50e3, 80e3, 200e3}[random.IntN(3)],
+	}
+}
+
+// createMultiExtentVMs returns when the guests have written most of their blocks.
+func createMultiExtentVMs(c *Cluster) {
+	for index := range multiExtentVMCount {
+		c.RequireNoError(getAPIHost(c).CreateVM(&evacv1.VMSpec{Name: fmt.Sprintf("vm-%d", index), DiskBytes: multiExtentDiskBytes}))
+	}
+	time.Sleep(15 * time.Second)
+	c.WaitUntilConverged()
+}
+
+// transientFault can cost a host its membership in a replica set, but leaves its files intact.
+type transientFault struct {
+	begin, end func(*Host)
+}
+
+func newStorageFault(fault StorageFault) transientFault {
+	return transientFault{func(host *Host) { host.SetStorageFault(fault) }, func(host *Host) { host.SetStorageFault(StorageFault{}) }}
+}
+
+var (
+	isolationFault  = transientFault{(*Host).Isolate, (*Host).EndIsolation}
+	restartFault    = transientFault{(*Host).Crash, (*Host).Start}
+	stallFault      = newStorageFault(StorageFault{AreReplicasStalled: true})
+	drainFault      = transientFault{drainHost, func(host *Host) { setCordoned(host.cluster, false, host) }}
+	transientFaults = []transientFault{
+		drainFault, isolationFault, isolationFault, restartFault, restartFault, stallFault, stallFault, newStorageFault(StorageFault{IsFullAtWrite: true}),
+	}
+)
+
+// aimedFaults times each fault of a disk's holders by the change of the record that the previous one has caused.
+type aimedFaults struct {
+	*episode
+	disk ids.VMID
+	// faulty holds the hosts that have a transient fault, and faults holds those faults.
+	faulty []*Host
+	faults map[*Host]transientFault
+}
+
+// planAimedCrash keeps the fault budget: one host stays down, and every other fault is transient.
+func (e *episode) planAimedCrash() []string {
+	name := fmt.Sprintf("vm-%d", e.random.IntN(multiExtentVMCount))
+	vm, err := getAPIHost(e.Cluster).GetVM(name)
+	e.RequireNoError(err)
+	// These draws depend on the run, so they have a stream of their own.
+	a := &aimedFaults{episode: &episode{Cluster: e.Cluster, random: e.NewRandom(e.random.Uint64())}, disk: parseVMID(vm), faults: map[*Host]transientFault{}}
+	stepCount, plans := drawElement(e, []int{1, 2, 3, 3, 4, 4, 4, 5, 5, 6, 8}), []string{name}
+	var cordoned []*Host
+	if e.drawOneIn(4) {
+		cordoned, plans = listOtherHosts(e.Cluster, getVMHosts(e.Cluster, name).replicas...), append(plans, "Cordons")
+	}
+	if e.drawOneIn(6) {
+		caller := e.drawHost()
+		e.addAction(func() { _ = caller.MigrateVM(name, nil) })
+		plans = append(plans, "Migration")
+	}
+	e.addAction(func() {
+		setCordoned(e.Cluster, true, cordoned...)
+		for range stepCount {
+			a.takeStep()
+		}
+		if host := a.drawHolder(diskrecord.Record.ListCompleteHosts); host != nil && !a.hasDiscardedWriteOnMergeSource(host) {
+			a.Logf("%s stays down; the disk is %+v", host.Name, a.getLatestDiskRecord(a.disk))
+			host.Crash()
+		}
+		for len(a.faulty) > 0 {
+			a.endFault()
+		}
+		setCordoned(e.Cluster, false, cordoned...)
+	})
+	e.finish = e.waitUntilDisksUsable
+	return append(plans, fmt.Sprintf("CrashAfter%dSteps", stepCount))
+}
+
+// drawHolder returns one of the result of listHolders that has no fault, or nil.
+func (a *aimedFaults) drawHolder(listHolders func(diskrecord.Record) []ids.HostID) *Host {
+	holders := listHolders(a.getLatestDiskRecord(a.disk))
+	for _, host := range a.drawHostOrder() {
+		if slices.Contains(holders, host.GetID()) && !slices.Contains(a.faulty, host) {
+			return host
+		}
+	}
+	return nil
+}
+
+// hasDiscardedWriteOnMergeSource reports the state in which the crash of holder is not drawn, because it shows the known bug
+// discarded-write-on-merge-source: holder has the only complete replica, and lacks a write of an earlier epoch that another copy has.
+func (a *aimedFaults) hasDiscardedWriteOnMergeSource(holder *Host) bool {
+	record := a.getLatestDiskRecord(a.disk)
+	if len(record.ListCompleteHosts()) > 1 {
+		return false
+	}
+	disks := a.oracle.copyDisks(func(id ids.VMID) bool { return id == a.disk })
+	complete := holder.readStoredCopies(disks)[a.disk]
+	for _, other := range listStoredCopies(a.ListHosts(), disks)[a.disk] {
+		for block, stamp := range complete.stamps {
+			if stamp.IsBefore(other.stamps[block]) && other.stamps[block].Epoch < record.Epoch {
+				a.Logf("%s has a discarded write of block %d", other.host.Name, block)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// takeStep begins or ends a fault. It prefers the states in which a merge is the disk's second copy.
+func (a *aimedFaults) takeStep() {
+	tailHolder, holder := a.drawHolder(diskrecord.Record.ListTailHolders), a.drawHolder(diskrecord.Record.ListCompleteHosts)
+	if a.drawOneIn(5) {
+		holder = a.drawHolder(diskrecord.Record.ListHosts)
+	}
+	switch {
+	case tailHolder != nil && !a.drawOneIn(3):
+		a.beginFault(tailHolder, a.drawDuration(3*time.Second))
+	case holder != nil && (len(a.faulty) == 0 || len(a.faulty) == 1 && !a.drawOneIn(4)):
+		a.beginFault(holder, drawElement(a.episode, []time.Duration{a.drawDuration(time.Second), 12 * time.Second, 12 * time.Second, 12 * time.Second}))
+	case len(a.faulty) > 0:
+		a.endFault()
+	}
+}
+
+// beginFault returns just after the removal or discard of the replica on host, or after timeout.
+func (a *aimedFaults) beginFault(host *Host, timeout time.Duration) {
+	a.faulty, a.faults[host] = append(a.faulty, host), drawElement(a.episode, transientFaults)
+	a.Logf("a fault of %s begins", host.Name)
+	a.faults[host].begin(host)
+	a.waitForMembership(host, false, timeout)
+}
+
+// endFault returns just after the start of the resync, or after the removal of a replica that has returned outdated.
+func (a *aimedFaults) endFault() {
+	index := a.random.IntN(min(len(a.faulty), 2)) // The third is a tail holder.
+	host := a.faulty[index]
+	a.faulty = slices.Delete(a.faulty, index, index+1)
+	a.faults[host].end(host)
+	a.waitForMembership(host, !a.getLatestDiskRecord(a.disk).HasReplica(host.GetID()), a.drawDuration(12*time.Second))
+}
+
+// waitForMembership returns a short, random time after the record's membership of host is isMember, or after timeout.
+func (a *aimedFaults) waitForMembership(host *Host, isMember bool, timeout time.Duration) {
+	for start := time.Now(); time.Since(start) < timeout && a.getLatestDiskRecord(a.disk).HasReplica(host.GetID()) != isMember; {
+		time.Sleep(recordPollInterval)
+	}
+	time.Sleep(a.drawDuration(drawElement(a.episode, []time.Duration{time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second})))
+}
+
+// getLatestDiskRecord returns the highest version that a running host has applied.
+func (c *Cluster) getLatestDiskRecord(disk ids.VMID) (latest diskrecord.Record) {
+	for _, host := range c.ListHosts() {
+		if p := host.process.Load(); p != nil {
+			if record, _, _ := diskrecord.Type.GetLocal(p.node.Groups, disk); record.GetVersion().Compare(latest.GetVersion()) > 0 {
+				latest = record
+			}
+		}
+	}
+	return latest
+}
+
+// waitUntilDisksUsable fails the test fatally if a disk completes no request within ConvergenceTimeout, although the running
+// hosts together store every acknowledged block, and the groups of its VM have leaders. An operator runs `evac vm recover`
+// only if every running complete replica and tail holder has restarted, because any of them may have been rolled back.
+func (e *episode) waitUntilDisksUsable() {
+	e.t.Helper()
+	start, recovered := time.Now(), map[ids.VMID]error{}
+	e.WaitUntil(ConvergenceTimeout, func() error {
+		disks := e.oracle.copyDisks(func(id ids.VMID) bool {
+			return e.oracle.retained[id] != "" && !e.oracle.vms[id].hasUsedDiskSince(start)
+		})
+		for id, disk := range disks {
+			snapshot, record := e.takeSnapshot(), e.getLatestDiskRecord(id)
+			lacksLeader := func(group ids.GroupID) bool { leader, _ := snapshot.getLeader(group); return leader == nil }
+			if slices.ContainsFunc(vmGroupKinds, func(kind ids.GroupKind) bool { return lacksLeader(id.GetGroup(kind)) }) {
+				if time.Since(start) < gossipTimeout {
+					return fmt.Errorf("a group of VM %s has no leader", id)
+				}
+				continue
+			}
+			if !record.Lost && time.Since(start) < blockedStartTimeout {
+				return fmt.Errorf("disk %s has completed no request: %+v", id, record)
+			}
+			copies := listStoredCopies(e.ListRunningHosts(), map[ids.VMID]diskModel{id: disk})[id]
+			if block, isMissing := findMissingBlock(copies, disk); isMissing {
+				e.RequireNoError(fmt.Errorf("after one crash no running host stores value %v of block %d of disk %s: %+v", disk.blocks[block].current, block, id, record))
+			}
+			hasTrustedHolder := slices.ContainsFunc(append(record.ListCompleteHosts(), record.ListTailHolders()...), func(holder ids.HostID) bool {
+				p := snapshot.processes[holder]
+				return p != nil && !e.hasRestarted(p.host)
+			})
+			if _, isRecovered := recovered[id]; !hasTrustedHolder && !isRecovered {
+				if slices.ContainsFunc(catalog.ListGroups(), lacksLeader) {
+					continue // The command finds the VM through the catalog.
+				}
+				recovered[id] = e.recoverDisk(id)
+			}
+			return fmt.Errorf("disk %s stays unusable, although the running hosts store every acknowledged block (results of recoveries: %v): %+v", id, recovered, record)
+		}
+		return nil
+	})
+}
+
+func (e *episode) hasRestarted(host *Host) bool {
+	return host.process.Load() != e.initialProcesses[host]
+}
+
+// recoverDisk runs `evac vm recover`.
+func (e *episode) recoverDisk(id ids.VMID) error {
+	e.oracle.mu.Lock()
+	name := e.oracle.vms[id].name
+	e.oracle.mu.Unlock()
+	e.t.Logf("an operator recovers the disk of %s", name)
+	e.AllowRestart(name)
+	return getError(CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).RecoverGroups, &evacv1.RecoverGroupsRequest{Vm: name, VmId: id.String()}))
+}
+
+// findMissingBlock returns the first block of disk whose value none of copies has.
+func findMissingBlock(copies []storedCopy, disk diskModel) (int, bool) {
+	for block := range disk.blocks {
+		if countCopiesOfBlock(copies, block) == 0 {
+			return block, true
+		}
+	}
+	return 0, false
+}
+
+// hasUsedDiskSince requires the oracle's mutex.
+func (vm *vmModel) hasUsedDiskSince(start time.Time) bool {
+	for g := range vm.guests {
+		if g.lastDiskTime.After(start) {
+			return true
+		}
+	}
+	return false
+}
