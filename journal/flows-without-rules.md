@@ -8,4 +8,4 @@
 
 **Cost.** Every move scans 128 KiB beside the handoff, which does not wait for it.
 
-**Test.** `TestFlowsFollowVMWhoseRulesWereRemoved`. The case was not repeated on the real programs.
+**Test.** `TestFlowsFollowVMWhoseRulesWereRemoved`. The case then passed three times on the real programs, with a QEMU guest.

@@ -46,3 +46,26 @@ The rehearsal had the same load per gateway and passed, so passing at a sixth sa
 one of two is not, and each gateway has six times as many peers. Version 1 passed with 24 gateways and failed with 12 on the same kind of network, so the new packet path did
 not remove this limit. It lies in the packets per second of a gateway's machine. Not tried: 24 gateways with this version, fewer packets per
 request between agent and gateway, and a network without a user-space tunnel.
+
+## Repetition on one machine
+
+A model repeated the wave with [permits](delayed-packets.md), a checker that allows no old epoch after a new one, and `ferrowood`'s mix of VMs. The machine was shared, at a load of 40 to 300.
+The runs had 2 gateways, revoked two or three hosts and one of their targets, and then crashed one host.
+
+| Run | Result |
+|---|---|
+| 36 hosts, 540 VMs, scale 1/2048, on 8 shared cores | Did not start. |
+| 24 hosts, 360 VMs, 1/1024, on 8 shared cores | Collapsed: hosts missed heartbeats, so nearly every move aborted. The API did not recover within five minutes, and no history was checked. |
+| 18 hosts, 240 VMs, 1/1024 with links of 100 Gbit/s, about 10 cores | All nine checks passed. Pause p99 61 ms. All 38 VMs left live; two count against the live fraction, because this shortened run crashed their new host within the notice. |
+| The same, with the gateways' links at 3 Mbit/s, 40% of their traffic, for 45 s. One gateway was also stopped for 0.4 of every 0.5 s, for 20 s. | Durability, one sender, connections, memory, capacity and convergence passed. 1,278 packets of old epochs were rejected, and none passed. 46 violations. Pause p99 57 s. |
+| That again, with clients on Reno instead of BBR | The same, with 1,131 rejected packets and no bystander. 44 violations. |
+
+| Violation | Count, BBR and Reno | Explanation |
+|---|---|---|
+| Evidence: no probe has replies on both sides of a cutover | 41, 41 (each list is cut there) | The probes' connections were backing off, so the pause could not be measured. The long pauses are that backoff too. |
+| Restart: an old connection neither answered nor ended | 2, 3 | `ss` showed clients at timeouts of 52 s, whose last retransmission fell into the crashed host's outage. The next one, which a reset would answer, probably came after the drill's wait. |
+| No bystanders: a connection stopped answering at the end | 2, 0 | They still got replies long after the overload, but slowly. That fits BBR's [late resumption](host-health.md), and Reno had none. |
+| No bystanders: a reset | 1, 0 | The connection was opened during the overload and never had a reply. The guest gives up a handshake after five timeouts, as Linux does. Its VM did not move. |
+
+None of these is a violation of safety. Of the kinds on 400 hosts, the old epoch did not recur, and the unread Restart, No bystanders and Evidence now have a likely cause. Unchecked disks and
+Memory did not recur, because here the overload ended before the final checks. No host evacuated because of the gateways. `ferrowood` itself has not run again, and has not passed.

@@ -6,6 +6,6 @@ An agent ends such a guest after 10 s.
 **Cause,** inferred from the code. The driver read the device state only after that reply. The state has 330 kB, more than the socket's buffer, and QEMU's migration thread writes it under the
 lock that the main loop needs for the reply. If the thread gets the lock first, both sides wait. The hang did not recur in 70 later runs without the fix, so no stack confirms this.
 
-**Fix.** The driver reads from the start. **Cost:** none.
+**Fix.** The driver reads from the start. 100 runs, of 40 pauses each, then passed. **Cost:** none.
 
 **Test.** `TestDeviceStateIsReadBeforeTheReplyToMigrate` plays a QEMU that writes first.

@@ -8,7 +8,7 @@ backlog. A QEMU that was only slow had then passed one of the two real frames to
 **Fix.** The link first takes the unread frames back from the socket. QEMU reads the fillers while it handles the stop command, unless it waits for a receive buffer, and then its frame is really discarded.
 
 **What remains.** If the guest provides that buffer between QEMU's last read and the stop, the socket looks the same as if it had not. A repeated packet is then the safe choice, and IP permits it.
-It did not occur in 7,000 pauses, and no test can aim at that moment.
+It did not occur in over 6,000 pauses, and no test can aim at that moment.
 
 **Cost.** One read per unread frame in the pause, which formerly followed the stop. A frame that QEMU reads meanwhile overtakes those that were taken back.
 
