@@ -179,16 +179,35 @@ func TestNoWriteIsAcknowledgedOnlyOnHostsWithDeadlines(t *testing.T) {
 	}
 }
 
+// cutLeaderFromHost leaves the other voters in contact with host.
+func (c *testCluster) cutLeaderFromHost(host hostNumber) {
+	for _, voter := range controlHosts {
+		c.hosts[voter].monitor.Watch(c.hosts[host].id)
+		if _, info, _ := diskrecord.Type.GetLocal(c.hosts[voter].groups, testDisk); info.IsLeader {
+			c.setBlocked(voter, host, true)
+			c.setBlocked(host, voter, true)
+		}
+	}
+}
+
+func TestLeaderReportsNoLossWhileAnotherVoterHearsHolder(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.writeBlock(c.attachDisk(3, 1), 0, 1)
+		for host := range hostNumber(3) {
+			c.cutLeaderFromHost(host + 1)
+		}
+		if time.Sleep(2 * lossTimeout); c.readRecord().Lost {
+			t.Fatal("the disk is reported lost, although only the leader is cut from its holders")
+		}
+		c.crashHosts(1, 2, 3)
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+	})
+}
+
 func TestLeaderRemovesNoReplicaThatAnotherVoterHears(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		c.writeBlock(c.attachDisk(3, 1), 0, 1)
-		for _, voter := range controlHosts {
-			defer c.hosts[voter].monitor.Watch(c.hosts[3].id)()
-			if _, info, _ := diskrecord.Type.GetLocal(c.hosts[voter].groups, testDisk); info.IsLeader {
-				c.setBlocked(voter, 3, true)
-				c.setBlocked(3, voter, true)
-			}
-		}
+		c.cutLeaderFromHost(3)
 		if time.Sleep(20 * time.Second); !c.readRecord().HasReplica(3) {
 			t.Fatal("host 3 was removed, although only the leader is cut from it")
 		}
