@@ -164,8 +164,10 @@ func TestMergeWithDiscardedBatchLosesOnlyItsBlocks(t *testing.T) {
 		c.writeBlock(device, 0, 2)
 		c.waitUntil("host 4 is in the set", func() bool { return c.readRecord().HasReplica(4) })
 		c.writeBlock(device, 1, 3)
+		c.setBlocked(2, 4, true) // A rebuild that waits for its turn may still be fetching the last batch.
 		c.startUnacknowledgedWrite(device, controlHosts[1], 5, 4, 1, 4)
 		c.crashHost(2)
+		c.setBlocked(2, 4, false)
 		device = c.attachDisk(1, 2)
 		c.writeBlock(device, 2, 5)
 		c.crashHost(1)
