@@ -14,3 +14,4 @@ the gap would end its use as a merge source.
 **Cost.** One survey and one fetch of the batches in flight for each rebuild that waits.
 
 **Tests.** `TestWaitingRebuildConfirmsRestartedReplicaUnlessItIsOld`. `TestResyncThatHasReceivedNoBatchConfirmsNoReplica` now runs at version 2, where that state lasts.
+It and `TestMergeWithDiscardedBatchLosesOnlyItsBlocks` then failed now and then, because a waiting rebuild got a batch that their setups meant to withhold. Both now withhold it.
