@@ -113,8 +113,8 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 		if err := workqueue.Sleep(ctx, readinessPollInterval); err != nil {
 			return nil, err
 		}
-		if current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: name}); err == nil {
-			vm = current.Vm
+		if vm, err = s.refreshVM(ctx, vm); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
 )
 
 func TestBatchLeavesAtMostTheLimitUnready(t *testing.T) {
@@ -31,4 +37,35 @@ func TestVMOfUnknownReadinessIsRestartedOnlyWithinTheLimit(t *testing.T) {
 	if batch := selectBatch(remaining, []string{"moved"}, nil, 1); len(batch) != 1 {
 		t.Errorf("batch is %v, expected the only unready VM", batch)
 	}
+}
+
+// deletionService has a VM that is deleted while it boots after a restart.
+type deletionService struct {
+	evacv1connect.UnimplementedEvacServiceHandler
+	isDeleted atomic.Bool
+}
+
+func buildStartingVM() *evacv1.VM {
+	return &evacv1.VM{Id: "1", Spec: &evacv1.VMSpec{Name: "lobby"}, State: evacv1.VMState_VM_STATE_STARTING}
+}
+
+func (f *deletionService) GetVM(context.Context, *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
+	if f.isDeleted.Load() {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such VM"))
+	}
+	return &evacv1.GetVMResponse{Vm: buildStartingVM()}, nil
+}
+
+func (f *deletionService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{buildStartingVM()}}, nil
+}
+
+func (f *deletionService) RestartVM(context.Context, *evacv1.RestartVMRequest) (*evacv1.RestartVMResponse, error) {
+	f.isDeleted.Store(true)
+	return &evacv1.RestartVMResponse{Vm: buildStartingVM()}, nil
+}
+
+func TestRestartEndsWhenItsVMIsDeleted(t *testing.T) {
+	startService(t, &deletionService{})
+	runCommand(t, exitNotFound, "vm", "restart", "lobby")
 }

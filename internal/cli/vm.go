@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	evacv1 "evac/api/evac/v1"
@@ -102,11 +103,23 @@ func (s *session) waitWhileStarting(ctx context.Context, vm *evacv1.VM) (*evacv1
 		if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
 			return vm, fmt.Errorf("VM %s exists but is still starting: %w", vm.Spec.Name, err)
 		}
-		if current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: vm.Spec.Name}); err == nil {
-			vm = current.Vm
+		var err error
+		if vm, err = s.refreshVM(ctx, vm); err != nil {
+			return vm, err
 		}
 	}
 	return vm, nil
+}
+
+// refreshVM fails only if vm has been deleted. Without an answer it returns vm.
+func (s *session) refreshVM(ctx context.Context, vm *evacv1.VM) (*evacv1.VM, error) {
+	current, err := s.GetVM(ctx, &evacv1.GetVMRequest{Name: vm.Spec.Name})
+	if connect.CodeOf(err) == connect.CodeNotFound || err == nil && current.Vm.Id != vm.Id {
+		return vm, connect.NewError(connect.CodeNotFound, fmt.Errorf("VM %s has been deleted or replaced", vm.Spec.Name))
+	} else if err != nil {
+		return vm, nil //nolint:nilerr // The caller polls again.
+	}
+	return current.Vm, nil
 }
 
 func isRunning(vm *evacv1.VM) bool {
