@@ -172,7 +172,7 @@ func (r *Reconciler) placeVM(ctx context.Context, record vmrecord.Record, fenceT
 	// A VM that was evicted before its first boot has no restart cause, but is displaced too.
 	demand := supervisor.GetDemand(record, record.RestartCause != "" || record.Unfenced)
 	demand.AvoidedHost, demand.AllowsRelocation = findFailedHost(record), demand.Displaced
-	owner, err := r.Placer.ReserveMemory(ctx, demand)
+	owner, err := r.reserveNearDisk(ctx, demand)
 	if errors.Is(err, placement.ErrNoCapacity) && record.CanDeferResources() {
 		return r.proposeCommand(ctx, record.ID, vmrecord.DeferResources(record.Epoch, err.Error()))
 	}

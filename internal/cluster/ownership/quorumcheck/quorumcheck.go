@@ -35,6 +35,7 @@ var silenceMethod = transport.Method[silenceRequest, time.Duration]{Name: "quoru
 // Serve answers from monitor. A host that is not being watched has no silence. A failure is reported only
 // after a probe, because the request may be the first message after the end of a partition.
 func Serve(t *transport.Transport, monitor *liveness.Monitor) {
+	serveReach(t, monitor)
 	contactsMethod.Handle(t, func(_ context.Context, _ ids.HostID, hosts []ids.HostID) ([]ids.HostID, error) {
 		return listContacts(t, monitor, hosts), nil
 	})

@@ -1,0 +1,54 @@
+package quorumcheck
+
+import (
+	"context"
+	"time"
+
+	"evac/internal/base/ids"
+	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
+	"evac/internal/format/version"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// reachTimeout is how long a host waits for the heartbeats of hosts that it may not have watched before.
+const reachTimeout = 500 * time.Millisecond
+
+type reachRequest struct {
+	Hosts    []ids.HostID `cbor:"1,keyasint"`
+	MinCount int          `cbor:"2,keyasint"`
+}
+
+// reachMethod reports whether the called host has contact with MinCount of Hosts.
+var reachMethod = transport.Method[reachRequest, bool]{Name: "quorumcheck.reach", Class: linksched.ClassControl}
+
+func serveReach(t *transport.Transport, monitor *liveness.Monitor) {
+	reachMethod.Handle(t, func(ctx context.Context, _ ids.HostID, request reachRequest) (bool, error) {
+		for _, host := range request.Hosts {
+			defer monitor.Watch(host)()
+		}
+		for delay, start := time.Millisecond, time.Now(); len(listContacts(t, monitor, request.Hosts)) < request.MinCount; delay = min(2*delay, pollInterval) {
+			if time.Since(start) >= reachTimeout {
+				return false, nil
+			}
+			if err := workqueue.Sleep(ctx, delay); err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+}
+
+// IsCutFromHosts reports whether candidate has contact with fewer than sufficientCount of hosts, and with fewer than the
+// local host has. It is false without an answer, and before version.V3.
+func IsCutFromHosts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, candidate ids.HostID, hosts []ids.HostID, sufficientCount int) bool {
+	hosts = listContacts(t, monitor, hosts)
+	if len(hosts) == 0 || !t.GetVersions().IsEnabled(version.V3) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	hasContact, err := reachMethod.Call(ctx, t, candidate, reachRequest{Hosts: hosts, MinCount: min(len(hosts), sufficientCount)})
+	return err == nil && !hasContact
+}
