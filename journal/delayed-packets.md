@@ -46,7 +46,7 @@ The original case passed three times: no packet in 18 migrations.
 
 | Tolerance | Now |
 |---|---|
-| An old epoch could pass for 100 ms after the new one's first reply | None on one machine, and the measured error of the clocks on several. An old epoch after the first captured packet of a new one, through any gateway, also fails. |
+| An old epoch could pass for 100 ms after the new one's first reply | None on one machine, and the measured error of the clocks, up to 100 ms, on several. An old epoch after the first captured packet of a new one, through any gateway, also fails. |
 | The capture ignores the tunnel between machines | Kept. Every packet is still captured, on its gateway's machine. The second sighting measures the network behind the gateway, which no sender controls. |
 | Clients use Reno beside `drop_large_packets` | Kept. The stall was the client kernel's timer, while the VM answered its other connections. |
 | Rebalancing pauses for the final checks | Kept. They compare listings that are not atomic. Moves during the load are judged as before. |

@@ -45,6 +45,10 @@ func TestPlantedFaultViolatesItsPromise(t *testing.T) {
 
 		{PromiseOneWriter, "served under epoch 1", func(r *testRun) { r.requests[400].Epoch = 1 }},
 		{PromiseOneWriter, "a packet of epoch 1", func(r *testRun) { r.Captures[0].Flows[0].Last = convertSeconds(2.1) }},
+		{PromiseOneWriter, "a packet of epoch 1 passed", func(r *testRun) {
+			r.Captures[0].Flows[0].Last = convertSeconds(2.2)
+			r.Clocks = []history.Clock{{First: history.ClockSample{RoundTrip: 300 * time.Millisecond}}}
+		}},
 		{PromiseOneWriter, "but one of epoch 2 had passed", func(r *testRun) { r.Captures[0].Flows[1].First = convertSeconds(1.999) }},
 		{PromiseOneWriter, "has no packet", func(r *testRun) { r.Captures = nil }},
 		{PromiseOneWriter, "missed 3 packets", func(r *testRun) { r.Captures[0].DroppedCount = 3 }},

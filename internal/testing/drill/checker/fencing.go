@@ -8,11 +8,12 @@ import (
 )
 
 // getClockError bounds how much later than its true time a packet is recorded. It is zero on one machine.
+// A slow clock sample excuses no more than packetTransitAllowance.
 func (c *checker) getClockError() (clockError time.Duration) {
 	for _, clock := range c.history.Clocks {
 		clockError = max(clockError, clock.First.RoundTrip, clock.Last.RoundTrip)
 	}
-	return clockError
+	return min(clockError, packetTransitAllowance)
 }
 
 // checkFencing checks the promise of one writer and one sender. Each disk operation is followed on
