@@ -30,6 +30,8 @@ type Follower struct {
 	timeout time.Duration
 	// gateway is kept while it answers, because another may be slightly behind it.
 	gateway ids.HostID
+	// abandonedGateway is the latest one that has failed or lacked a shard.
+	abandonedGateway ids.HostID
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -97,16 +99,20 @@ func (f *Follower) runPollLocked(poll func() int) {
 
 func (f *Follower) pollGateway(ctx context.Context) (changedCount int) {
 	if f.gateway == 0 {
-		gateways := slices.DeleteFunc(slices.Clone(f.Members.ListMembers()), func(member membership.Member) bool { return member.Role != membership.RoleGateway })
+		gateways := membership.ListGateways(f.Members)
 		if len(gateways) == 0 {
 			return 0
 		}
-		f.gateway = gateways[rand.N(len(gateways))].ID
+		index := slices.Index(gateways, f.abandonedGateway)
+		if index < 0 {
+			index = rand.N(len(gateways))
+		}
+		f.gateway = gateways[(index+1)%len(gateways)]
 	}
 	changedCount, err := f.fetchChanges(ctx, f.gateway, true)
 	// A gateway that has started while a shard is unavailable lacks what the others know.
 	if known := f.getDigests(); err != nil || slices.Contains(known[:], 0) {
-		f.gateway = 0
+		f.gateway, f.abandonedGateway = 0, f.gateway
 	}
 	return changedCount
 }
