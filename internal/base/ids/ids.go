@@ -12,6 +12,9 @@ import (
 // returns with an empty data directory has a new HostID. Zero means no host.
 type HostID uint64
 
+// GetGatewayID returns the upper half of id, which all processes of one gateway share.
+func (id HostID) GetGatewayID() HostID { return id >> 32 << 32 }
+
 // Incarnation identifies one start of an agent process. It is random, not ordered.
 type Incarnation uint64
 

@@ -26,7 +26,7 @@ func (a *Authority) listRefusalEntries(state tls.ConnectionState) []Entry {
 		return nil
 	}
 	return slices.DeleteFunc(a.listEntries(0), func(entry Entry) bool {
-		return !entry.describesKey() && (entry.Kind != kindHostRemoved || entry.ID != uint64(host))
+		return !entry.describesKey() && (entry.Kind != kindHostRemoved || entry.ID != uint64(host) && entry.ID != uint64(host.GetGatewayID()))
 	})
 }
 

@@ -158,8 +158,11 @@ func (a *Authority) RemoveHost(host ids.HostID, caller string) {
 	a.mergeEntriesLocked([]Entry{{Kind: kindHostRemoved, ID: uint64(host), Caller: caller, Time: time.Now().Unix()}}, true)
 }
 
-// IsHostRemoved takes no lock.
-func (a *Authority) IsHostRemoved(host ids.HostID) bool { return (*a.removedHosts.Load())[host] }
+// IsHostRemoved is also true for every process of a removed gateway. It takes no lock.
+func (a *Authority) IsHostRemoved(host ids.HostID) bool {
+	removed := *a.removedHosts.Load()
+	return removed[host] || removed[host.GetGatewayID()]
+}
 
 // CheckRemoval returns an ErrInvalidIdentity if host was removed.
 func (a *Authority) CheckRemoval(host ids.HostID) error {

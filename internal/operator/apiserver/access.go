@@ -153,5 +153,9 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 	if isInService {
 		return nil, newError(connect.CodeFailedPrecondition, "host %s is running, or has not been silent for long; drain it until it is released, or stop it", request.Host)
 	}
-	return &evacv1.RemoveHostResponse{HostId: id.String()}, s.Keys.RemoveHost(ctx, id, getCaller(ctx).DescribeCaller())
+	caller := getCaller(ctx).DescribeCaller()
+	if err = s.Keys.RemoveHost(ctx, id, caller); host.Member.Role == membership.RoleGateway {
+		err = s.Keys.RemoveHost(ctx, id.GetGatewayID(), caller) // Its success also stores and spreads the first removal.
+	}
+	return &evacv1.RemoveHostResponse{HostId: id.String()}, err
 }

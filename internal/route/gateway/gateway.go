@@ -56,7 +56,7 @@ type Config struct {
 	Name, Release string
 	// Zone makes the agents of that zone prefer the gateway. It may be empty.
 	Zone string
-	// DataDirectory holds the member cache, the cluster version and the recovery fences.
+	// DataDirectory holds the lasting ID, the member cache, the cluster version and the recovery fences.
 	DataDirectory string
 	Address       netip.AddrPort
 	Seeds         []string
@@ -113,8 +113,14 @@ var StatsMethod = transport.Method[struct{}, Stats]{Name: "gateway.stats", Class
 // Run runs a gateway until ctx ends or it has drained, when it returns nil, or until its device or socket fails.
 func Run(ctx context.Context, config Config) error {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	host, vmNetwork := ids.New[ids.HostID](), config.Authority.GetSettings().VMNetwork
-	tunName := cmp.Or(config.TUNName, DefaultTUNName)
+	host, err := createHostID(config.DataDirectory, config.Name)
+	if err != nil {
+		logger.Error("the gateway has no lasting ID, so a removal will not cover its next start", "error", err)
+	}
+	if err := config.Authority.CheckRemoval(host); err != nil {
+		return fmt.Errorf("%w, or delete its file %s", err, idFileName)
+	}
+	tunName, vmNetwork := cmp.Or(config.TUNName, DefaultTUNName), config.Authority.GetSettings().VMNetwork
 	device, err := createTUN(tunName, shardCount)
 	if err != nil {
 		return err

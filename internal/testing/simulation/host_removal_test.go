@@ -6,6 +6,8 @@ import (
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
 	"evac/internal/operator/apiserver"
 )
 
@@ -28,5 +30,22 @@ func TestHostIsRemovedOnlyIfTheCatalogHasItDown(t *testing.T) {
 		isolated.Crash()
 		c.Heal()
 		c.WaitUntil(time.Minute, func() error { return removeHost(other, isolated.GetID().String()) })
+	})
+}
+
+func TestRemovalOfGatewayCoversItsLaterIDs(t *testing.T) {
+	runParallelCluster(t, Options{}, func(t *testing.T, c *Cluster) {
+		const gatewayID ids.HostID = 7 << 32
+		server := c.ListHosts()[0]
+		c.WaitUntil(time.Minute, func() error {
+			return server.GetNode().API.Catalog.AddHost(t.Context(), membership.Member{ID: gatewayID + 1, Name: "retired", Role: membership.RoleGateway})
+		})
+		c.WaitUntil(time.Minute, func() error {
+			_, err := CallAPI(server, (*apiserver.Server).RemoveHost, &evacv1.RemoveHostRequest{Host: "retired"})
+			return err
+		})
+		if !c.network.GetAuthority().IsHostRemoved(gatewayID + 2) {
+			t.Error("the next ID of the removed gateway is accepted")
+		}
 	})
 }
