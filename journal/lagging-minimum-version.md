@@ -7,7 +7,7 @@ has none. If the store then lost both manifests of the latest checkpoint, the re
 
 **Fix.** Block objects count too. One of version N proves that N - 1 was committed, unless a forced recovery lies between them.
 
-One case remains, and cannot be decided: the lost checkpoint directly follows the snapshot, and the document lags. That bucket equals the one of a cluster that was lost
+One case remains, and cannot be decided: the lost checkpoint directly follows the snapshot, and the document lags or is of version 2. That bucket equals the one of a cluster that was lost
 during that upload, where the snapshot is the latest checkpoint. The restored disk is whole, and its time is printed correctly.
 
-**Tests.** `TestClusterRestoreInfersALostCheckpointFromLaterBlocks`, at both versions.
+**Tests.** `TestClusterRestoreInfersALostCheckpointFromLaterBlocks`, at both versions. `lost-checkpoint-at-version-2` marks the remaining case.

@@ -14,6 +14,7 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
+	"evac/internal/testing/knownbug"
 )
 
 func TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished(t *testing.T) {
@@ -205,10 +206,27 @@ func TestUnreadableObjectCostsOnlyWhatItDescribes(t *testing.T) {
 }
 
 func TestClusterRestoreReturnsTheTimeOfTheContent(t *testing.T) {
+	checkContentTime(t, restoreAfterSlowPuts(t, version.V3))
+}
+
+func TestClusterRestoreReturnsTheTimeOfTheContentAtVersion2(t *testing.T) {
+	times := restoreAfterSlowPuts(t, version.V2)
+	knownbug.ExpectFailure(t, "late-checkpoint-time-at-version-2", func(t testing.TB) { checkContentTime(t, times) })
+}
+
+// contentTimes has the time that a restore has returned, and an upper bound on that of its disk.
+type contentTimes struct{ returned, upperBound time.Time }
+
+func checkContentTime(t testing.TB, times contentTimes) {
+	if times.returned.IsZero() || times.returned.After(times.upperBound) {
+		t.Errorf("the time of the checkpoint is %v, expected at most %v", times.returned, times.upperBound)
+	}
+}
+
+func restoreAfterSlowPuts(t *testing.T, number version.Number) (times contentTimes) {
 	t.Parallel()
 	const putDuration = 5 * time.Second
-	var maxContentTime time.Time
-	source := runBackupCluster(t, nil, func(b *backupCluster) {
+	source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
 		b.createBusyVM()
 		b.setHook(func(operation objectstore.Operation, name string) error {
 			if operation == objectstore.OperationPut && strings.HasSuffix(name, ".blocks") {
@@ -219,16 +237,17 @@ func TestClusterRestoreReturnsTheTimeOfTheContent(t *testing.T) {
 		time.Sleep(4 * putDuration)
 	})
 	for _, object := range source.ListObjects() {
-		if bound := object.ModifiedTime.Add(-putDuration); checkpoint.IsManifestName(object.Name) && bound.After(maxContentTime) {
-			maxContentTime = bound
+		if bound := object.ModifiedTime.Add(-putDuration); checkpoint.IsManifestName(object.Name) && bound.After(times.upperBound) {
+			times.upperBound = bound
 		}
 	}
 	runBackupCluster(t, source, func(b *backupCluster) {
 		response, err := b.api.RestoreBackup(b.t.Context(), &evacv1.RestoreBackupRequest{Source: backupSource, SourceVmId: b.listBackups().Vms[0].Id, Stopped: true})
-		if b.RequireNoError(err); response.CheckpointTime == nil || response.CheckpointTime.AsTime().After(maxContentTime) {
-			b.t.Errorf("the time of the checkpoint is %v, expected at most %v", response.CheckpointTime.AsTime(), maxContentTime)
+		if b.RequireNoError(err); response.CheckpointTime != nil {
+			times.returned = response.CheckpointTime.AsTime()
 		}
 	})
+	return times
 }
 
 func TestClusterRestoreReportsADiskWhoseDocumentIsLost(t *testing.T) {
@@ -319,5 +338,28 @@ func TestClusterRestoreReportsAFinishedImportThatHasNoCheckpointYet(t *testing.T
 	runBackupCluster(t, source, func(b *backupCluster) {
 		b.requireReportedLoss()
 		b.requireDisk(1)
+	})
+}
+
+func TestClusterRestoreReportsTheLostSuccessorOfASnapshotAtVersion2(t *testing.T) {
+	t.Parallel()
+	var oldestManifests []string
+	source := runBackupClusterWithOptions(t, Options{ClusterVersion: version.V2}, nil, func(b *backupCluster) {
+		b.createFilledVM(1)
+		createSnapshot(b.Cluster, subjectVM, "old")
+		oldestManifests = listObjectNames(b.Cluster, ".manifest")
+		b.RequireNoError(b.importBootSector()) // One write gets one checkpoint, and needs no compaction.
+		time.Sleep(publicationTime)
+	})
+	editObjects(source, ".manifest", oldestManifests, removeContent)
+	var restoreErr error
+	runBackupCluster(t, source, func(b *backupCluster) {
+		restoreErr = getError(b.restoreBackup())
+		b.requireDisk(1)
+	})
+	knownbug.ExpectFailure(t, "lost-checkpoint-at-version-2", func(t testing.TB) {
+		if connect.CodeOf(restoreErr) != connect.CodeDataLoss {
+			t.Errorf("the restore of the snapshot returned %v, expected the code %v", restoreErr, connect.CodeDataLoss)
+		}
 	})
 }
