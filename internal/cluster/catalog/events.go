@@ -126,6 +126,14 @@ func (c *Client) ListEvents(ctx context.Context, vm string, cursor Cursor) (Hist
 	return history, errs
 }
 
+// NewRefusalEvent returns the event for a VM of spec that was not created because of createErr.
+func NewRefusalEvent(spec vmrecord.Spec, createErr error) Event {
+	return Event{
+		VM: spec.Name, Demand: &Demand{MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes},
+		Event: vmrecord.Event{Time: time.Now(), Type: vmrecord.EventCapacityNeeded, Cause: vmrecord.CauseCreateRefused, Message: createErr.Error()},
+	}
+}
+
 // sortEvents sorts each event by the latest time of its subject up to that event.
 func sortEvents(events []Event) {
 	latestTimes, sortTimes := map[string]time.Time{}, make(map[EventID]time.Time, len(events))

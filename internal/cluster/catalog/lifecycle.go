@@ -20,6 +20,8 @@ type entryKey struct {
 	VM   ids.VMID `cbor:"2,keyasint" v1:"VM"`
 	// RetainsAddress makes a removal start the AddressRetention.
 	RetainsAddress bool `cbor:"261,keyasint,omitempty"`
+	// Replacement makes the removal of an entry leave a PendingReplacement.
+	Replacement *vmrecord.Replacement `cbor:"320,keyasint,omitempty" since:"3"`
 }
 
 type registerCommand struct {
@@ -27,6 +29,8 @@ type registerCommand struct {
 	Network netip.Prefix `cbor:"2,keyasint" v1:"Network"`
 	// BorrowsAddress leaves the address to a later addressCommand.
 	BorrowsAddress bool `cbor:"10,keyasint,omitempty"`
+	// ReplacedVM, unless it is zero, must have a PendingReplacement.
+	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty" since:"3"`
 }
 
 type stateCommand struct {
@@ -36,8 +40,9 @@ type stateCommand struct {
 
 // Register claims the name in summary and allocates an address. If the name is taken, it returns
 // the other VM's entry. If the spec requests an address, ClaimRequestedAddress must follow.
-func (c *Client) Register(ctx context.Context, summary Summary) (Entry, error) {
-	name, request := summary.Record.Spec.Name, registerCommand{Summary: summary, Network: c.Network, BorrowsAddress: summary.Record.Spec.Address != ""}
+// Unless replacedVM is zero, it returns vmrecord.ErrConflict if that VM has no PendingReplacement.
+func (c *Client) Register(ctx context.Context, summary Summary, replacedVM ids.VMID) (Entry, error) {
+	name, request := summary.Record.Spec.Name, registerCommand{Summary: summary, Network: c.Network, BorrowsAddress: summary.Record.Spec.Address != "", ReplacedVM: replacedVM}
 	entry, err := runCommand[Entry](ctx, c, GetShard(name), command{Register: &request})
 	if !errors.Is(err, ErrNoAddresses) {
 		return entry, err
@@ -52,7 +57,7 @@ func (c *Client) Register(ctx context.Context, summary Summary) (Entry, error) {
 		return entry, err
 	}
 	if entry, err = c.borrowAddress(ctx, entry); err != nil {
-		_ = c.Remove(ctx, name, summary.Record.ID) // Otherwise the leader of the shard abandons the entry.
+		_ = c.Remove(ctx, name, summary.Record.ID, nil) // Otherwise the leader of the shard abandons the entry.
 	}
 	return entry, err
 }
@@ -62,15 +67,17 @@ func (c *Client) SetState(ctx context.Context, name string, vm ids.VMID, state E
 	return c.proposeCommand(ctx, GetShard(name), command{SetState: &stateCommand{Key: entryKey{Name: name, VM: vm}, State: state}})
 }
 
-// Remove frees the VM's name and address. It is idempotent.
-func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID) error {
+// Remove frees the VM's name and address. It is idempotent. replacement, unless it is nil, becomes pending.
+func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID, replacement *vmrecord.Replacement) error {
 	entry, err := runQuery[Entry](ctx, c, GetShard(name), query{VM: vm})
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
+	isRequested := entry.Record.Spec.Address != "" || replacement != nil && replacement.Spec.Address == entry.Record.Address.String()
+	key := entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && isRequested, Replacement: replacement}
 	// The entry goes last, because only it lists the lenders.
 	for _, shard := range append(entry.Lenders, GetShard(name)) {
-		if err := c.proposeCommand(ctx, shard, command{Remove: &entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && entry.Record.Spec.Address != ""}}); err != nil {
+		if err := c.proposeCommand(ctx, shard, command{Remove: &key}); err != nil {
 			return err
 		}
 	}
@@ -104,6 +111,7 @@ func (s shardState) putEntry(entry Entry) {
 	}
 	if entry.State == EntryActive {
 		s.Delete(pendingPrefix + name)
+		s.endReplacement(name)
 	} else {
 		s.Put(pendingPrefix+name, []byte{1})
 	}
@@ -123,6 +131,11 @@ func (s shardState) registerEntry(request registerCommand) (Entry, error) {
 	}
 	if err := s.rejectRemoved(entry.Record.ID); err != nil && !s.isVersion1Command() {
 		return Entry{}, err
+	}
+	if request.ReplacedVM != 0 {
+		if err := s.requirePendingReplacement(entry.Record.Spec.Name, request.ReplacedVM); err != nil {
+			return Entry{}, err
+		}
 	}
 	if !request.BorrowsAddress {
 		address, err := s.allocateAddress(entry.getShard(), request.Network, entry.Record.ID)
@@ -167,6 +180,9 @@ func (s shardState) removeEntry(key entryKey) error {
 		return err
 	}
 	s.deleteEntry(entry)
+	if key.Replacement != nil && key.Replacement.Spec.Name == entry.Record.Spec.Name {
+		s.Put(replacementPrefix+key.Replacement.Spec.Name, wire.Encode(PendingReplacement{ReplacedVM: key.VM, Replacement: *key.Replacement}))
+	}
 	// The VM's group was purged, or a forced recovery of the shard has lost the event.
 	if entry.State == EntryActive && !entry.Record.IsDeleted() && !s.isVersion1Command() {
 		s.appendVMEvent(entry.Record, vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventDeleted, Epoch: entry.Record.Epoch})

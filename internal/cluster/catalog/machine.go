@@ -29,6 +29,7 @@ const (
 	retainedPrefix        = "retained/"         // + address: the end of its AddressRetention in Unix seconds
 	hostPrefix            = "host/"             // + host ID: HostEntry
 	downHostPrefix        = "down-host/"        // + role, "/" and name: HostEntry
+	replacementPrefix     = "replacement/"      // + name: PendingReplacement
 	rebuiltGenerationKey  = "rebuilt-generation"
 	eventGenerationKey    = "event-generation"
 
@@ -59,6 +60,8 @@ type command struct {
 	FinishRebuild  *finishCommand  `cbor:"15,keyasint,omitempty"`
 	AddHost        *HostEntry      `cbor:"16,keyasint,omitempty"`
 	RemoveHost     ids.HostID      `cbor:"17,keyasint,omitempty"`
+
+	CancelReplacement *entryKey `cbor:"320,keyasint,omitempty" since:"3"`
 
 	// The other fields are not operations.
 
@@ -116,6 +119,9 @@ func (Machine) Apply(state *multiraft.State, data []byte) ([]byte, error) {
 		return nil, shard.unstageEntry(*request.Unstage)
 	case request.Remove != nil:
 		return nil, shard.removeEntry(*request.Remove)
+	case request.CancelReplacement != nil:
+		shard.cancelReplacement(*request.CancelReplacement)
+		return nil, nil
 	case request.DeliveryCursor != nil:
 		shard.advanceDeliveryCursor(*request.DeliveryCursor)
 		return nil, nil

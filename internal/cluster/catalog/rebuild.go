@@ -218,6 +218,7 @@ func (s shardState) finishRebuild(request finishCommand) error {
 	}
 	s.Put(nextAddressKey, wire.Encode(s.getCounter(nextAddressKey)+request.SkippedAddressCount))
 	s.Put(rebuiltGenerationKey, wire.Encode(s.GetGeneration()))
+	s.endAllReplacements()
 	s.appendEvent(request.Event)
 	return nil
 }

@@ -29,6 +29,9 @@ type Request struct {
 	IsStopped bool
 	// AwaitsImport implies IsStopped. See vmrecord.ImportAwaited.
 	AwaitsImport bool
+
+	// replacedVM, unless it is zero, limits the creation to the time in which that VM has a catalog.PendingReplacement.
+	replacedVM ids.VMID
 }
 
 func (r Request) needsOwner() bool { return !r.IsStopped && !r.AwaitsImport }
@@ -132,7 +135,7 @@ func (p *Provisioner) allocateResources(ctx context.Context, c *creation) error 
 	}
 	summary.Record.Spec.Name = c.entryName
 	summary.SetDisk(diskrecord.NewRecord(c.Spec.DiskBytes, diskHosts))
-	if c.entry, err = p.Catalog.Register(ctx, summary); err != nil {
+	if c.entry, err = p.Catalog.Register(ctx, summary, c.replacedVM); err != nil {
 		return err
 	}
 	if c.entry.Record.ID != c.vm {

@@ -96,7 +96,7 @@ func (p *Provisioner) abandonCreation(ctx context.Context, entry catalog.Entry, 
 	if err := p.purgeGroups(ctx, listVMGroups(vm), entry.Voters); err != nil {
 		return err
 	}
-	return p.Catalog.Remove(ctx, name, vm)
+	return p.Catalog.Remove(ctx, name, vm, nil)
 }
 
 // isMajoritySilent reports whether a majority of voters are alive in gossip, but would miss a purge by this host.
@@ -150,15 +150,16 @@ func (p *Provisioner) SetIntentIf(ctx context.Context, lastKnown vmrecord.Record
 type intentChange struct {
 	intent          vmrecord.Intent
 	shutdownTimeout time.Duration
-	// successor is set for the deletion of a replacement.
-	successor ids.VMID
+	// successor and replacement are set for the deletion of a replacement.
+	successor   ids.VMID
+	replacement *vmrecord.Replacement
 }
 
 func (p *Provisioner) buildIntentCommand(record vmrecord.Record, change intentChange) vmrecord.Command {
 	command := vmrecord.SetIntent(record.Revision, change.intent)
 	command.ShutdownTimeout = change.shutdownTimeout
 	if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
-		command.Successor = change.successor
+		command.Successor, command.Replacement = change.successor, change.replacement
 		if change.intent == vmrecord.IntentRunning && record.IsShuttingDown() {
 			command.CanceledStopEnd = command.Time.Add(vmrecord.MaxShutdownTimeout)
 		}
@@ -264,7 +265,7 @@ func (p *Provisioner) DeleteVM(ctx context.Context, lastKnown vmrecord.Record, p
 func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.Record, err error) error {
 	name, vm := lastKnown.Spec.Name, lastKnown.ID
 	if errors.Is(err, multiraft.ErrGroupNotFound) {
-		err = p.DestroyVM(ctx, name, vm)
+		err = p.DestroyVM(ctx, lastKnown)
 	}
 	for holder := vm; err == nil && holder == vm; {
 		if err = workqueue.Sleep(ctx, deletionPollInterval); err == nil {
@@ -281,7 +282,8 @@ func (p *Provisioner) completeDeletion(ctx context.Context, lastKnown vmrecord.R
 
 // DestroyVM deletes the resources of a VM that has no owner and never will. It is idempotent. The
 // VM group goes last, because its leader is what repeats this call after a failure.
-func (p *Provisioner) DestroyVM(ctx context.Context, name string, vm ids.VMID) error {
+func (p *Provisioner) DestroyVM(ctx context.Context, record vmrecord.Record) error {
+	name, vm := record.Spec.Name, record.ID
 	destroyCtx, cancel := context.WithTimeout(ctx, destroyTimeout)
 	defer cancel()
 	var group errgroup.Group
@@ -295,7 +297,7 @@ func (p *Provisioner) DestroyVM(ctx context.Context, name string, vm ids.VMID) e
 			return err
 		}
 	}
-	if err := p.Catalog.Remove(ctx, name, vm); err != nil {
+	if err := p.Catalog.Remove(ctx, name, vm, record.Replacement); err != nil {
 		return err
 	}
 	return ignoreMissingGroup(p.Groups.DestroyGroup(ctx, vm.GetGroup(ids.KindVM)))

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
@@ -12,14 +14,26 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
+	"evac/internal/disk/blockstore"
+	"evac/internal/disk/image"
 	"evac/internal/format/version"
 )
 
-// replacementTimeout bounds the steps of ReplaceVM from the deletion on.
-const replacementTimeout = 3 * CreateTimeout
+const (
+	// replacementTimeout bounds the steps of ReplaceVM from the deletion on.
+	replacementTimeout = 3 * CreateTimeout
+	// refusalTimeout is how long a refused replacement stays pending. Its first attempt frees its resources in that time.
+	refusalTimeout = time.Minute
+)
+
+// refusalClasses are the errors of a creation that need an operator.
+var refusalClasses = []error{
+	placement.ErrNoCapacity, blockstore.ErrNoCapacity, catalog.ErrNoAddresses, catalog.ErrAddressTaken, image.ErrNotFound, vmrecord.ErrInvalidSpec,
+}
 
 // ReplaceVM deletes replaced, if precondition accepts it, and creates a VM under its name. The new
 // VM holds its address, memory and disk, under a staging name, before the deletion is proposed.
+// The deletion stores the request, so that ResumeReplacement can repeat a creation that fails after it.
 func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, request Request, precondition Precondition) (catalog.Entry, error) {
 	name, vm := request.Spec.Name, ids.New[ids.VMID]()
 	c := &creation{Request: request, vm: vm, entryName: catalog.GetStagingName(name, vm), replaced: replaced}
@@ -47,7 +61,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 	// A chosen host has failed, or a concurrent request has taken the name.
 	entry, _, err := p.CreateVM(ctx, request)
 	if err != nil {
-		return entry, fmt.Errorf("VM %s was deleted, and must be created again: %w", name, err)
+		return entry, fmt.Errorf("VM %s was deleted, and its replacement does not exist yet; create it again: %w", name, err)
 	}
 	return entry, nil
 }
@@ -57,12 +71,30 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
 	// Before version 3 no successor is recorded, so of two valid concurrent requests both can succeed.
 	recordsSuccessor, wasProposed := p.Placer.Transport.GetVersions().IsEnabled(version.V3), false
-	record, err := p.proposeIntent(ctx, c.replaced, intentChange{intent: vmrecord.IntentDeleted, successor: c.vm}, precondition.recordVerdict(&wasProposed))
+	if recordsSuccessor {
+		c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped}
+	}
+	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
+	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
 	isDeleted := err == nil || errors.Is(err, multiraft.ErrGroupNotFound)
 	if isDeleted && !wasProposed || err == nil && recordsSuccessor && record.Successor != c.vm {
 		return fmt.Errorf("another request has deleted or replaced VM %s: %w", c.Spec.Name, catalog.ErrNotFound)
 	}
 	return p.completeDeletion(ctx, c.replaced, err)
+}
+
+// ResumeReplacement creates the VM of a replacement that has been pending for age.
+func (p *Provisioner) ResumeReplacement(ctx context.Context, pending catalog.PendingReplacement, age time.Duration) error {
+	spec := pending.Replacement.Spec
+	_, _, err := p.CreateVM(ctx, Request{Spec: spec, IsStopped: pending.Replacement.IsStopped, replacedVM: pending.ReplacedVM})
+	if age < refusalTimeout || !slices.ContainsFunc(refusalClasses, func(class error) bool { return errors.Is(err, class) }) {
+		return err
+	}
+	event := catalog.NewRefusalEvent(spec, fmt.Errorf("the VM was deleted, and its replacement is refused: %w", err))
+	if err := p.Catalog.AppendEvent(ctx, event); err != nil {
+		return err
+	}
+	return p.Catalog.CancelReplacement(ctx, pending)
 }
 
 // startRenewals renews the reservation on host, unless that is zero, until ctx ends or stop has returned.

@@ -136,31 +136,36 @@ func (r *Reconciler) reconcileShard(ctx context.Context, shard catalog.Shard) er
 	return workqueue.Sleep(ctx, fleetChangeDelay)
 }
 
-// removeAbandonedEntries deletes what is left of creations whose agent failed. It returns an
-// error while entries are pending, so that the queue calls it again.
+// removeAbandonedEntries deletes what is left of creations whose agent failed, and repeats those of replacements.
+// It returns an error while any are pending, so that the queue calls it again.
 func (r *Reconciler) removeAbandonedEntries(ctx context.Context, shard catalog.Shard) (err error) {
-	var entries []catalog.Entry
+	resolvers := map[ids.VMID]func(age time.Duration) error{}
 	if info, _ := r.Groups.GetLocalInfo(shard.GetGroup()); info.IsLeader {
-		entries = r.Catalog.ListPendingEntries(shard)
+		for _, entry := range r.Catalog.ListPendingEntries(shard) {
+			resolvers[entry.Record.ID] = func(time.Duration) error { return r.Provisioner.ResolveCreation(ctx, entry) }
+		}
+		for _, pending := range r.Catalog.ListPendingReplacements(shard) {
+			resolvers[pending.ReplacedVM] = func(age time.Duration) error { return r.Provisioner.ResumeReplacement(ctx, pending, age) }
+		}
 	}
 	pendingSince := map[ids.VMID]time.Time{}
 	r.mu.Lock()
-	for _, entry := range entries {
-		since, ok := r.pendingSince[shard][entry.Record.ID]
+	for vm := range resolvers {
+		since, ok := r.pendingSince[shard][vm]
 		if !ok {
 			since = time.Now()
 		}
-		pendingSince[entry.Record.ID] = since
+		pendingSince[vm] = since
 	}
 	r.pendingSince[shard] = pendingSince
 	r.mu.Unlock()
-	for _, entry := range entries {
-		if time.Since(pendingSince[entry.Record.ID]) > 2*provision.CreateTimeout {
-			err = errors.Join(err, r.Provisioner.ResolveCreation(ctx, entry))
+	for vm, resolveCreation := range resolvers {
+		if age := time.Since(pendingSince[vm]); age > 2*provision.CreateTimeout {
+			err = errors.Join(err, resolveCreation(age))
 		}
 	}
-	if len(entries) > 0 {
-		return errors.Join(fmt.Errorf("%d creations are pending", len(entries)), err)
+	if len(resolvers) > 0 {
+		return errors.Join(fmt.Errorf("%d creations are pending", len(resolvers)), err)
 	}
 	return nil
 }

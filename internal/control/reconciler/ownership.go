@@ -47,7 +47,7 @@ func (r *Reconciler) reconcileOwnership(ctx context.Context, vm ids.VMID) error 
 		if err := r.Catalog.PublishVM(ctx, catalog.Summary{Record: record}); err != nil && !errors.Is(err, catalog.ErrRemoved) {
 			return err
 		}
-		return r.Provisioner.DestroyVM(ctx, record.Spec.Name, vm)
+		return r.Provisioner.DestroyVM(ctx, record)
 	}
 	// The former owner loses its address now rather than when a new owner is found.
 	fenceTimes, released := make(chan time.Time, 1), make(chan error, 1)

@@ -26,8 +26,5 @@ func (s *Server) recordRefusal(ctx context.Context, spec vmrecord.Spec, createEr
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	_ = s.Catalog.AppendEvent(ctx, catalog.Event{ // The caller gets the refusal in any case.
-		VM: spec.Name, Demand: &catalog.Demand{MemoryBytes: spec.MemoryBytes, DiskBytes: spec.DiskBytes},
-		Event: vmrecord.Event{Time: time.Now(), Type: vmrecord.EventCapacityNeeded, Cause: vmrecord.CauseCreateRefused, Message: createErr.Error()},
-	})
+	_ = s.Catalog.AppendEvent(ctx, catalog.NewRefusalEvent(spec, createErr)) // The caller gets the refusal in any case.
 }

@@ -22,7 +22,7 @@ func TestUnfinishedCreationLeavesNothingAfterCatalogRecovery(t *testing.T) {
 			runParallelCluster(t, Options{HostCount: 3, GroupSize: 3}, func(t *testing.T, c *Cluster) {
 				hosts, vm := c.ListHosts(), ids.New[ids.VMID]()
 				node, voters := hosts[0].GetNode(), listHostIDs(hosts)
-				entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}}, Voters: voters})
+				entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: vmrecord.Spec{Name: subjectVM}}, Voters: voters}, 0)
 				c.RequireNoError(err)
 				c.RequireNoError(node.Disks.CreateDisk(t.Context(), vm, DefaultDiskBytes, voters, voters...))
 				c.RequireNoError(addressrecord.Type.Create(t.Context(), node.Groups, vm, voters, addressrecord.Record{Address: entry.Record.Address}))
@@ -88,7 +88,7 @@ func TestAbandonedCreationKeepsItsNameUntilItsGroupsAreDestroyed(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 3}, func(t *testing.T, c *Cluster) {
 		hosts, vm, spec := c.ListHosts(), ids.New[ids.VMID](), vmrecord.Spec{Name: subjectVM, DiskBytes: DefaultDiskBytes}
 		node, voters := hosts[0].GetNode(), listHostIDs(hosts[3:])
-		entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: spec}, Voters: voters})
+		entry, err := node.API.Catalog.Register(t.Context(), catalog.Summary{Record: vmrecord.Record{ID: vm, Spec: spec}, Voters: voters}, 0)
 		c.RequireNoError(err)
 		record := vmrecord.NewRecord(vm, spec, entry.Record.Address, vmrecord.Owner{}, time.Now())
 		record.Intent = vmrecord.IntentStopped

@@ -322,6 +322,9 @@ func (s *clusterSnapshot) checkHosts() error {
 			if pending := (&catalog.Client{Groups: p.node.Groups}).ListPendingEntries(shard); len(pending) > 0 {
 				return fmt.Errorf("%s has a catalog entry of VM %s in state %d", name, pending[0].Record.Spec.Name, pending[0].State)
 			}
+			if pending := (&catalog.Client{Groups: p.node.Groups}).ListPendingReplacements(shard); len(pending) > 0 {
+				return fmt.Errorf("%s has a pending replacement of VM %s", name, pending[0].Replacement.Spec.Name)
+			}
 		}
 	}
 	return nil

@@ -82,7 +82,7 @@ func TestReplacementReusesMemoryAndOutlivesItsCaller(t *testing.T) {
 	})
 }
 
-// A crash can leave the name free. It never leaves the staged VM's resources, or a damaged VM.
+// A crash never leaves the staged VM's resources, or a damaged VM.
 func TestAgentCrashDuringReplacementLeavesOneWholeVMOrNone(t *testing.T) {
 	runParallelCluster(t, Options{GroupSize: 5, HostCount: 5}, func(_ *testing.T, c *Cluster) {
 		host := getAPIHost(c)

@@ -261,7 +261,7 @@ func (r *Record) setIntent(command Command) error {
 	}
 	r.Intent, r.ShutdownTimeout, r.WaitReason, r.FailureCount = command.Intent, command.ShutdownTimeout, "", 0
 	r.Conflict, r.IsRestarting = "", false
-	r.CanceledStopEnd, r.Successor = command.CanceledStopEnd, command.Successor
+	r.CanceledStopEnd, r.Successor, r.Replacement = command.CanceledStopEnd, command.Successor, command.Replacement
 	if r.Intent == IntentDeleted && !r.HasEventArchive() {
 		r.appendEvent(command.Time, Event{Type: EventDeleted})
 	}

@@ -116,9 +116,10 @@ type Command struct {
 	Platform Platform `cbor:"200,keyasint,omitzero"`
 	// EndTime belongs to an ExpectShutdown.
 	EndTime time.Time `cbor:"201,keyasint,omitzero"`
-	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor to one with IntentDeleted. See Record.
-	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
-	Successor       ids.VMID  `cbor:"301,keyasint,omitempty" since:"3"`
+	// CanceledStopEnd belongs to a SetIntent with IntentRunning, and Successor and Replacement to one with IntentDeleted. See Record.
+	CanceledStopEnd time.Time    `cbor:"300,keyasint,omitzero" since:"3"`
+	Successor       ids.VMID     `cbor:"301,keyasint,omitempty" since:"3"`
+	Replacement     *Replacement `cbor:"320,keyasint,omitempty" since:"3"`
 	// KeepsFormerSpec belongs to a Release, and lets it set Record.FormerSpec.
 	KeepsFormerSpec bool `cbor:"302,keyasint,omitempty" since:"3"`
 	// AppliesNextSpec belongs to a Restart, and lets it change the resources of a VM that waits for a host.

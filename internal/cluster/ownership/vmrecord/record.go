@@ -48,6 +48,12 @@ type Migration struct {
 	Target Owner     `cbor:"2,keyasint" v1:"Target"`
 }
 
+// Replacement describes the VM that takes the name of a deleted one.
+type Replacement struct {
+	Spec      Spec `cbor:"1,keyasint,omitzero" since:"3"`
+	IsStopped bool `cbor:"2,keyasint,omitempty" since:"3"`
+}
+
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
 type UpdateID uint64
 
@@ -108,6 +114,8 @@ type Record struct {
 	CanceledStopEnd time.Time `cbor:"300,keyasint,omitzero" since:"3"`
 	// Successor is the VM whose creation has deleted this one in order to take its name, or zero.
 	Successor ids.VMID `cbor:"301,keyasint,omitempty" since:"3"`
+	// Replacement is set together with Successor. It lets another host repeat that creation.
+	Replacement *Replacement `cbor:"320,keyasint,omitempty" since:"3"`
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`
