@@ -96,6 +96,10 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 		return nil, err
 	}
 	s.warnOfKill(name, response.ShutdownTimedOut)
+	// A VM that was running has room reserved, and so waits only briefly.
+	if lacksCapacity(vm) && lacksCapacity(response.Vm) {
+		return nil, checkRunning(response.Vm)
+	}
 	vm = response.Vm
 	var bootID string
 	for deadline := time.Now().Add(getReadinessTimeout(vm)); ; {
@@ -108,7 +112,7 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 		case len(unready) == 0:
 			return vm, nil
 		case time.Now().After(deadline):
-			return nil, fmt.Errorf("the VM is %s, and not ready after %v", describeVMState(vm), getReadinessTimeout(vm))
+			return nil, newExitError(getStartFailureStatus(vm), "the VM is %s, and not ready after %v", describeVMState(vm), getReadinessTimeout(vm))
 		}
 		if err := workqueue.Sleep(ctx, readinessPollInterval); err != nil {
 			return nil, err

@@ -32,6 +32,8 @@ type restoreReport struct {
 	err              error
 	// request is nil if the row has failed before its restore.
 	request *evacv1.RestoreBackupRequest
+	// vm is nil unless the restore of a VM has succeeded.
+	vm *evacv1.VM
 }
 
 func newClusterRestoreCommand() *cobra.Command {
@@ -39,7 +41,8 @@ func newClusterRestoreCommand() *cobra.Command {
 		Use: "restore --object-store URL --object-store-key FILE [VM...]", Short: "Copy the VMs and images of a lost cluster from its bucket",
 		Long: `Create the VMs and images of another cluster in this one, or only the named VMs. Each disk is that of its
 last checkpoint, so later writes are lost. VMs get no snapshots, and new addresses unless they request one.
-Those that were running are started. One whose last checkpoint cannot be restored is reported and stays stopped.
+Those that were running are started, and the command fails unless they run.
+One whose last checkpoint cannot be restored is reported and stays stopped.
 The other cluster's objects are only read. Repeating the command does what is left to do.`,
 	}
 	var store objectStoreFlags
@@ -63,6 +66,9 @@ The other cluster's objects are only read. Repeating the command does what is le
 				return *isDryRun || report.request == nil || (report.requestedAddress != "") != requestsAddress
 			})
 			mapConcurrently(selected, max(int(*concurrency), 1), func(report *restoreReport) error { return s.restoreBackup(ctx, report, *staysStopped) })
+		}
+		if deadline := time.Now().Add(bootTimeout); !*staysStopped {
+			mapConcurrently(reports, maxConcurrentChanges, func(report *restoreReport) error { return s.verifyRestoredStart(ctx, report, deadline) })
 		}
 		var outcome error
 		if failed := slices.DeleteFunc(slices.Clone(reports), func(report *restoreReport) bool { return report.err == nil }); len(failed) > 0 {
@@ -124,6 +130,7 @@ func (s *session) restoreBackup(ctx context.Context, report *restoreReport, stay
 		report.Result, report.Error, report.err = "failed", formatError(err), err
 		return err
 	}
+	report.vm = response.Vm
 	if report.requestedAddress != "" && report.requestedAddress != response.Vm.GetAddress() {
 		report.Warning = fmt.Sprintf("the requested address %s is taken or outside the VM network, and was replaced", report.requestedAddress)
 	}
@@ -134,4 +141,18 @@ func (s *session) restoreBackup(ctx context.Context, report *restoreReport, stay
 		report.CheckpointTime = response.CheckpointTime.AsTime().Format(time.RFC3339)
 	}
 	return nil
+}
+
+// verifyRestoredStart sets the error of report if its VM should run, and does not by deadline. The disk stays restored.
+func (s *session) verifyRestoredStart(ctx context.Context, report *restoreReport, deadline time.Time) error {
+	if report.vm == nil || isStopped(report.vm) {
+		return nil
+	}
+	vm, err := s.waitForStart(ctx, report.vm, deadline, func(vm *evacv1.VM) bool {
+		return vm != report.vm && lacksCapacity(vm) || vm.State != evacv1.VMState_VM_STATE_PENDING && vm.State != evacv1.VMState_VM_STATE_STARTING && !vm.Restarting
+	})
+	if report.err = cmp.Or(err, checkRunning(vm)); report.err != nil {
+		report.Error = formatError(report.err)
+	}
+	return report.err
 }

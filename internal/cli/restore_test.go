@@ -40,7 +40,7 @@ func (*backupService) ListBackups(context.Context, *evacv1.ListBackupsRequest) (
 
 func (f *backupService) RestoreBackup(_ context.Context, request *evacv1.RestoreBackupRequest) (*evacv1.RestoreBackupResponse, error) {
 	f.recordCall(request.SourceVmId)
-	return &evacv1.RestoreBackupResponse{Restored: true, Vm: &evacv1.VM{Address: "10.9.0." + request.SourceVmId}}, nil
+	return &evacv1.RestoreBackupResponse{Restored: true, Vm: &evacv1.VM{State: evacv1.VMState_VM_STATE_RUNNING, Address: "10.9.0." + request.SourceVmId}}, nil
 }
 
 func (*backupService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
@@ -52,13 +52,17 @@ func (f *backupService) CreateSnapshot(_ context.Context, request *evacv1.Create
 	return &evacv1.CreateSnapshotResponse{Snapshot: &evacv1.Snapshot{Name: request.Snapshot}}, vmrecord.ValidateName("snapshot", request.Snapshot)
 }
 
-func TestClusterRestoreOrdersAndReportsItsRows(t *testing.T) {
-	service := &backupService{}
-	startService(t, service)
+// prepareRestoreArguments also sets the variables that the command needs.
+func prepareRestoreArguments(t *testing.T) []string {
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	t.Setenv("AWS_SESSION_TOKEN", "")
-	arguments := []string{"cluster", "restore", "--parallel", "1", "--object-store", "http://store.invalid/bucket", "--object-store-key", writeFile(t, "key", objectstore.FormatKey(objectstore.GenerateKey()))}
+	return []string{"cluster", "restore", "--parallel", "1", "--object-store", "http://store.invalid/bucket", "--object-store-key", writeFile(t, "key", objectstore.FormatKey(objectstore.GenerateKey()))}
+}
+
+func TestClusterRestoreOrdersAndReportsItsRows(t *testing.T) {
+	service, arguments := &backupService{}, prepareRestoreArguments(t)
+	startService(t, service)
 	stdout, _ := runCommand(t, exitUnavailable, arguments...)
 	if calls := service.listCalls(); !slices.Equal(calls, []string{"2", "1"}) {
 		t.Errorf("the restored IDs are %v, expected the VM with a requested address first", calls)

@@ -19,6 +19,7 @@ import (
 	"evac/internal/cli/manifest"
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/operator/apiserver"
 )
 
@@ -99,7 +100,12 @@ func newVMCreateCommand() *cobra.Command {
 
 // waitWhileStarting returns the latest state of a new VM, after at most bootTimeout.
 func (s *session) waitWhileStarting(ctx context.Context, vm *evacv1.VM) (*evacv1.VM, error) {
-	for start := time.Now(); vm.State == evacv1.VMState_VM_STATE_STARTING && time.Since(start) < bootTimeout; {
+	return s.waitForStart(ctx, vm, time.Now().Add(bootTimeout), func(vm *evacv1.VM) bool { return vm.State != evacv1.VMState_VM_STATE_STARTING })
+}
+
+// waitForStart returns the first state of vm that hasStartEnded accepts, or the latest one at deadline.
+func (s *session) waitForStart(ctx context.Context, vm *evacv1.VM, deadline time.Time, hasStartEnded func(*evacv1.VM) bool) (*evacv1.VM, error) {
+	for hasTime := true; hasTime && !hasStartEnded(vm); hasTime = time.Now().Before(deadline) {
 		if err := workqueue.Sleep(ctx, bootPollInterval); err != nil {
 			return vm, fmt.Errorf("VM %s exists but is still starting: %w", vm.Spec.Name, err)
 		}
@@ -130,7 +136,20 @@ func checkRunning(vm *evacv1.VM) error {
 	if isRunning(vm) {
 		return nil
 	}
-	return fmt.Errorf("VM %s is %s; see evac events --vm %[1]s", vm.Spec.Name, describeVMState(vm))
+	return newExitError(getStartFailureStatus(vm), "VM %s is %s; see evac events --vm %[1]s", vm.Spec.Name, describeVMState(vm))
+}
+
+// lacksCapacity reports whether the placement of vm has found no host.
+func lacksCapacity(vm *evacv1.VM) bool {
+	return vm.State == evacv1.VMState_VM_STATE_PENDING && strings.Contains(vm.StateReason, placement.ErrNoCapacity.Error())
+}
+
+// getStartFailureStatus returns the exit status for a vm that should run and does not.
+func getStartFailureStatus(vm *evacv1.VM) int {
+	if lacksCapacity(vm) {
+		return exitNoCapacity
+	}
+	return exitFailed
 }
 
 func describeVMState(vm *evacv1.VM) string {
