@@ -42,7 +42,7 @@ With SIGSTOP on one of five real agents, the new VM survived all three cases, an
 Not covered without IDs: a proxy that terminates TLS, and a delay in the network on a used connection, unless it meets a
 reused VM name or would erase a disk. The second exception came later: a script that deletes a name before it creates it lost its
 new VM, because no earlier VM had the name. A pool now pays one refusal for deleting a VM younger than an idle connection.
-`CreateVM` has no ID to name, so such a delay can bring back an empty VM. Hosts have an ID but no revision.
+`CreateVM` has no ID to name, and got [its own rule](delayed-creation.md) later. Hosts have an ID but no revision.
 
 ## Revisions
 
@@ -68,7 +68,7 @@ retry loop would cost three commits and a tombstone.
 apply makes eight changes at a time, which all see the same free space. `ReplaceVM` really allocates the new VM, under a
 staging name, so the existing cleanup of abandoned creations covers it. Memory may count on the old VM's allocation;
 otherwise an anti-affinity group as large as the fleet could never be resized. Disks need room twice. A crash of the
-agent between the deletion and the activation is not rolled forward; what is missing then is an empty VM.
+agent between the deletion and the activation was at first not [rolled forward](interrupted-replacement.md).
 
 ## Failover of the client
 

@@ -1,17 +1,28 @@
-# Limits of requests and status that remain
+# Limits of requests, forecasts and events that remain
 
-A review of the journal (by a model) listed these. None has had a new attempt at a fix.
+A review of the journal (by a model) listed these. The limits of old data directories are with the [disk faults](remaining-disk-limits.md).
 
-| Limit | Why it remains |
+## Open bugs
+
+| Test | Why it remains |
 |---|---|
-| A delayed request without `vmId` or `revision` can act on a later state, and a delayed `CreateVM` can follow a deletion. | If no agent saw the delay, its bytes equal those of a new request. Refusing all such requests would break the documented plain calls. |
-| An agent that crashes inside `ReplaceVM`, after the deletion, leaves no VM. | The caller asked for that deletion and gets an error. What is missing is an empty VM, which a repeated `apply` creates. |
-| Several old data directories that start without a witness serve old blocks. | Their files are those of a power loss at that time, after which they must serve. Only state outside the copies can tell the two apart. |
-| Snapshots of `disks` on several holders that lack only the last second can pass. | It is fixable, by a sync of a second volume before every acknowledgment. |
-| A backed replica that a forced recovery adopts counts as full while it fetches. | `buildRecord` sets no `Backing`. That field also selects what uploads and compactions do, so the change needs more than a status test. |
-| `host plan` is too low after a link collapses, and for a last copy. | It projects the present rates. It does not model processors, or holders that have no notice yet. |
+| `delayed-change-without-revision` | On a used connection, the bytes and the timing of a delayed request equal those of a new one after an idle period. The agent refuses both where a name has changed hands, a disk would be erased or a [deleted VM would return](delayed-creation.md). Doing so after every change would refuse most calls of a connection pool, and still miss a delay in a proxy. A request with `vmId` and `revision` is safe. |
+| `plan-without-last-copy` | No fix was built. The agent of the call does not know how many bytes of a disk are allocated, nor which host would receive them. The plan lists such a disk as at risk and exits with 8, so only its times are too low. |
+| Those that end in `at-version-2` | Their fixes store or send a field that the previous release rejects, and a cluster must stay able to return to it for an hour. |
 
-## A loosened test
+## No promise is broken
 
-`TestColdReplicaIsFallbackOnlyWhileNearlyCurrent` allows a third of the guests an outdated fallback. Its original assertion, none after
-10 minutes, passed 10 runs and then failed 7 of 40, so it was not restored. The test attributes that to its samples of eight pages.
+| Case | Why |
+|---|---|
+| `host plan` is too low after a link collapses, or if processors limit the transfer | It is a projection of measured rates, as the guarantees say. An idle link shows its rate only under load, and the command promises to change nothing. |
+| A backed replica that a forced recovery adopts counts as full | That is [fixed](adopted-backed-replica.md), except after a crash between two commits of the recovery. The error then ends with the fetch. |
+| Host events and those of deleted VMs are lost with a shard's last replica | That takes all five voters. The guarantees promise the events of existing VMs only, and `catalog_recovered` marks the gap. |
+| A post-copy that fails has no `migrated` event | That event says that the guest kept its memory. The VM gets `evicted` and `restarted`. |
+| An interrupted recovery has no `recovered` event | A VM group with a survivor is rebuilt in the same commit as the event. If it had none, the event can be missing, but the restart has its own with the cause `recovery`. If only the other groups were rebuilt, the recovery has not restarted the VM yet. The operator has accepted the loss in each case. |
+
+## Leads that did not reproduce
+
+| Lead | Result |
+|---|---|
+| The export of a VM that had never run timed out after a recovery | In 24 simulated cases, with one to three replicas lost, every export after a successful recovery returned the disk; `TestNeverStartedVMCanBeExportedAfterItsRecovery` keeps three. The recovery fails with its reason if every replica is gone and an earlier export has attached the disk, or if every voter is gone too. |
+| `degraded_disks` is empty with two of three hosts | It no longer is: `TestDiskIsDegradedWithTwoOfThreeHosts`. |

@@ -14,8 +14,12 @@ import (
 	"evac/internal/format/wire"
 )
 
-// downHostRetention is how long a shard keeps a host that ended without a release.
-const downHostRetention = 24 * time.Hour
+const (
+	// downHostRetention is how long a shard keeps a host that ended without a release.
+	downHostRetention = 24 * time.Hour
+	// gatewayDownMessage tells the host_down event of a gateway from that of an agent.
+	gatewayDownMessage = "the gateway has stopped or failed"
+)
 
 // HostEntry records a node in the shard of its name, so that whichever host leads the shard when the
 // node disappears reports that once.
@@ -61,6 +65,19 @@ func (c *Client) AddHost(ctx context.Context, member membership.Member) error {
 // idempotent.
 func (c *Client) RemoveHost(ctx context.Context, shard Shard, host ids.HostID) error {
 	return c.proposeCommand(ctx, shard, command{RemoveHost: host})
+}
+
+// ListDownAgents returns each agent with name that has had a host_down event within downHostRetention, also
+// those whose name another one has taken since.
+func (c *Client) ListDownAgents(ctx context.Context, name string) (hosts []ids.HostID, err error) {
+	page, err := runQuery[eventPage](ctx, c, GetShard(name), query{Events: &eventQuery{}})
+	for _, event := range page.Events {
+		isAgentDown := event.Type == vmrecord.EventHostDown && event.Message != gatewayDownMessage && event.HostID != 0
+		if isAgentDown && event.Host == name && time.Since(event.Time) <= downHostRetention && !slices.Contains(hosts, event.HostID) {
+			hosts = append(hosts, event.HostID)
+		}
+	}
+	return hosts, err
 }
 
 // getHost returns the zero entry for a host that is not recorded.
@@ -135,7 +152,7 @@ func (s shardState) removeHost(id ids.HostID) error {
 	case host.IsReleased:
 		return err
 	case host.Role == membership.RoleGateway:
-		event.Message = "the gateway has stopped or failed"
+		event.Message = gatewayDownMessage
 	case host.IsRevoked:
 		event.Message = "under notice, before its release"
 	case host.IsDraining:

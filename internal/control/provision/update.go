@@ -50,6 +50,9 @@ func (p *Provisioner) growDisk(ctx context.Context, entry catalog.Entry, sizeByt
 	}
 	noteEffect(ctx)
 	return func(record vmrecord.Record) error {
+		if record.Intent == vmrecord.IntentDeleted {
+			return fmt.Errorf("VM %s is being deleted: %w", record.Spec.Name, catalog.ErrNotFound)
+		}
 		if record.ChangeCount -= claimCount; precondition(record) != nil {
 			return fmt.Errorf("the disk of VM %s has grown, but the VM changed before its spec was stored; repeat the update", record.Spec.Name)
 		}

@@ -13,16 +13,20 @@ import (
 	"evac/internal/disk/replicastore"
 )
 
+func (c *testCluster) restartOneHolderAfterFailedAttachment() {
+	device := c.attachDisk(controlHosts[1], 1)
+	c.writeBlock(device, 0, 1)
+	c.crashHosts(1, 2, 3)
+	requireError(c.t, device.WriteAt(c.t.Context(), makeBlock(2), 0), ErrDiskLost)
+	c.waitUntil("the final stamp is recorded", func() bool { return c.readRecord().IsAcknowledgedFinal() })
+	requireError(c.t, c.getObserver().Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.t.Context()), ErrDiskLost)
+	c.startHost(1)
+	c.startHost(4)
+}
+
 func TestFailedAttachmentKeepsFinalStamp(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-		device := c.attachDisk(controlHosts[1], 1)
-		c.writeBlock(device, 0, 1)
-		c.crashHosts(1, 2, 3)
-		requireError(t, device.WriteAt(t.Context(), makeBlock(2), 0), ErrDiskLost)
-		c.waitUntil("the final stamp is recorded", func() bool { return c.readRecord().IsAcknowledgedFinal() })
-		requireError(t, c.getObserver().Attach(testDisk, testSizeBytes, 2).WaitUntilReady(t.Context()), ErrDiskLost)
-		c.startHost(1)
-		c.startHost(4)
+		c.restartOneHolderAfterFailedAttachment()
 		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
 		c.requireBlock(c.attachDisk(1, 3), 0, 1)
 	})

@@ -153,9 +153,25 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 	if isInService {
 		return nil, newError(connect.CodeFailedPrecondition, "host %s is running, or has not been silent for long; drain it until it is released, or stop it", request.Host)
 	}
+	if id.String() != request.Host {
+		if err := s.validateUniqueHostName(ctx, host.Member); err != nil {
+			return nil, err
+		}
+	}
 	caller := getCaller(ctx).DescribeCaller()
 	if err = s.Keys.RemoveHost(ctx, id, caller); host.Member.Role == membership.RoleGateway {
 		err = s.Keys.RemoveHost(ctx, id.GetGatewayID(), caller) // Its success also stores and spreads the first removal.
 	}
 	return &evacv1.RemoveHostResponse{HostId: id.String()}, err
+}
+
+// validateUniqueHostName fails if the name of listed also denotes an earlier agent that could still rejoin.
+func (s *Server) validateUniqueHostName(ctx context.Context, listed membership.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	hosts, err := s.Catalog.ListDownAgents(ctx, listed.Name)
+	if hosts = slices.DeleteFunc(hosts, func(host ids.HostID) bool { return host == listed.ID || s.Authority.IsHostRemoved(host) }); len(hosts) > 0 {
+		return newError(connect.CodeFailedPrecondition, "the name %s denotes the host with ID %s and the earlier hosts %v; remove each by its ID", listed.Name, listed.ID, hosts)
+	}
+	return err
 }

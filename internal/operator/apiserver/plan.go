@@ -92,15 +92,21 @@ func listGroupsLosingMajority(selected []membership.Member, entries []catalog.En
 }
 
 // addRisks places the selected hosts' VMs as an evacuation would: by priority, largest first, each
-// on the host with the most free memory of those that can run it.
+// on the host with the most free memory of those that can run it. The VMs of other hosts that are
+// leaving or silent go first, because they already seek room.
 func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Member, fleet []clusterstate.Host, entries []catalog.Entry) {
 	isSelected, isSurvivor := map[ids.HostID]bool{}, map[ids.HostID]bool{}
 	for _, member := range selected {
 		isSelected[member.ID] = true
 	}
 	var targets []*placement.Load
+	hasNoDeadline, migrationTargets := map[ids.HostID]bool{}, map[string]ids.HostID{}
 	for _, report := range fleet {
 		status := report.Status
+		hasNoDeadline[report.Member.ID] = report.IsReachable && !status.Revoked && !isSelected[report.Member.ID]
+		for _, migration := range status.Migrations {
+			migrationTargets[migration.VM] = migration.Target.Host
+		}
 		if report.IsStaying() && !isSelected[report.Member.ID] {
 			isSurvivor[report.Member.ID] = true
 			if status.Load.Memory.ClosedReason == "" {
@@ -109,6 +115,12 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		}
 	}
 	slices.SortFunc(entries, func(a, b catalog.Entry) int {
+		if isFirstSelected := isSelected[a.Record.Owner.Host]; isFirstSelected != isSelected[b.Record.Owner.Host] {
+			if isFirstSelected {
+				return 1
+			}
+			return -1
+		}
 		first, second := a.Record.Spec, b.Record.Spec
 		return cmp.Or(cmp.Compare(second.Priority, first.Priority), cmp.Compare(second.MemoryBytes, first.MemoryBytes), cmp.Compare(first.Name, second.Name))
 	})
@@ -117,7 +129,8 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		if !slices.ContainsFunc(entry.ListCompleteHosts(), func(host ids.HostID) bool { return isSurvivor[host] }) {
 			response.DisksAtRisk = append(response.DisksAtRisk, spec.Name)
 		}
-		if !isSelected[entry.Record.Owner.Host] {
+		// The load of a target includes the VMs that are moving to it.
+		if !entry.Record.HasOwner() || isSurvivor[entry.Record.Owner.Host] || isSurvivor[migrationTargets[spec.Name]] {
 			continue
 		}
 		demand := supervisor.GetDemand(entry.Record, true)
@@ -127,7 +140,7 @@ func addRisks(response *evacv1.PlanEvacuationResponse, selected []membership.Mem
 		index := slices.IndexFunc(targets, func(load *placement.Load) bool { return load.CanRun(demand) })
 		if index >= 0 && targets[index].Memory.GetAvailableBytes(true) >= spec.MemoryBytes {
 			targets[index].Memory.UsedBytes += spec.MemoryBytes
-		} else {
+		} else if !hasNoDeadline[entry.Record.Owner.Host] {
 			response.MissingMemoryBytes += spec.MemoryBytes
 			response.VmsWithoutCapacity = append(response.VmsWithoutCapacity, spec.Name)
 		}

@@ -83,14 +83,33 @@ func (s *Server) validateCreatedBefore(ctx context.Context, record vmrecord.Reco
 		return nil
 	}
 	if !isStrict && !createTime.After(arrival.time) {
-		history, shardErrors := s.Catalog.ListEvents(ctx, record.Spec.Name, catalog.Cursor{})
-		events, err := history.Events, shardErrors.ToError()
-		if err != nil || !slices.ContainsFunc(events, func(event catalog.Event) bool { return event.Type == vmrecord.EventDeleted }) {
+		if wasDeleted, err := s.hasDeletionAfter(ctx, record.Spec.Name, time.Time{}); err != nil || !wasDeleted {
 			return err
 		}
 	}
 	return newRefusal(connect.CodeUnavailable, client.RefusalDelayed,
 		"VM %s with ID %s may have been created after the request was sent, so it was not executed; repeat it, or set vm_id", record.Spec.Name, record.ID)
+}
+
+// validateNoLaterDeletion refuses a creation that may have been delayed by more than maxRequestDelay, past a deletion of name.
+func (s *Server) validateNoLaterDeletion(ctx context.Context, name string, arrival arrival) error {
+	if arrival.time.Sub(arrival.earliestSendTime) <= maxRequestDelay {
+		return nil
+	}
+	if wasDeleted, err := s.hasDeletionAfter(ctx, name, arrival.earliestSendTime); err != nil || !wasDeleted {
+		return err
+	}
+	return newRefusal(connect.CodeUnavailable, client.RefusalDelayed, "VM %s may have been deleted after the request was sent, so it was not executed; repeat it", name)
+}
+
+// hasDeletionAfter reports whether the event history has a deletion of a VM with name that is later than startTime.
+func (s *Server) hasDeletionAfter(ctx context.Context, name string, startTime time.Time) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	history, shardErrors := s.Catalog.ListEvents(ctx, name, catalog.Cursor{})
+	return slices.ContainsFunc(history.Events, func(event catalog.Event) bool {
+		return event.Type == vmrecord.EventDeleted && event.Time.After(startTime)
+	}), shardErrors.ToError()
 }
 
 // measureClockOffset returns by how much the clock of host is provably ahead of the local one, or

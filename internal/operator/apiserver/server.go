@@ -126,6 +126,7 @@ var errorCodes = []struct {
 	{blockstore.ErrOutdatedRecord, connect.CodeFailedPrecondition},
 	{diskrecord.ErrTooManyPins, connect.CodeResourceExhausted},
 	{catalog.ErrNotFound, connect.CodeNotFound},
+	{multiraft.ErrGroupNotFound, connect.CodeNotFound},
 	{errHostNotFound, connect.CodeNotFound},
 	{pki.ErrTokenNotFound, connect.CodeNotFound},
 	{pki.ErrInvalidToken, connect.CodeUnauthenticated},

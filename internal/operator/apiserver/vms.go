@@ -18,6 +18,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/catalog"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/hostcontrol"
@@ -112,6 +113,9 @@ func (s *Server) publishRecord(ctx context.Context, record vmrecord.Record) {
 func (s *Server) CreateVM(ctx context.Context, request *evacv1.CreateVMRequest) (*evacv1.CreateVMResponse, error) {
 	spec, err := s.parseSpec(ctx, request.Spec)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.validateNoLaterDeletion(ctx, spec.Name, getArrival(ctx)); err != nil {
 		return nil, err
 	}
 	entry, created, err := s.Provisioner.CreateVM(ctx, provision.Request{Spec: spec, IsStopped: request.Stopped, AwaitsImport: request.AwaitsImport})
@@ -353,12 +357,35 @@ func (s *Server) MigrateVM(ctx context.Context, request *evacv1.MigrateVMRequest
 	}
 	result, err := hostcontrol.MigrateMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, migrateRequest)
 	if err != nil {
-		return nil, err
+		return nil, s.explainMigrationError(ctx, entry.Record, err)
 	}
 	return &evacv1.MigrateVMResponse{
 		Vm: s.describeMigratedVM(ctx, entry, result.Owner, result.Epoch), Duration: durationpb.New(result.Duration),
 		Pause: durationpb.New(result.Pause), SentBytes: result.SentBytes,
 	}, nil
+}
+
+// explainMigrationError gives callErr a definite code if a stop, restart or deletion has ended the guest of observed.
+func (s *Server) explainMigrationError(ctx context.Context, observed vmrecord.Record, callErr error) error {
+	if connect.CodeOf(convertError(callErr)) != connect.CodeUnavailable {
+		return callErr
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	hasGuestEnded := func(record vmrecord.Record) bool { return !record.Booted || record.BootID != observed.BootID }
+	record, err := vmrecord.Type.Read(ctx, s.Groups, observed.ID)
+	if err == nil {
+		record, err = s.waitForRecord(ctx, record, func(record vmrecord.Record) bool {
+			return record.Intent == vmrecord.IntentRunning || hasGuestEnded(record)
+		})
+	}
+	switch wasRequested := observed.Intent != vmrecord.IntentRunning || record.ChangeCount != observed.ChangeCount; {
+	case errors.Is(err, multiraft.ErrGroupNotFound):
+		return newError(connect.CodeNotFound, "VM %s has been deleted: %w", observed.Spec.Name, callErr)
+	case err == nil && wasRequested && hasGuestEnded(record):
+		return newError(connect.CodeFailedPrecondition, "the guest of VM %s has ended: %w", observed.Spec.Name, callErr)
+	}
+	return callErr
 }
 
 // describeMigratedVM falls back to the entry from before the move, so that a completed migration is not
@@ -374,8 +401,11 @@ func (s *Server) describeMigratedVM(ctx context.Context, entry catalog.Entry, ow
 // CancelMigration implements the API call of the same name.
 func (s *Server) CancelMigration(ctx context.Context, request *evacv1.CancelMigrationRequest) (*evacv1.CancelMigrationResponse, error) {
 	entry, key, err := s.readOwnedVM(ctx, request.Name, request.VmId, request.Epoch)
-	if err == nil {
-		_, err = hostcontrol.CancelMigrationMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, key)
+	if err != nil {
+		return nil, err
 	}
-	return &evacv1.CancelMigrationResponse{}, err
+	if _, err = hostcontrol.CancelMigrationMethod.Call(ctx, s.Transport, entry.Record.Owner.Host, key); err != nil {
+		return nil, s.explainMigrationError(ctx, entry.Record, err)
+	}
+	return &evacv1.CancelMigrationResponse{}, nil
 }
