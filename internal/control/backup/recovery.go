@@ -15,6 +15,7 @@ import (
 	"evac/internal/control/provision"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
+	"evac/internal/disk/objectstore"
 )
 
 // RestoreImage copies an image of source, unless this cluster has one of its name.
@@ -64,6 +65,13 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, sta
 	if err != nil {
 		return RestoredVM{}, err
 	}
+	readCtx, cancel := context.WithTimeout(ctx, provision.CreateTimeout)
+	defer cancel()
+	if entry, err := s.Provisioner.Catalog.GetEntry(readCtx, stored.document.Spec.Name); err == nil && entry.Record.ID == vm {
+		return s.restoreOwnVM(ctx, source, stored.store, entry.Record, staysStopped)
+	} else if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return RestoredVM{}, err
+	}
 	r := &restoration{service: s, source: source, stored: stored}
 	disk, err := stored.findNextDisk(ctx)
 	if err == nil && disk.name == "" && errors.Is(stored.defect, errImportUnfinished) {
@@ -79,6 +87,27 @@ func (s *Service) RestoreVM(ctx context.Context, source Source, vm ids.VMID, sta
 		err = r.finishRestore(ctx, stored.document.IsRunning && !staysStopped)
 	}
 	return r.RestoredVM, err
+}
+
+// restoreOwnVM takes a VM whose own objects source has. Its document hides that of an earlier VM from which it was
+// restored, so that restore is repeated if there is one.
+func (s *Service) restoreOwnVM(ctx context.Context, source Source, store *objectstore.Store, record vmrecord.Record, staysStopped bool) (RestoredVM, error) {
+	if record.ImportSource != "" {
+		documents, err := listDocuments(ctx, store, documentPrefix)
+		if err != nil {
+			return RestoredVM{}, err
+		}
+		for _, document := range documents {
+			if document.ID != record.ID && strings.HasPrefix(record.ImportSource, checkpoint.GetDiskPrefix(document.ID)) {
+				return s.RestoreVM(ctx, source, document.ID, staysStopped)
+			}
+		}
+	}
+	if record.ImportState == vmrecord.ImportAwaited {
+		return RestoredVM{}, fmt.Errorf("VM %s of this cluster awaits its first import, and hides any earlier VM of that name in the bucket: %w", record.Spec.Name, vmrecord.ErrConflict)
+	}
+	return RestoredVM{}, fmt.Errorf("VM %s of this cluster is itself the VM of the backup; do not delete it, because that deletes the backup too; "+
+		"restore it into another cluster: %w", record.Spec.Name, vmrecord.ErrConflict)
 }
 
 // createVM drops a requested address that this cluster cannot grant.
@@ -113,7 +142,7 @@ func (r *restoration) createVM(ctx context.Context, sizeBytes int64) (err error)
 	if !existing.Equal(spec) {
 		return fmt.Errorf("VM %s: %w", spec.Name, provision.ErrExists)
 	} else if record.ImportState == vmrecord.ImportNone || record.ImportState == vmrecord.ImportIncomplete {
-		return fmt.Errorf("VM %s exists, and its disk is not from the bucket; delete the VM to restore it: %w", spec.Name, vmrecord.ErrConflict)
+		return fmt.Errorf("another VM has the name %s, and its disk is not from the bucket; delete that VM if its disk and snapshots are not needed: %w", spec.Name, vmrecord.ErrConflict)
 	}
 	return nil
 }

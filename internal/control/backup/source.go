@@ -102,11 +102,16 @@ func addLostDocuments(ctx context.Context, store *objectstore.Store, documents [
 		names, err := checkpoint.ListNames(ctx, store, checkpoint.GetDiskPrefix(disk))
 		if err != nil {
 			return nil, err
-		} else if slices.ContainsFunc(names, checkpoint.IsManifestName) {
+		} else if slices.ContainsFunc(names, checkpoint.IsManifestName) && slices.ContainsFunc(names, impliesOwnData) {
 			documents = append(documents, Document{ID: disk})
 		}
 	}
 	return documents, nil
+}
+
+// impliesOwnData is false for the first manifest of a clone, which only refers to its image. A failed creation can leave one.
+func impliesOwnData(name string) bool {
+	return !checkpoint.IsManifestName(name) || checkpoint.GetVersion(name) > 1
 }
 
 // loadImages accepts a missing index only if no image has objects.

@@ -216,6 +216,9 @@ func (p *Provisioner) cancelCreation(ctx context.Context, c *creation, mayRun bo
 	if c.owner.Host != 0 {
 		p.Placer.CancelReservation(ctx, c.owner.Host, c.vm)
 	}
+	if c.imageID != 0 && !mayRun {
+		_ = checkpoint.DeleteAll(ctx, p.Images.Objects.GetStore(), checkpoint.GetDiskPrefix(c.vm)) // A restore ignores the manifest that remains.
+	}
 	return true
 }
 

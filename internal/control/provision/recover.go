@@ -59,7 +59,7 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 		groups, recreatedCount, err := p.recoverCatalog(ctx)
 		if addResult(groups, err); recreatedCount > 0 {
 			addResult(nil, fmt.Errorf("%d catalog shards had no replica left, so a VM that has lost all of its own hosts too is neither recovered nor listed; "+
-				"compare evac vm list with the VMs that you expect, and start their hosts or use evac cluster restore", recreatedCount))
+				"compare evac vm list with the VMs that you expect, and start their hosts or name them to evac cluster restore", recreatedCount))
 		}
 		return nil
 	})

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
+)
+
+func TestRestoreFromTheOwnBucketWarnsAgainstADeletion(t *testing.T) {
+	for name, createVM := range map[string]func(*backupCluster){
+		"imported": func(b *backupCluster) { b.createFilledVM(1) },
+		"running":  func(b *backupCluster) { createVMs(b.Cluster, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBackupCluster(t, nil, func(b *backupCluster) {
+				createVM(b)
+				time.Sleep(publicationTime)
+				if _, err := b.restoreBackup(); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "do not delete") {
+					b.t.Errorf("the restore returned %v, expected a warning against the deletion of the VM", err)
+				}
+			})
+		})
+	}
+}
+
+// copyObjects adds the objects of source under prefix to the cluster's bucket.
+func (b *backupCluster) copyObjects(source *objectstoretest.Bucket, prefix string) {
+	ctx, store, priority := b.t.Context(), source.OpenStore(nil), objectstore.FixedPriority(0)
+	objects, err := store.List(ctx, prefix)
+	b.RequireNoError(err)
+	for _, object := range objects {
+		data, err := store.Get(ctx, object.Name, priority)
+		b.RequireNoError(err)
+		b.RequireNoError(b.bucket.OpenStore(nil).Put(ctx, object.Name, data, priority))
+	}
+}
+
+func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) { b.createFilledVM(1) })
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		time.Sleep(time.Minute) // Each cluster's clock starts at the same time.
+		b.copyObjects(source, "vms/")
+		b.copyObjects(source, b.listBackups().Vms[0].Id)
+		b.setHook(func(operation objectstore.Operation, name string) error {
+			if operation == objectstore.OperationGet && strings.HasSuffix(name, ".blocks") && getError(getAPIHost(b.Cluster).GetVM(subjectVM)) == nil {
+				return objectstore.ErrUnavailable
+			}
+			return nil
+		})
+		requireErrorCode(b.Cluster, connect.CodeUnavailable, getError(b.restoreBackup()))
+		b.clearHook()
+		time.Sleep(publicationTime)
+		b.RequireNoError(getError(b.restoreBackup()))
+		b.requireDisk(1)
+	})
+}
+
+// createClone returns a stopped VM that has only the blocks of its image.
+func (b *backupCluster) createClone() *evacv1.VM {
+	stream, err := b.api.ImportImage(b.t.Context())
+	b.RequireNoError(err)
+	b.RequireNoError(stream.Send(&evacv1.ImportImageRequest{Name: "base", SizeBytes: 4096, Data: []byte{1}, ZeroBytes: 4095}))
+	b.RequireNoError(getError(stream.CloseAndReceive()))
+	spec := newSubjectSpec()
+	spec.Image = "base"
+	response, err := b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})
+	b.RequireNoError(err)
+	time.Sleep(publicationTime)
+	return response.Vm
+}
+
+func TestClusterRestoreIgnoresTheManifestOfAFailedClone(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) { b.createClone() })
+	editObjects(source, "vms/", nil, removeContent)
+	runBackupCluster(t, source, func(b *backupCluster) {
+		if listing := b.listBackups(); len(listing.Vms)+len(listing.VmErrors) > 0 {
+			b.t.Errorf("the listing is %v, expected no VM", listing)
+		}
+	})
+}
+
+func TestCanceledCloneLeavesNoManifest(t *testing.T) {
+	t.Parallel()
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		vm := b.createClone()
+		expectedNames := listObjectNames(b.Cluster, ".manifest")
+		// Only the VM's group refuses a revision from the future, which follows the allocation of the disk.
+		request := &evacv1.ReplaceVMRequest{Spec: vm.Spec, Stopped: true, VmId: vm.Id, Revision: vm.Revision + 1}
+		requireErrorCode(b.Cluster, connect.CodeAborted, getError(b.api.ReplaceVM(b.t.Context(), request)))
+		if names := listObjectNames(b.Cluster, ".manifest"); len(names) != len(expectedNames) {
+			b.t.Errorf("the manifests are %v, expected %v", names, expectedNames)
+		}
+	})
+}
