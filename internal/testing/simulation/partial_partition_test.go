@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/operator/apiserver"
 )
 
@@ -160,4 +161,50 @@ func TestVotersDoNotFollowReplicasIntoOneZoneDuringPartition(t *testing.T) {
 		}
 		restoreCluster(c)
 	})
+}
+
+// The crashed host is in the zone that connects the other two, or in one of those.
+func TestCrashInPartitionBetweenTwoZonesStopsOnlyGroupsWithoutConnectedMajority(t *testing.T) {
+	for crashedIndex, name := range []string{"connecting zone", "cut zone"} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{HostCount: 9, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+				createVMs(c, 8)
+				hosts := c.ListHosts()
+				c.BlockZonePair(hosts[1].Zone, hosts[2].Zone)
+				time.Sleep(15 * time.Second)
+				before := listLedGroups(c)
+				hosts[crashedIndex].Crash()
+				time.Sleep(30 * time.Second)
+				after := listLedGroups(c)
+				for group, voters := range before {
+					var zoneCounts [3]int
+					for index, host := range hosts {
+						if index != crashedIndex && slices.Contains(voters, host.GetID()) {
+							zoneCounts[index%3]++
+						}
+					}
+					isRepaired := len(after[group]) == len(voters) && !slices.Contains(after[group], hosts[crashedIndex].GetID())
+					if zoneCounts == [3]int{0, 2, 2} {
+						t.Logf("group %s has no connected majority; repaired: %t", group, isRepaired)
+					} else if !isRepaired {
+						t.Errorf("group %s with %v voters left per zone has voters %v, expected a replacement of %s", group, zoneCounts, after[group], hosts[crashedIndex].GetID())
+					}
+				}
+				restoreCluster(c)
+			})
+		})
+	}
+}
+
+// listLedGroups returns the voters of each group that has a leader.
+func listLedGroups(c *Cluster) map[ids.GroupID][]ids.HostID {
+	voters := map[ids.GroupID][]ids.HostID{}
+	for _, host := range c.ListRunningHosts() {
+		for _, info := range host.GetNode().Groups.ListLocalGroups() {
+			if info.IsLeader {
+				voters[info.Group] = info.Voters
+			}
+		}
+	}
+	return voters
 }
