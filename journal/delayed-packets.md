@@ -32,9 +32,7 @@ The first review of this bug concluded that no fix fits into the pause. It overl
 **Cost.** The pause includes one round trip to the gateways that carried the VM's packets, and at most 84 ms if one does not answer. Such a gateway also delays the start of
 the pause, or a stop, by about 420 ms. A sending VM adds a record of 35 bytes per gateway every 100 ms. The first packet to a new gateway waits one round trip.
 
-**Not fixed.** A gateway that is stopped between its check and its write completes that write later; for packets between VMs it is one batch. Only the kernel could refuse it. A `tc` program would need more than
-`CAP_NET_ADMIN`, an nftables set with timeouts has the same race in its update, and io_uring cancels only a request that waits. None was built.
-`TestGatewayThatStopsBeforeItsWritePassesNoOldPacket` holds the gateway at that system call, and is expected to fail.
+A gateway that is stopped between its check and its write needs [a second check](stop-before-write.md) in the kernel.
 
 ## Tests
 

@@ -17,9 +17,9 @@
 // keeps no route on an old owner for more than 40 ms. At cluster version 2, which has no permits, only that
 // stops the delayed packets of a migration's source.
 //
-// The lease, the fences and the permit are checked for each packet immediately before its write to the device. User
-// space cannot make the check and the write atomic: a process that is stopped within those few
-// instructions completes that one write when it continues.
+// The lease, the fences and the permit are checked for each packet immediately before its write to the device. The
+// process can be stopped between the two, so the kernel checks the expiry of the lease and the permit again. Packets
+// between VMs lack that second check.
 package gateway
 
 import (
@@ -129,6 +129,11 @@ func Run(ctx context.Context, config Config) error {
 	path, err := configureKernelPath(device, vmNetwork)
 	if err != nil {
 		return err
+	}
+	if detachFilter, err := device.attachExpiryFilter(path.linkIndex); err != nil {
+		logger.Warn("without its BPF filter, which needs CAP_BPF, a frozen gateway can pass one late packet per shard", "error", err)
+	} else {
+		defer detachFilter()
 	}
 	scheduler := linksched.New(0)
 	defer scheduler.Close()

@@ -5,6 +5,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/format/version"
 	"evac/internal/route/guestfilter"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
@@ -93,12 +94,25 @@ func (s *shard) tryOutboundLocked(_ ids.VMID, message tunnel.Message) bool {
 		s.routeInboundLocked(destination, message)
 		s.inboundMu.Unlock()
 		s.needsFlush = true
-	case s.queue.writePacket(message.Payload):
-		s.countForwarded(message.Payload)
 	default:
-		s.writeFailureCount.Add(1)
+		return s.tryWriteLocked(message)
 	}
 	return true
+}
+
+// tryWriteLocked writes a permitted packet to the device, or returns false if its lease or its permit expires first.
+func (s *shard) tryWriteLocked(message tunnel.Message) bool {
+	expiry := s.outboundRoutes.GetExpiry(message.VM, message.Epoch)
+	if state := s.permits.states[instanceKey{message.VM, message.Epoch}]; state != nil && s.versions.IsEnabled(version.V3) && state.expiryTime.Before(expiry) {
+		expiry = state.expiryTime
+	}
+	isWritten, hasExpired := s.queue.writePacketBefore(message.Payload, expiry)
+	if isWritten {
+		s.countForwarded(message.Payload)
+	} else if !hasExpired {
+		s.writeFailureCount.Add(1)
+	}
+	return !hasExpired
 }
 
 func (s *shard) reportStaleLocked(host ids.HostID, route routelease.Route) {

@@ -1,18 +1,21 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"evac/internal/route/overlay"
 	"evac/internal/testing/knownbug"
 )
 
@@ -29,10 +32,10 @@ func callPtrace(request, thread int, address, data uintptr) unix.Errno {
 	return errno
 }
 
-func isEnteringWrite(thread, length int) bool {
+func isEnteringSyscall(thread int, isMatch func(syscallEntry) bool) bool {
 	var entry syscallEntry
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(thread), unsafe.Sizeof(entry), uintptr(unsafe.Pointer(&entry)), 0, 0)
-	return errno == 0 && entry.operation == unix.PTRACE_SYSCALL_INFO_ENTRY && entry.number == unix.SYS_WRITE && entry.arguments[2] == uint64(length)
+	return errno == 0 && entry.operation == unix.PTRACE_SYSCALL_INFO_ENTRY && isMatch(entry)
 }
 
 // seizeThreads repeats its listing until it finds no new thread. Later ones are traced from their creation.
@@ -60,8 +63,8 @@ func seizeThreads(process int) error {
 }
 
 // traceWrites reports to traced when it traces process, and returns when that has ended. It calls whileStopped
-// at the entry of each write of length bytes.
-func traceWrites(process, length int, traced chan<- error, whileStopped func()) {
+// at the entry of each system call for which isMatch is true.
+func traceWrites(process int, isMatch func(syscallEntry) bool, traced chan<- error, whileStopped func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	traced <- seizeThreads(process)
@@ -77,47 +80,114 @@ func traceWrites(process, length int, traced chan<- error, whileStopped func()) 
 		if signal&^0x80 == unix.SIGTRAP {
 			signal = 0
 		}
-		if isEnteringWrite(thread, length) {
+		if isEnteringSyscall(thread, isMatch) {
 			whileStopped()
 		}
 		_ = unix.PtraceSyscall(thread, int(signal)) // It fails for a thread that has ended.
 	}
 }
 
-func TestGatewayThatStopsBeforeItsWritePassesNoOldPacket(t *testing.T) {
-	const payloadSize = 123
-	c := startCluster(t)
-	child := exec.Command(getExecutablePath())
-	c.runGatewayCommand(child)
-	client, source := c.startMarkerClient()
-	packet := client.buildMarker(1, payloadSize)
+// stopGatewayAtSyscall sends packet, and returns when process enters the first system call for which isMatch is true.
+// That thread is stopped until resume is called.
+func (c *testCluster) stopGatewayAtSyscall(process int, source *overlay.Port, packet []byte, isMatch func(syscallEntry) bool) (resume func()) {
 	traced, stopped, resumed := make(chan error), make(chan struct{}), make(chan struct{})
-	go traceWrites(child.Process.Pid, len(packet), traced, func() {
+	go traceWrites(process, isMatch, traced, sync.OnceFunc(func() {
 		close(stopped)
 		select {
 		case <-resumed:
-		case <-t.Context().Done():
+		case <-c.Context().Done():
 		}
-	})
+	}))
 	c.requireSuccess(<-traced)
 	source.SendPackets([][]byte{packet})
 	select {
 	case <-stopped:
 	case <-time.After(testTimeout):
-		t.Fatal("the gateway has not begun to write the packet")
+		c.Fatal("the gateway has not begun to write the packet")
 	}
+	return func() { close(resumed) }
+}
+
+// stopGatewayBeforeDeviceWrite starts a cluster whose gateway is about to write marker 1 of source to its device.
+func stopGatewayBeforeDeviceWrite(t *testing.T) (client markerClient, source *overlay.Port, resume func()) {
+	const payloadSize = 123
+	c := startCluster(t)
+	child := exec.Command(getExecutablePath())
+	c.runGatewayCommand(child)
+	client, source = c.startMarkerClient()
+	packet := client.buildMarker(1, payloadSize)
+	return client, source, c.stopGatewayAtSyscall(child.Process.Pid, source, packet, func(entry syscallEntry) bool {
+		if entry.number != unix.SYS_WRITE || entry.arguments[2] < uint64(len(packet)) {
+			return false
+		}
+		path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", child.Process.Pid, entry.arguments[0]))
+		return path == tunControlPath
+	})
+}
+
+func TestGatewayThatStopsBeforeItsWritePassesNoOldPacket(t *testing.T) {
+	client, source, resume := stopGatewayBeforeDeviceWrite(t)
+	client.pauseSource(source, func() {})
+	target := client.agents[1].openPort(1, 2)
+	startEchoGuest(target)
+	resume()
+	client.sendMarker(target, 2)
+	client.requireMarker(2)
+}
+
+func TestGatewayThatStopsBeforeItsWritePassesPacketOfCurrentOwnerOnce(t *testing.T) {
+	client, source, resume := stopGatewayBeforeDeviceWrite(t)
+	time.Sleep(time.Second) // The permit expires.
+	resume()
+	client.sendMarker(source, 2)
+	client.requireMarker(1)
+	client.requireMarker(2)
+}
+
+// readProcessWord returns zero if address is not mapped.
+func readProcessWord(process int, address uint64) uint64 {
+	var word [8]byte
+	_, _ = unix.ProcessVMReadv(process, []unix.Iovec{{Base: &word[0], Len: 8}}, []unix.RemoteIovec{{Base: uintptr(address), Len: 8}}, 0)
+	return binary.NativeEndian.Uint64(word[:])
+}
+
+func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T) {
+	const paddingSize = 1000
+	c := startCluster(t)
+	child := exec.Command(getExecutablePath())
+	c.runGatewayCommand(child)
+	_, source := c.startMarkerClient()
+	markers := make(chan byte, 10)
+	c.agents[2].openPort(2, 1).Deliver(func(packets [][]byte) {
+		for _, packet := range packets {
+			markers <- packet[27]
+		}
+	})
+	c.createAddress(2)
+	c.waitUntilStats("VM 2 has a route", 0, func(stats Stats) bool { return stats.RouteCount == 2 })
+	process, packet := child.Process.Pid, append(buildPacket(getVMAddress(1), getVMAddress(2), 1), make([]byte, paddingSize)...)
+	resume := c.stopGatewayAtSyscall(process, source, packet, func(entry syscallEntry) bool {
+		if entry.number != unix.SYS_SENDMMSG {
+			return false
+		}
+		const headerSize = unix.SizeofMsghdr + 8 // struct mmsghdr
+		for index := range entry.arguments[2] {
+			vector := readProcessWord(process, entry.arguments[1]+index*headerSize+uint64(unsafe.Offsetof(unix.Msghdr{}.Iov)))
+			if readProcessWord(process, vector+uint64(unsafe.Offsetof(unix.Iovec{}.Len))) > paddingSize {
+				return true
+			}
+		}
+		return false
+	})
 	c.pauseSource(source, func() {})
 	target := c.agents[1].openPort(1, 2)
 	startEchoGuest(target)
-	close(resumed)
-	client.sendMarker(target, 2)
-	var marker [1]byte
-	c.requireSuccess(client.connection.SetReadDeadline(time.Now().Add(testTimeout)))
-	_, err := client.connection.Read(marker[:])
-	c.requireSuccess(err)
-	knownbug.ExpectFailure(t, "stop-before-packet-write", func(t testing.TB) {
-		if marker[0] != 2 {
-			t.Errorf("received marker %d, expected the target's marker 2", marker[0])
+	resume()
+	target.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
+	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })
+	knownbug.ExpectFailure(t, "stop-before-send-between-vms", func(t testing.TB) {
+		if marker := <-markers; marker != 2 {
+			t.Errorf("received marker %d, expected the target's marker 2", marker)
 		}
 	})
 }

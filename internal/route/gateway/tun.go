@@ -24,6 +24,11 @@ type tunDevice []*tunQueue
 type tunQueue struct {
 	fd   int
 	name string
+	// The next fields are valid if hasExpiryFilter is set. dropCount is the last value read at index of the map dropCountsFD.
+	hasExpiryFilter bool
+	index           uint32
+	dropCountsFD    int
+	dropCount       uint64
 	// buffers and packets belong to the caller of readPackets. The extra byte distinguishes an oversized
 	// packet from a full one.
 	buffers [tunBatchSize][driver.MTU + 1]byte

@@ -87,6 +87,17 @@ func (c *Cache) ObserveOwner(vm ids.VMID, owner ids.HostID, epoch ids.Epoch) (Ro
 	return c.table.ObserveOwner(vm, owner, epoch)
 }
 
+// GetExpiry returns a time until which the lease of vm covers epoch, or the zero time if it does not.
+func (c *Cache) GetExpiry(vm ids.VMID, epoch ids.Epoch) time.Time {
+	if !c.grantsByVM[vm].isValid() {
+		c.loadGrant(vm)
+	}
+	if cached := c.grantsByVM[vm]; cached != nil && !cached.isRevoked.Load() && cached.Epoch == epoch {
+		return cached.expiry
+	}
+	return time.Time{}
+}
+
 func (c *Cache) loadGrant(vm ids.VMID) {
 	if len(c.grantsByVM) >= maxCachedRouteCount {
 		clear(c.grantsByVM)
