@@ -12,6 +12,8 @@ dropped packet like any other without a permit, so the current owner loses nothi
 At its start the gateway tests the program with an expired and a current packet, because the kernel's clock ignores time namespaces.
 If that fails, or without `CAP_BPF`, it warns and runs as before: refusing to start would break an upgrade under an operator's own unit.
 
+The first program loaded only for root: without `CAP_PERFMON` the verifier refused its uninitialized stack. The tests now run the gateway with the unit's capabilities.
+
 | Rejected | Why |
 |---|---|
 | An nftables set with timeouts | Its update has the same race. |

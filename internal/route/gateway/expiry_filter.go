@@ -43,6 +43,9 @@ func buildExpiryProgram(dropCountsFD int) []bpfInstruction {
 		verdictNext, verdictDrop                         = -1, 2
 	)
 	return []bpfInstruction{
+		// Without CAP_PERFMON, the verifier requires an initialized stack.
+		{unix.BPF_ST | unix.BPF_MEM | unix.BPF_DW, 0x0a, -16, 0},
+		{unix.BPF_ST | unix.BPF_MEM | unix.BPF_DW, 0x0a, -8, 0},
 		{unix.BPF_LDX | unix.BPF_MEM | unix.BPF_W, 0x12, 0, 0}, // r2 = skb.len - trailerSize
 		{addImmediate, 0x02, 0, -trailerSize},
 		{moveRegister, 0xa3, 0, 0}, // r3 = &trailer

@@ -112,7 +112,8 @@ func (c *testCluster) stopGatewayAtSyscall(process int, source *overlay.Port, pa
 func stopGatewayBeforeDeviceWrite(t *testing.T) (client markerClient, source *overlay.Port, resume func()) {
 	const payloadSize = 123
 	c := startCluster(t)
-	child := exec.Command(getExecutablePath())
+	// These are the capabilities of evac-gateway.service, with which the BPF verifier is stricter than for root.
+	child := exec.Command("setpriv", "--bounding-set", "-all,+net_admin,+net_bind_service,+bpf", getExecutablePath())
 	c.runGatewayCommand(child)
 	client, source = c.startMarkerClient()
 	packet := client.buildMarker(1, payloadSize)
