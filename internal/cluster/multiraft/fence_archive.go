@@ -22,7 +22,7 @@ const (
 	fenceArchiveInterval = time.Second
 )
 
-// FenceArchiveConfig holds the dependencies of RunFenceArchive.
+// FenceArchiveConfig holds the dependencies of a FenceArchive.
 type FenceArchiveConfig struct {
 	Transport *transport.Transport
 	FS        vfs.FS
@@ -32,8 +32,8 @@ type FenceArchiveConfig struct {
 	Logger           *slog.Logger
 }
 
-// fenceArchive holds the newest generation of each recovered group.
-type fenceArchive struct {
+// FenceArchive holds the newest generation of each recovered group. It is safe for concurrent use.
+type FenceArchive struct {
 	FenceArchiveConfig
 
 	mu          sync.Mutex
@@ -41,23 +41,33 @@ type fenceArchive struct {
 	isUnsaved   bool
 }
 
+// LoadFenceArchive returns an archive with the fences in config.Directory.
+func LoadFenceArchive(config FenceArchiveConfig) *FenceArchive {
+	a := &FenceArchive{FenceArchiveConfig: config, generations: map[ids.GroupID]Generation{}}
+	if err := a.loadFences(); err != nil {
+		a.Logger.Warn("cannot read the stored recovery fences, so only those of the running agents are known", "error", err)
+	}
+	return a
+}
+
+// GetGeneration returns the newest known generation of group.
+func (a *FenceArchive) GetGeneration(group ids.GroupID) Generation {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.generations[group]
+}
+
 // RunFenceArchive stores the fences of the cluster on a node without replicas, until ctx ends. A recovery that reaches
 // the node starts a higher generation than any earlier one, even if the hosts of that one are all down.
 //
 // It passes no fence on: that would remove the old replicas, which are then all that is left to recover from.
-func RunFenceArchive(ctx context.Context, config FenceArchiveConfig) {
-	a := &fenceArchive{FenceArchiveConfig: config, generations: map[ids.GroupID]Generation{}}
-	if err := a.loadFences(); err != nil {
-		a.Logger.Warn("cannot read the stored recovery fences, so only those of the running agents are known", "error", err)
-	}
+func (a *FenceArchive) RunFenceArchive(ctx context.Context) {
 	addFencesMethod.Handle(a.Transport, func(_ context.Context, _ ids.HostID, update fenceUpdate) (struct{}, error) {
 		a.addFences(update)
 		return struct{}{}, nil
 	})
 	inspectMethod.Handle(a.Transport, func(_ context.Context, _ ids.HostID, group ids.GroupID) (report, error) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		return report{Generation: a.generations[group]}, nil
+		return report{Generation: a.GetGeneration(group)}, nil
 	})
 	var mergedDigests map[uint64]bool
 	for isRunning, hasSaveFailed := true, false; isRunning; {
@@ -71,7 +81,7 @@ func RunFenceArchive(ctx context.Context, config FenceArchiveConfig) {
 	}
 }
 
-func (a *fenceArchive) addFences(update fenceUpdate) {
+func (a *FenceArchive) addFences(update fenceUpdate) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, added := range update.Fences {
@@ -82,7 +92,7 @@ func (a *fenceArchive) addFences(update fenceUpdate) {
 }
 
 // fetchFences asks at most one host whose digest is not in mergedDigests, and returns the current digests that are merged.
-func (a *fenceArchive) fetchFences(ctx context.Context, mergedDigests map[uint64]bool) map[uint64]bool {
+func (a *FenceArchive) fetchFences(ctx context.Context, mergedDigests map[uint64]bool) map[uint64]bool {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	merged, hasAsked := map[uint64]bool{}, false
@@ -100,7 +110,7 @@ func (a *fenceArchive) fetchFences(ctx context.Context, mergedDigests map[uint64
 	return merged
 }
 
-func (a *fenceArchive) loadFences() error {
+func (a *FenceArchive) loadFences() error {
 	data, err := durable.ReadFile(a.FS, a.FS.PathJoin(a.Directory, fenceArchiveFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -115,7 +125,7 @@ func (a *fenceArchive) loadFences() error {
 	return err
 }
 
-func (a *fenceArchive) saveFences() error {
+func (a *FenceArchive) saveFences() error {
 	var stored fenceUpdate
 	a.mu.Lock()
 	if a.isUnsaved {
@@ -142,19 +152,24 @@ func (n *Node) listFenceArchives() []ids.HostID {
 	return n.config.ListFenceArchives()
 }
 
-// fetchGenerationBound returns a generation that group may have reached on hosts that are all down.
-func (n *Node) fetchGenerationBound(ctx context.Context, group ids.GroupID) Generation {
-	bound := inspection(callEachHost(ctx, n, inspectMethod, n.listFenceArchives(), group)).getNewestGeneration()
+// FetchArchivedGeneration returns the newest generation of group that a reachable FenceArchive knows.
+func (n *Node) FetchArchivedGeneration(ctx context.Context, group ids.GroupID) Generation {
+	return inspection(callEachHost(ctx, n, inspectMethod, n.listFenceArchives(), group)).getNewestGeneration()
+}
+
+// fetchGenerationBound returns a generation that group may have reached on hosts that are all down, and one that it has reached.
+func (n *Node) fetchGenerationBound(ctx context.Context, group ids.GroupID) (bound, archived Generation) {
+	archived = n.FetchArchivedGeneration(ctx, group)
 	if n.config.GetGenerationBound != nil {
-		bound = max(bound, n.config.GetGenerationBound(group))
+		bound = n.config.GetGenerationBound(group)
 	}
-	return bound
+	return max(bound, archived), archived
 }
 
 // FetchLostRecoveryCount returns how often group has been recovered, if this host has missed the latest of those
 // recoveries, and otherwise 0.
 func (n *Node) FetchLostRecoveryCount(ctx context.Context, group ids.GroupID) int {
-	if bound := n.fetchGenerationBound(ctx, group); bound > n.fences.getGeneration(group) {
+	if bound, _ := n.fetchGenerationBound(ctx, group); bound > n.fences.getGeneration(group) {
 		return int(bound >> generationRandomBits)
 	}
 	return 0

@@ -29,10 +29,10 @@ func TestFenceArchiveFetchesMissedFenceAndKeepsItAcrossRestart(t *testing.T) {
 			ctx, cancel := context.WithCancel(c.t.Context())
 			var archive sync.WaitGroup
 			archive.Go(func() {
-				RunFenceArchive(ctx, FenceArchiveConfig{
+				LoadFenceArchive(FenceArchiveConfig{
 					Transport: peers, FS: files, Directory: "/", Logger: slog.New(slog.DiscardHandler),
 					ListFenceDigests: func() map[ids.HostID]uint64 { return digests },
-				})
+				}).RunFenceArchive(ctx)
 			})
 			time.Sleep(time.Second)
 			found, err := inspectMethod.Call(ctx, node.config.Transport, host, testGroup)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// quorumCheckTimeout exceeds the time that an available group needs to elect a leader.
-	quorumCheckTimeout = 4 * time.Second
+	// QuorumCheckTimeout exceeds the time that an available group needs to elect a leader.
+	QuorumCheckTimeout = 4 * time.Second
 	inspectionTimeout  = 2 * time.Second
 )
 
@@ -37,8 +37,8 @@ type exportRequest struct {
 	Generation Generation `cbor:"4,keyasint,omitempty"`
 }
 
-// ForceRecover rebuilds a group that has lost its majority from the most advanced replica among
-// agents, the hints and the members that they name. The reachable replicas become the voters of a new
+// ForceRecover rebuilds a group that has lost its majority, or all hosts of its newest generation, from the most
+// advanced replica among agents, the hints and the members that they name. The reachable replicas become the voters of a new
 // generation, and every one of agents that answers gets its fence. It returns ErrGroupUnknown if none
 // has a replica. agents must be the live ones: it returns ErrMemberSilent if a member among them does not answer.
 //
@@ -98,7 +98,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 			err = fmt.Errorf("recover group %s: %w", group, err)
 		}
 	}()
-	bound := n.fetchGenerationBound(ctx, group)
+	bound, archived := n.fetchGenerationBound(ctx, group)
 	found := n.inspectGroup(ctx, group, appendMissing([]ids.HostID{n.host}, slices.Concat(n.GetHints(group), agents)...))
 	reachable, holders := slices.Sorted(maps.Keys(found)), found.listHolders()
 	// The first reachable host orders the calls for a group that has no holder.
@@ -109,7 +109,10 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 		return err
 	}
 	// An earlier holder of the locks may have started a generation.
-	if found = callEachHost(ctx, n, inspectMethod, reachable, group); len(found.rankSurvivors()) > 0 {
+	found = callEachHost(ctx, n, inspectMethod, reachable, group)
+	// The majority of a superseded generation does not count, and any silent agent may be a member of its successor.
+	isSuperseded := archived > found.getNewestGeneration()
+	if !isSuperseded && len(found.rankSurvivors()) > 0 {
 		n.AddHints(group, found.rankSurvivors())
 		if err := n.requireNoQuorum(ctx, group); err != nil {
 			return err
@@ -119,7 +122,11 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 	if found.isDestroyed() {
 		return ErrGroupNotFound
 	}
-	for _, host := range found.listMembers(n.GetHints(group)) {
+	members := found.listMembers(n.GetHints(group))
+	if isSuperseded {
+		members = agents
+	}
+	for _, host := range members {
 		if _, hasAnswered := found[host]; !hasAnswered && slices.Contains(agents, host) {
 			return fmt.Errorf("host %s: %w", host, ErrMemberSilent)
 		}
@@ -141,7 +148,7 @@ func (n *Node) startGeneration(ctx context.Context, group ids.GroupID, agents []
 }
 
 func (n *Node) requireNoQuorum(ctx context.Context, group ids.GroupID) error {
-	checkCtx, cancel := context.WithTimeout(ctx, quorumCheckTimeout)
+	checkCtx, cancel := context.WithTimeout(ctx, QuorumCheckTimeout)
 	defer cancel()
 	if _, err := n.GetGroupInfo(checkCtx, group); err == nil {
 		return ErrHasQuorum

@@ -14,7 +14,7 @@ import (
 
 // recoveryLockTimeout ends the lock of a caller that has crashed. It exceeds the time from the last
 // lock to the rebuild, which is a quorum check and an inspection.
-const recoveryLockTimeout = 2 * (quorumCheckTimeout + inspectionTimeout)
+const recoveryLockTimeout = 2 * (QuorumCheckTimeout + inspectionTimeout)
 
 var (
 	lockMethod = transport.Method[lockRequest, struct{}]{Name: "multiraft.lock-recovery", Class: linksched.ClassControl}

@@ -32,6 +32,9 @@ const (
 	silentMemberPollInterval = time.Second
 )
 
+var errMissedRecovery = errors.New("its running hosts have missed an earlier recovery; start a host that took part in it, " +
+	"or discard every change since then with evac catalog recover and evac vm recover")
+
 // Recovery is the result of RecoverAll.
 type Recovery struct {
 	Groups []ids.GroupID
@@ -56,7 +59,7 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 	var recoveries errgroup.Group
 	recoveries.SetLimit(maxRecoveryFanout / max(len(membership.ListAgents(p.Placer.Members)), 1))
 	recoveries.Go(func() error {
-		groups, recreatedCount, err := p.recoverCatalog(ctx)
+		groups, recreatedCount, err := p.recoverCatalog(ctx, false)
 		if addResult(groups, err); recreatedCount > 0 {
 			addResult(nil, fmt.Errorf("%d catalog shards had no replica left, so a VM that has lost all of its own hosts too is neither recovered nor listed; "+
 				"compare evac vm list with the VMs that you expect, and start their hosts or name them to evac cluster restore", recreatedCount))
@@ -83,14 +86,14 @@ func (p *Provisioner) RecoverAll(ctx context.Context) (result Recovery) {
 // RecoverCatalog starts a new generation of each catalog shard that has no majority, and returns those
 // shards once their leaders have rebuilt them from the VM groups.
 func (p *Provisioner) RecoverCatalog(ctx context.Context) ([]ids.GroupID, error) {
-	recovered, _, err := p.recoverCatalog(ctx)
+	recovered, _, err := p.recoverCatalog(ctx, true)
 	return recovered, err
 }
 
 // recoverCatalog also counts the recovered shards that had no replica.
-func (p *Provisioner) recoverCatalog(ctx context.Context) ([]ids.GroupID, int32, error) {
+func (p *Provisioner) recoverCatalog(ctx context.Context, replacesMissedRecovery bool) ([]ids.GroupID, int32, error) {
 	var recreatedCount atomic.Int32
-	recovered, err := p.recoverGroups(ctx, catalog.ListGroups(), func(group ids.GroupID, agents []ids.HostID) error {
+	recovered, err := p.recoverGroups(ctx, catalog.ListGroups(), replacesMissedRecovery, func(group ids.GroupID, agents []ids.HostID) error {
 		err := p.Groups.ForceRecover(ctx, group, agents)
 		if errors.Is(err, multiraft.ErrGroupUnknown) {
 			if err = p.Groups.RecreateGroup(ctx, group, agents, p.chooseInitialVoters(ctx, group), nil); err == nil {
@@ -133,20 +136,19 @@ func (p *Provisioner) waitUntilCatalogRebuilt(ctx context.Context) error {
 	return waits.Wait()
 }
 
-// recoverGroups calls startGeneration, in parallel, for those of groups that do not answer.
-func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID,
+// recoverGroups calls startGeneration, in parallel, for those of groups that do not answer. A group that answers in a
+// superseded generation is one of them if replacesMissedRecovery is set, and otherwise causes errMissedRecovery.
+func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID, replacesMissedRecovery bool,
 	startGeneration func(group ids.GroupID, agents []ids.HostID) error,
 ) (recovered []ids.GroupID, err error) {
-	probeCtx, cancel := context.WithTimeout(ctx, availabilityProbeTimeout)
-	defer cancel()
 	var mu sync.Mutex
 	var recoveries sync.WaitGroup
 	for _, group := range groups {
 		recoveries.Go(func() {
-			if _, err := p.Groups.GetGroupInfo(probeCtx, group); err == nil {
-				return
+			groupErr := p.validateRecoveryNeed(ctx, group, replacesMissedRecovery)
+			if groupErr == nil {
+				groupErr = p.retryWhileMemberIsSilent(ctx, func(agents []ids.HostID) error { return startGeneration(group, agents) })
 			}
-			groupErr := p.retryWhileMemberIsSilent(ctx, func(agents []ids.HostID) error { return startGeneration(group, agents) })
 			mu.Lock()
 			defer mu.Unlock()
 			if groupErr == nil {
@@ -159,6 +161,24 @@ func (p *Provisioner) recoverGroups(ctx context.Context, groups []ids.GroupID,
 	recoveries.Wait()
 	sortGroups(recovered)
 	return recovered, err
+}
+
+// validateRecoveryNeed returns multiraft.ErrHasQuorum or errMissedRecovery for a group that recoverGroups must not change.
+func (p *Provisioner) validateRecoveryNeed(ctx context.Context, group ids.GroupID, replacesMissedRecovery bool) error {
+	isAvailable := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_, err := p.Groups.GetGroupInfo(ctx, group)
+		return err == nil
+	}
+	hasAnswered := isAvailable(availabilityProbeTimeout)
+	switch isSuperseded := p.Groups.FetchArchivedGeneration(ctx, group) > p.Groups.GetNewestGeneration(group); {
+	case !isSuperseded && hasAnswered:
+		return multiraft.ErrHasQuorum
+	case isSuperseded && !replacesMissedRecovery && (hasAnswered || isAvailable(multiraft.QuorumCheckTimeout)):
+		return errMissedRecovery
+	}
+	return nil
 }
 
 // retryWhileMemberIsSilent waits until each member has answered or gossip has reported it as dead. One that

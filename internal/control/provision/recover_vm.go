@@ -92,9 +92,10 @@ func computeRecoveryEpoch(summary catalog.Summary) ids.Epoch {
 	return summary.Record.LastEpoch + recoveryEpochGap
 }
 
-// recoverVMGroups raises the epoch before a new generation of the VM group can allocate one.
+// recoverVMGroups raises the epoch before a new generation of the VM group can allocate one. requiresEntry
+// is set unless the operator has named the VM.
 func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summary, requiresEntry bool) ([]ids.GroupID, error) {
-	return p.recoverGroups(ctx, listVMGroups(summary.Record.ID), func(group ids.GroupID, agents []ids.HostID) error {
+	return p.recoverGroups(ctx, listVMGroups(summary.Record.ID), !requiresEntry, func(group ids.GroupID, agents []ids.HostID) error {
 		if err := p.validateNotDeleted(ctx, summary.Record, requiresEntry); err != nil {
 			return err
 		}
@@ -104,6 +105,11 @@ func (p *Provisioner) recoverVMGroups(ctx context.Context, summary catalog.Summa
 		case ids.KindVM:
 			summary.Record.LastEpoch += ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)) * lostGenerationEpochGap
 			commands = [][]byte{wire.Encode(vmrecord.TrimEvents(0)), wire.Encode(vmrecord.ReportRecovery(computeRecoveryEpoch(summary)))}
+		case ids.KindAddress:
+			// The owner of a superseded generation may be running, and must not get the route under its old epoch.
+			if lostCount := ids.Epoch(p.Groups.FetchLostRecoveryCount(ctx, group)); lostCount > 0 {
+				commands = [][]byte{wire.Encode(addressrecord.SetOwner(0, summary.Record.LastEpoch+lostCount*lostGenerationEpochGap))}
+			}
 		case ids.KindDisk:
 			commands = [][]byte{wire.Encode(diskrecord.SuspendCheckpoints(time.Now()))}
 		}

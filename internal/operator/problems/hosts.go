@@ -104,6 +104,9 @@ func (f *finder) checkHost(host *clusterstate.Host) {
 	if count := host.Gateway.FenceBlockedAgentCount; count > 0 {
 		f.addProblem(KindFencePortBlocked, SubjectHost, name, "%d agents reach the gateway's packet port but not its fence port", count)
 	}
+	if count := host.Gateway.SupersededRouteCount; count > 0 {
+		f.addProblem(KindVMUnavailable, SubjectHost, name, "the gateway refuses %d VMs whose hosts have missed a recovery; start a host that took part in it; evac recover names the VMs", count)
+	}
 	for _, stall := range status.StalledDisks {
 		if stall.IsBooted {
 			f.addProblem(KindDiskStalled, SubjectVM, stall.VM, "its disk writes do not complete (copies: %s)", clusterstate.FormatHostNames(f.Members, stall.Hosts))

@@ -39,6 +39,7 @@ import (
 	"evac/internal/cluster/keysync"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/multiraft"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -105,6 +106,8 @@ type Stats struct {
 	RepairCount int64
 	// ForwardingFailure says why no packets pass between clients and VMs. It is empty while they do.
 	ForwardingFailure string
+	// SupersededRouteCount is the current number of VMs without a route because a recovery has superseded all their running voters.
+	SupersededRouteCount int `cbor:",omitempty" since:"3"`
 }
 
 // StatsMethod returns the Stats of a gateway.
@@ -170,7 +173,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	members.ServeClaims(peers)
-	leases := routelease.StartClient(peers, members)
+	archive := multiraft.LoadFenceArchive(multiraft.FenceArchiveConfig{
+		Transport: peers, FS: vfs.Default, Directory: config.DataDirectory, Logger: logger,
+		ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(members) },
+	})
+	leases := routelease.StartClient(peers, members, archive.GetGeneration)
 	defer leases.Close()
 	defer members.Subscribe(leases.DiscoverAgent)()
 
@@ -181,6 +188,9 @@ func Run(ctx context.Context, config Config) error {
 	f.guestFilter, f.versions = guestfilter.New(members, config.GuestAllowed), peers.GetVersions()
 	getStats := func() Stats {
 		stats := f.getStats()
+		if f.versions.IsEnabled(version.V3) {
+			stats.SupersededRouteCount = f.table.CountSupersededRoutes()
+		}
 		for _, member := range members.ListMembers() {
 			if member.Role == membership.RoleAgent {
 				stats.AgentCount++
@@ -210,10 +220,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	workers.Go(func() error {
-		multiraft.RunFenceArchive(workerCtx, multiraft.FenceArchiveConfig{
-			Transport: peers, FS: vfs.Default, Directory: config.DataDirectory, Logger: logger,
-			ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(members) },
-		})
+		archive.RunFenceArchive(workerCtx)
 		return nil
 	})
 	reserveThreads()

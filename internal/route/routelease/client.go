@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
+	"evac/internal/cluster/multiraft"
 	"evac/internal/network/transport"
 )
 
@@ -42,8 +43,9 @@ type Client struct {
 	stallEndTimes map[ids.HostID]time.Time
 }
 
-// StartClient starts sending heartbeats to the agents in members.
-func StartClient(t *transport.Transport, members membership.Directory) *Client {
+// StartClient starts sending heartbeats to the agents in members. An address group gets no lease in a generation below
+// the result of getMinGeneration, which may be nil and must not block.
+func StartClient(t *transport.Transport, members membership.Directory, getMinGeneration func(ids.GroupID) multiraft.Generation) *Client {
 	c := &Client{
 		transport:     t,
 		members:       members,
@@ -52,6 +54,7 @@ func StartClient(t *transport.Transport, members membership.Directory) *Client {
 		triggers:      make(map[ids.HostID]chan struct{}),
 		stallEndTimes: make(map[ids.HostID]time.Time),
 	}
+	c.table.getMinGeneration = getMinGeneration
 	StalledAgentCountMethod.Handle(t, c.countStalledAgents)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	t.HandleMessage(nudgeMessage, func(agent ids.HostID, _ []byte) {

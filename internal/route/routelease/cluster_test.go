@@ -69,7 +69,7 @@ func startCluster(t *testing.T, seed uint64) *testCluster {
 func (c *testCluster) startGateway(host ids.HostID) *Table {
 	peers, err := c.network.NewTransport(host)
 	c.requireSuccess(err)
-	client := StartClient(peers, c.members.Join(membership.Member{ID: host, Role: membership.RoleGateway}))
+	client := StartClient(peers, c.members.Join(membership.Member{ID: host, Role: membership.RoleGateway}), nil)
 	c.Cleanup(client.Close)
 	return client.GetTable()
 }

@@ -46,8 +46,10 @@ type routeState struct {
 	// leaseStart never decreases. It is zero until the first majority.
 	leaseStart time.Time
 	vouches    map[ids.HostID]*vouch
-	// generation is the newest one seen in a vouch. The vouches of others have no effect.
+	// generation is the newest one from a vouch or Table.getMinGeneration. The vouches of others have no effect.
 	generation multiraft.Generation
+	// supersededLeaseStart is the start of the latest lease that was refused for its generation.
+	supersededLeaseStart time.Time
 	// addressGeneration is that of the vouches that granted the latest lease.
 	addressGeneration multiraft.Generation
 	// lastUse is the Table.lastTick of the latest vouch or observation.
@@ -67,6 +69,8 @@ type agentState struct {
 // Table holds a gateway's routes. Its methods are safe for concurrent use and do not allocate for
 // known routes.
 type Table struct {
+	getMinGeneration func(ids.GroupID) multiraft.Generation
+
 	mu     sync.Mutex
 	agents map[ids.HostID]*agentState
 	routes map[ids.VMID]*routeState
@@ -130,6 +134,25 @@ func (t *Table) CountValidRoutes() int {
 		}
 	}
 	return count
+}
+
+// CountSupersededRoutes returns the number of VMs for which only the majority of a superseded generation vouches.
+func (t *Table) CountSupersededRoutes() (count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, route := range t.routes {
+		if time.Since(route.supersededLeaseStart) < LeaseDuration && !t.isLeaseValidLocked(route) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Table) isSupersededLocked(route *routeState, generation multiraft.Generation) bool {
+	if t.getMinGeneration != nil {
+		route.generation = max(route.generation, t.getMinGeneration(route.VM.GetGroup(ids.KindAddress)))
+	}
+	return generation < route.generation
 }
 
 func (t *Table) isLeaseValidLocked(route *routeState) bool {
@@ -210,7 +233,7 @@ func (t *Table) applyReply(host ids.HostID, sendTime time.Time, reply heartbeatR
 		route.vouches[host] = &updated
 		agent.routes[updated.VM] = route
 		generation := multiraft.GetGeneration(updated.ConfigIndex)
-		if generation < route.generation {
+		if t.isSupersededLocked(route, generation) {
 			continue
 		}
 		// Only a lease changes a known address.
@@ -254,7 +277,11 @@ func (t *Table) renewLeaseLocked(route *routeState, reference *vouch) {
 			start = outgoing
 		}
 	}
-	if !start.After(route.leaseStart) || multiraft.GetGeneration(reference.ConfigIndex) < route.generation {
+	if !start.After(route.leaseStart) {
+		return
+	}
+	if t.isSupersededLocked(route, multiraft.GetGeneration(reference.ConfigIndex)) {
+		route.supersededLeaseStart = start
 		return
 	}
 	route.leaseStart = start

@@ -39,13 +39,12 @@ func (c *Cluster) startGateway() *gateway {
 	directory := c.members.Join(membership.Member{ID: id, Name: fmt.Sprintf("gateway-%d", len(c.gateways)), Role: membership.RoleGateway, Versions: version.Supported})
 	ctx, cancel := context.WithCancel(context.Background())
 	c.tasks.Go(func() { membership.RelayCatalogGeneration(ctx, directory, id) })
-	c.tasks.Go(func() {
-		multiraft.RunFenceArchive(ctx, multiraft.FenceArchiveConfig{
-			Transport: peers, FS: vfs.NewMem(), Directory: "/", Logger: c.logger,
-			ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(directory) },
-		})
+	archive := multiraft.LoadFenceArchive(multiraft.FenceArchiveConfig{
+		Transport: peers, FS: vfs.NewMem(), Directory: "/", Logger: c.logger,
+		ListFenceDigests: func() map[ids.HostID]uint64 { return membership.ListFenceDigests(directory) },
 	})
-	g := &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory)}
+	c.tasks.Go(func() { archive.RunFenceArchive(ctx) })
+	g := &gateway{stopRelay: cancel, id: id, client: routelease.StartClient(peers, directory, archive.GetGeneration)}
 	c.serveGatewayStats(g, peers)
 	return g
 }

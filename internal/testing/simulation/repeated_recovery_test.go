@@ -168,3 +168,55 @@ func TestRebuiltCatalogDoesNotListDeletedVM(t *testing.T) {
 		})
 	})
 }
+
+// The lost hosts return with their majority while every agent that knows of the recovery is off.
+func TestSupersededGenerationGetsNoRouteUntilItIsRecovered(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 5, GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		names := createVMs(c, 1)
+		survivor := getVMHosts(c, subjectVM).replicas[0]
+		lost := listOtherHosts(c, survivor)
+		requireRecoveredVM := func() {
+			t.Helper()
+			for _, request := range []*evacv1.RecoverGroupsRequest{{}, {Vm: subjectVM}} {
+				if response, err := CallAPI(getAPIHost(c), (*apiserver.Server).RecoverGroups, request); err != nil || len(response.RecoveredGroups) == 0 {
+					t.Fatalf("the recovery {%v} returned %v and error %v, expected rebuilt groups", request, response, err)
+				}
+			}
+			time.Sleep(restartLimit)
+			waitUntilServed(c, names, time.Now().Add(restartLimit), c.ListRunningHosts()...)
+		}
+		c.AllowRestart(subjectVM)
+		for _, host := range lost {
+			host.Crash()
+		}
+		time.Sleep(gossipTimeout)
+		requireRecoveredVM()
+
+		survivor.Crash()
+		time.Sleep(3 * time.Minute) // The gateways forget the route, as at a restart.
+		// Nothing fences the lost hosts' own copies of the disk. Their packets are still checked.
+		c.oracle.forEachVM(subjectVM, func(vm *vmModel) { vm.disk.epoch = 0 })
+		c.AllowLostWrites(subjectVM)
+		c.AllowLostChanges()
+		for _, host := range lost {
+			host.Start()
+		}
+		time.Sleep(gossipTimeout)
+		for _, stats := range c.ListGatewayStats() {
+			if stats.RouteCount != 0 {
+				t.Fatalf("a gateway has %d routes of the superseded generation", stats.RouteCount)
+			}
+		}
+		status, err := CallAPI(lost[0], (*apiserver.Server).GetStatus, &evacv1.GetStatusRequest{})
+		c.RequireNoError(err)
+		if !slices.ContainsFunc(status.Problems, func(problem *evacv1.Problem) bool { return problem.Kind == "vm_unavailable" }) {
+			t.Errorf("the problems are %v, expected vm_unavailable", status.Problems)
+		}
+		if response := recoverAll(c); len(response.RecoveredGroups) > 0 || !hasFailure(response, subjectVM+": its running hosts have missed") {
+			t.Fatalf("the recovery of all groups returned %v, expected only failures", response)
+		}
+		c.AllowRestart(subjectVM)
+		requireRecoveredVM()
+		restoreCluster(c)
+	})
+}
