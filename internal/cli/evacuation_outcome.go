@@ -17,7 +17,7 @@ import (
 // outcomeTimeout is how long the events of an evacuation may take to reach the catalog. Tests shorten it.
 var outcomeTimeout = 15 * time.Second
 
-// shutdownWaitTime is how long a guest that has moved after its power button was pressed may take to power off.
+// shutdownWaitTime is how long a guest that has moved after its power button or the warning of a restart may take to power off.
 var shutdownWaitTime = time.Minute
 
 // guestOutcome is what became of a guest. It completes the sentence "VMs ...".
@@ -55,15 +55,19 @@ func (t *guestTracker) addGuests(response *evacv1.GetHostResponse) {
 	}
 }
 
-// findOutcome interprets the events of the guest's name, of which other VMs may have had a part.
-func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
-	var vmID string
+// findVMID takes the events of the guest's name, of which other VMs may have had a part.
+func (g observedGuest) findVMID(events []*evacv1.Event) (vmID string) {
 	for _, event := range events {
 		if event.Host == g.host && event.Epoch == g.epoch || event.PreviousHost == g.host && event.Epoch > g.epoch {
 			vmID = event.VmId
 		}
 	}
-	outcome := outcomeUnknown
+	return vmID
+}
+
+// findOutcome interprets the events of the guest's name.
+func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
+	vmID, outcome := g.findVMID(events), outcomeUnknown
 	for _, event := range events {
 		if event.VmId != vmID || event.Epoch <= g.epoch {
 			continue
@@ -82,20 +86,44 @@ func (g observedGuest) findOutcome(events []*evacv1.Event) guestOutcome {
 	return outcome
 }
 
+// mayObeyWarning reports whether events show a warning of a restart, on which the guest may be powering off.
+func (s *session) mayObeyWarning(ctx context.Context, guest observedGuest, events []*evacv1.Event) bool {
+	vmID := guest.findVMID(events)
+	if !slices.ContainsFunc(events, func(event *evacv1.Event) bool {
+		return event.Type == string(vmrecord.EventRestartExpected) && event.VmId == vmID && event.Epoch >= guest.epoch
+	}) {
+		return false
+	}
+	vm, _ := s.FindVM(ctx, guest.vm) // Without an answer, it may have any driver.
+	return vm.GetSpec().GetDriver() != defaultDriver
+}
+
 // waitForOutcome returns outcomeUnknown if no event shows the outcome before ctx ends. The guest's outcome is final
-// once its VM has left all of evacuatedHosts, and shutdownEnd has passed.
-func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []string, shutdownEnd time.Time) guestOutcome {
-	ctx, cancel := context.WithDeadline(ctx, shutdownEnd.Add(outcomeTimeout))
+// once its VM has left all of evacuatedHosts and, if it may be shutting down, shutdownWaitTime has passed since startTime.
+func (s *session) waitForOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []*evacv1.Host, startTime time.Time) guestOutcome {
+	outcome, events := s.pollOutcome(ctx, guest, evacuatedHosts, startTime)
+	wasStopped := slices.ContainsFunc(evacuatedHosts, func(host *evacv1.Host) bool { return slices.Contains(host.StoppedVms, guest.vm) })
+	if wasStopped && outcome == outcomeUnknown || outcome == outcomeMigrated && (wasStopped || s.mayObeyWarning(ctx, guest, events)) {
+		outcome, _ = s.pollOutcome(ctx, guest, evacuatedHosts, startTime.Add(shutdownWaitTime))
+	}
+	return outcome
+}
+
+// pollOutcome returns outcomeMigrated only from shutdownEnd on. It also returns the events that show the outcome.
+func (s *session) pollOutcome(ctx context.Context, guest observedGuest, evacuatedHosts []*evacv1.Host, shutdownEnd time.Time) (guestOutcome, []*evacv1.Event) {
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(shutdownEnd), 0)+outcomeTimeout)
 	defer cancel()
 	for {
 		response, _ := s.ListEvents(ctx, &evacv1.ListEventsRequest{Vm: guest.vm}) // A failure shows no outcome.
 		events := response.GetEvents()
-		isSafe := !slices.Contains(evacuatedHosts, findLatestHost(events)) && !time.Now().Before(shutdownEnd)
+		latestHost := findLatestHost(events)
+		isSafe := !slices.ContainsFunc(evacuatedHosts, func(host *evacv1.Host) bool { return host.Name == latestHost }) && !time.Now().Before(shutdownEnd)
 		if outcome := guest.findOutcome(events); outcome != outcomeUnknown && (outcome != outcomeMigrated || isSafe) {
-			return outcome
+			return outcome, events
 		}
-		if workqueue.Sleep(ctx, readinessPollInterval) != nil {
-			return outcomeUnknown
+		// A guest whose turn comes after the waits for others still gets one attempt.
+		if time.Since(shutdownEnd) > outcomeTimeout || workqueue.Sleep(ctx, readinessPollInterval) != nil {
+			return outcomeUnknown, nil
 		}
 	}
 }
@@ -114,9 +142,8 @@ func findLatestHost(events []*evacv1.Event) string {
 // reportOutcome reads the events of the guests, because a host is also empty after it has stopped its VMs.
 func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, tracker *guestTracker) error {
 	namesByOutcome := map[guestOutcome][]string{}
-	var hostNames, silentHosts, neededHosts []string
+	var silentHosts, neededHosts []string
 	for _, host := range hosts {
-		hostNames = append(hostNames, host.Name)
 		if host.State == evacv1.HostState_HOST_STATE_UNREACHABLE {
 			silentHosts = append(silentHosts, host.Name)
 		} else if !host.Released {
@@ -134,11 +161,7 @@ func (s *session) reportOutcome(ctx context.Context, hosts []*evacv1.Host, track
 	}
 	startTime, names := time.Now(), slices.Sorted(maps.Keys(tracker.guests))
 	for index, outcome := range mapConcurrently(names, maxConcurrentCalls, func(name string) guestOutcome {
-		shutdownEnd := startTime
-		if slices.ContainsFunc(hosts, func(host *evacv1.Host) bool { return slices.Contains(host.StoppedVms, name) }) {
-			shutdownEnd = startTime.Add(shutdownWaitTime)
-		}
-		return s.waitForOutcome(ctx, tracker.guests[name], hostNames, shutdownEnd)
+		return s.waitForOutcome(ctx, tracker.guests[name], hosts, startTime)
 	}) {
 		namesByOutcome[outcome] = append(namesByOutcome[outcome], names[index])
 	}

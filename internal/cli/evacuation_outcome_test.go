@@ -94,3 +94,36 @@ func TestRevokeWaitsForGuestThatMovedDuringItsShutdown(t *testing.T) {
 	startService(t, &shutdownService{})
 	runCommand(t, 0, "host", "revoke", "a")
 }
+
+// warningService has warned lobby of a restart before its move, and has not pressed its power button.
+type warningService struct {
+	shutdownService
+	driver string
+}
+
+func (f *warningService) RevokeHost(ctx context.Context, request *evacv1.RevokeHostRequest) (*evacv1.RevokeHostResponse, error) {
+	return f.evacuationService.RevokeHost(ctx, request)
+}
+
+func (f *warningService) ListVMs(context.Context, *evacv1.ListVMsRequest) (*evacv1.ListVMsResponse, error) {
+	return &evacv1.ListVMsResponse{Vms: []*evacv1.VM{{Spec: &evacv1.VMSpec{Name: "lobby", Driver: f.driver}}}}, nil
+}
+
+func (f *warningService) ListEvents(ctx context.Context, request *evacv1.ListEventsRequest) (*evacv1.ListEventsResponse, error) {
+	response, err := f.shutdownService.ListEvents(ctx, request)
+	response.Events = slices.Insert(response.Events, 0, &evacv1.Event{VmId: "current", Type: "restart_expected", Host: "a", Epoch: 4})
+	return response, err
+}
+
+func TestRevokeWaitsForGuestThatMovedAfterAWarning(t *testing.T) {
+	// A process guest does not react to a warning, so its later eviction has another cause.
+	for driver, expectedStatus := range map[string]int{"qemu": exitAtRisk, "process": 0} {
+		service := &warningService{driver: driver}
+		service.laterTime, service.laterEvents = time.Now().Add(2*time.Second), []*evacv1.Event{{VmId: "current", Type: "evicted", PreviousHost: "b", Epoch: 6}}
+		if expectedStatus == 0 {
+			service.laterTime = time.Now().Add(shutdownWaitTime / 2)
+		}
+		startService(t, service)
+		runCommand(t, expectedStatus, "host", "revoke", "a")
+	}
+}

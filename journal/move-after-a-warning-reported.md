@@ -1,0 +1,13 @@
+# `host revoke` reported a live move of a guest that obeyed its warning
+
+**Found by** an independent test of Linux guests (a model). A guest without a target got `restart_expected` and began to shut down. Room appeared, and it moved.
+The command printed `migrated live` and exited with 0, and the VM restarted 15 s later.
+
+**Cause.** The command [waited](move-during-shutdown-reported.md) only for guests whose power button evac had pressed.
+
+**Fix.** It also waits for a QEMU guest that has a `restart_expected` event since the observed epoch.
+
+**Cost.** After such a warning the command takes a minute longer, also if the guest ignores it. It misses a shutdown that outlasts this minute, and a warning whose event
+was dropped because it reached the catalog after the move.
+
+**Test.** `TestRevokeWaitsForGuestThatMovedAfterAWarning`.
