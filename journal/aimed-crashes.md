@@ -35,12 +35,11 @@ A seed repeats only with one binary, so a port of the harness needs its own batc
 - `evac vm recover` needs the catalog, which a restart beside the dead host can stop (seed 12060345).
 - Leaving out every crash after a takeover's removal avoided the open bug, and also every lost disk on 6ef76d0, in 250 seeds.
 
-## Open
+## A lost block
 
-Seed 12001174 lost a block, and the fixed code does too. The VM's host is a holder, and is cut off with a write that only it has stored. The takeover discards that write and removes
+Seed 12001174 lost a block, and the code with the other fixes did too. The VM's host is a holder, and is cut off with a write that only it has stored. The takeover discards that write and removes
 this second-last complete replica. Its copy no longer has the acknowledged value of the block, and the tail holder never had it. If the last complete replica crashes before its copy ends, the block is corrupt.
 
-A fix must either keep the VM waiting for a second complete copy, or send each block that the guest reads to the tail holder and accept the discarded value of the others. Neither has been tried.
-`TestAcknowledgedValueSurvivesDiscardedWriteOnMergeSource` is marked as expected to fail. The simulation draws no crash of the last complete replica while another copy has such a write.
+The [undo log](undo-log.md) has since fixed that.
 
 Not drawn with these disks: writes of whole extents, damage, notices that end a host, and a second host that stays down.

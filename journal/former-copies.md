@@ -57,7 +57,7 @@ Each wait ends after the 30 s at which a silent disk counts as lost. A rebuild s
 ## Limits
 
 These follow from the code. The first has a [test](remaining-disk-limits.md). Each needs damage, a recent write to that extent and the absence of both other
-holders. The blocks then fail to read.
+holders. The blocks then fail to read. The [undo log](undo-log.md) has since ended the second, and narrowed the first.
 
 - The writer is gone too, and the absence lasts more than 30 s.
 - On the former copy, the block was overwritten by a batch that a takeover has discarded.
@@ -79,4 +79,4 @@ That exposed a real bug. A new replica had appended the corrupt batch after its 
 stopped VM kept two complete copies for good. Discarding the replicas that are ahead at the recovery was tried first, and left one copy: they returned with the
 same batch. A rebuild now waits for a lagging replica without a timeout, unless its sources have a deadline. 100 repeats of the episode passed, 36 with an operator.
 
-Not built: storing outside the table which blocks the unacknowledged batches wrote. Only those would then be in doubt.
+[Built later](takeover-from-damaged-replica.md): storing outside the table which blocks the unacknowledged batches wrote. Only those are then in doubt.

@@ -2,7 +2,9 @@
 
 A model went through the losses and waits that earlier reviews had listed.
 
-## Open bugs
+## Bugs that were left open
+
+The [undo log](undo-log.md) has since fixed the first and the third, and [most of the second](takeover-from-damaged-replica.md).
 
 | Bug | Attempt | What a fix needs |
 |---|---|---|
@@ -18,7 +20,6 @@ A block that the guest has *read* since such a takeover was listed as lost too. 
 | Case | Why |
 |---|---|
 | The only holder of the last write is damaged, and the only other one has restarted | The files equal those after a rollback of an acknowledged write; see [former copies](former-copies.md#a-single-lagging-replica). Serving them unasked could return old data. `evac vm recover` loses nothing. |
-| A former copy's block was overwritten by a discarded batch, and the complete replica is damaged there | No host has the value. |
 | An object is damaged, and the last full replica must leave before the fetch has found that | The links could not carry the disk in time; see [the last full replica](last-full-replica.md). |
 | Two waves and a crash outrun a disk's second copy | The same. `repeated-waves` with seed 802, which once lost a disk, lost none in one run at scale 4096 on a shared machine. That run failed its convergence check, because a fourth copy for a better zone was still running after 600 s. |
 | Several holders start on old data directories, and no host that knows better answers | Every file equals that after a power loss, which must not need an operator. |

@@ -28,6 +28,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/pki"
 	"evac/internal/network/transport"
@@ -78,6 +79,7 @@ func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 		})
 		requireNoError(b, err)
 		b.Cleanup(func() { endpoint.Close() })
+		endpoint.GetVersions().SetClusterVersion(version.Supported.Max)
 		addresses.Store(host, endpoint.GetAddress())
 		monitor := liveness.New(endpoint, ids.New[ids.Incarnation]())
 		b.Cleanup(monitor.Close)

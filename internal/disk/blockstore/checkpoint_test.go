@@ -25,7 +25,11 @@ func runCheckpointCluster(t *testing.T, test func(*testing.T, *testCluster, *Dev
 }
 
 func runPacedCheckpointCluster(t *testing.T, linkRate int64, test func(*testing.T, *testCluster, *Device)) {
-	options := clusterOptions{hostCount: 7, pinsGroups: true, linkRate: linkRate, bucket: objectstoretest.NewBucket()}
+	runCheckpointClusterWithOptions(t, clusterOptions{linkRate: linkRate}, test)
+}
+
+func runCheckpointClusterWithOptions(t *testing.T, options clusterOptions, test func(*testing.T, *testCluster, *Device)) {
+	options.hostCount, options.pinsGroups, options.bucket = 7, true, objectstoretest.NewBucket()
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[1], 1)
 		c.fillDisk(device, 1)

@@ -31,6 +31,7 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/cluster/ownership/quorumcheck"
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
@@ -217,6 +218,9 @@ func (c *testCluster) startHost(number hostNumber) {
 	if c.options.bucket != nil {
 		objects := c.options.bucket.OpenStore(scheduler)
 		config.GetObjectStore, config.CheckpointInterval = func() *objectstore.Store { return objects }, time.Second
+	}
+	if c.options.clusterVersion == version.V2 { // An upload then requires that the VM has issued the writer's epoch.
+		config.ReadVM = func(context.Context, ids.VMID) (vmrecord.Record, error) { return vmrecord.Record{LastEpoch: 100}, nil }
 	}
 	if c.options.hasWitness {
 		config.FS, config.WitnessPath = witnessFS{config.FS, host.groupFS}, witnessDirectory+"/progress"

@@ -9,11 +9,12 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 )
 
-// A takeover that reaches only backed replicas discards the batches that the full ones alone had in flight. The earlier
-// values of those blocks then exist only in the checkpoint. If that loses them, the device writes the discarded values
-// again, except to the blocks that the guest has read or written since. See journal/discarded-writes.md.
+// A takeover that reaches only backed replicas discards the batches that the full ones alone had in flight. Before cluster
+// version 3, the earlier values of those blocks then exist only in the checkpoint. If that loses them, the device writes the
+// discarded values again, except to the blocks that the guest has read or written since. See journal/discarded-writes.md.
 
 // discardedWritesInterval is the period at which a device without a full replica reads the state of the checkpoint.
 const discardedWritesInterval = 2 * time.Second
@@ -59,7 +60,8 @@ func (a *accessSet) addWritesLocked(writes []pendingWrite) {
 // watchDiscardedWrites follows an attachment that has chosen head, and precedes the guest's first request.
 func (d *Device) watchDiscardedWrites(head diskrecord.Stamp) {
 	s, accessed := d.store, &d.accessed
-	if record, _ := d.getState(); len(record.ListFullHosts()) > 0 || len(record.FormerHosts) == 0 {
+	hasUndoLogs := s.config.Transport.GetVersions().IsEnabled(version.V3)
+	if record, _ := d.getState(); hasUndoLogs || len(record.ListFullHosts()) > 0 || len(record.FormerHosts) == 0 {
 		return
 	}
 	accessed.mu.Lock()

@@ -244,6 +244,9 @@ func (p *pipeline) acknowledgeRound(r *round) {
 	p.removeRound(r)
 	r.payload.Release()
 	p.unannouncedBlockCount += r.blockCount
+	for _, discarded := range r.request.Batch.Ranges { // The replicas free its space only once it is announced.
+		p.unannouncedBlockCount += int(discarded.Count)
+	}
 	if duration := time.Since(r.startTime); duration > targetBatchDuration {
 		p.windowBlockCount = max(p.windowBlockCount/2, minWindowBlockCount)
 	} else if p.isWindowFull && r.blockCount > 0 && duration < targetBatchDuration/2 {

@@ -31,7 +31,10 @@ func TestFormerCopiesRepairBlocksAfterTakeoverFromDamagedReplica(t *testing.T) {
 		c.startHost(2)
 		c.startHost(3)
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "takeover-from-damaged-replica", func(t testing.TB) { c.checkBlock(t, device, 1, 1) })
+		for index := int64(1); index < testBlockCount; index++ {
+			c.requireBlock(device, index, 1)
+		}
+		knownbug.ExpectFailure(t, "takeover-from-damaged-replica", func(t testing.TB) { c.checkBlock(t, device, 0, 1) })
 	})
 }
 
@@ -56,12 +59,12 @@ func loseBlockObjects(c *testCluster) {
 	c.startHost(2)
 }
 
-func TestDiscardedWriteIsRepeatedAfterSecondAttachment(t *testing.T) {
+func TestFullReplicaSuppliesValueBeforeDiscardedWriteAfterSecondAttachment(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
 		_, backedHosts := discardWriteOfFullReplicas(c)
 		device := c.attachDisk(backedHosts[1], 4)
 		loseBlockObjects(c)
 		c.requireBlock(device, 6, 1)
-		knownbug.ExpectFailure(t, "lost-object-after-two-attachments", func(t testing.TB) { c.checkBlock(t, device, 7, 1, 3) })
+		c.requireBlock(device, 7, 1)
 	})
 }

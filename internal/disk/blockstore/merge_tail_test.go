@@ -1,12 +1,9 @@
 package blockstore
 
 import (
-	"bytes"
 	"context"
 	"testing"
 	"time"
-
-	"evac/internal/testing/knownbug"
 )
 
 // Host 4 is prepared again while it has a batch that host 2 never receives. No later batch arrives.
@@ -60,15 +57,6 @@ func TestAcknowledgedValueSurvivesDiscardedWriteOnMergeSource(t *testing.T) {
 			c.startHost(host)
 		}
 		time.Sleep(time.Minute)
-		data := make([]byte, blockSize)
-		err := c.attachDisk(4, 3).ReadAt(c.newContext(2*time.Minute), data, 0)
-		if err == nil && !bytes.Equal(data, makeBlock(2)) {
-			t.Fatalf("block 0 starts with %x, expected value 2 or an error", data[:8])
-		}
-		knownbug.ExpectFailure(t, "discarded-write-on-merge-source", func(t testing.TB) {
-			if err != nil {
-				t.Errorf("the read of block 0 returned %v, expected its acknowledged value", err)
-			}
-		})
+		c.requireBlock(c.attachDisk(4, 3), 0, 2)
 	})
 }

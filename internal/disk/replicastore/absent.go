@@ -103,12 +103,15 @@ func (i *Inventory) ListRequestBlocks() (blocks []Block) {
 		return i.Blocks
 	}
 	for _, block := range i.Blocks {
-		if !i.isAbsent(block) {
+		if !i.isAbsent(block) || i.getOmittedBound().IsBefore(block.Stamp) {
 			blocks = append(blocks, block)
 		}
 	}
 	return blocks
 }
+
+// getOmittedBound returns the highest bound that a block can have on the target if ListRequestBlocks omits it.
+func (i *Inventory) getOmittedBound() diskrecord.Stamp { return GetLaterStamp(i.Limit, i.Checkpoint) }
 
 // isCovered reports whether a tail copy leaves a block in the target's gap, which has the given stamp at the
 // source, to the checkpoint.

@@ -1,6 +1,11 @@
 package replicastore
 
-import "iter"
+import (
+	"iter"
+	"slices"
+
+	"evac/internal/cluster/ownership/diskrecord"
+)
 
 // applyRecordLocked applies a durable record, whose data it decrypts in place. It requires r.mu.
 func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err error) {
@@ -12,10 +17,21 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 	} else if c.State.Progress != r.state.Progress {
 		r.tail.countBatch(r.state.Progress, c)
 	}
+	r.files.applyKeystream(c.data, c.Nonce)
+	var undo *undoBatch
+	if c.KeepsUndo {
+		undo = r.captureUndoLocked(c)
+		r.undo = append(slices.Clip(r.undo), undo)
+	}
+	// What a batch has replaced during a rebuild may be a block of the gap.
+	if !r.state.First.IsZero() && c.State.First.IsZero() {
+		r.releaseUndoLocked(func(diskrecord.Stamp) bool { return true })
+	}
 	r.state, r.recordNumber = c.State, c.Number
+	defer r.releaseAcknowledgedUndoLocked()
 	r.needsSalvage.Store(c.State.NeedsSalvage())
 	for _, change := range c.Ranges {
-		if err := r.applyRangeLocked(change); err != nil {
+		if err := r.applyRangeLocked(change, undo); err != nil {
 			return nil, err
 		}
 	}
@@ -23,10 +39,9 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 		if c.IsConditional && r.table.getRow(change.Extent).Digest != change.ExpectedDigest {
 			skippedRows = append(skippedRows, change)
 		} else {
-			r.replaceRowLocked(change.Extent, change.Row)
+			r.replaceRowLocked(change.Extent, change.Row, undo)
 		}
 	}
-	r.files.applyKeystream(c.data, c.Nonce)
 	data := c.data
 	for changes := range splitByExtent(c.Blocks, func(change blockChange) int64 { return change.Index }) {
 		err := r.modifyPageLocked(changes[0].Index/ExtentBlockCount, func(content *page, slot slotID) (err error) {
@@ -54,35 +69,53 @@ func splitByExtent[Item any](items []Item, getIndex func(Item) int64) iter.Seq[[
 	}
 }
 
-func (r *Replica) applyRangeLocked(change rangeChange) error {
+// splitRange yields the first block and the end of each part of a range that is in one extent.
+func splitRange(first, count int64) iter.Seq2[int64, int64] {
+	return func(yield func(int64, int64) bool) {
+		for start := first; start < first+count; {
+			end := min(first+count, (start/ExtentBlockCount+1)*ExtentBlockCount)
+			if !yield(start, end) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+func (r *Replica) applyRangeLocked(change rangeChange, undo *undoBatch) error {
 	uniform := newUniformRow(change.Entry)
-	for first, end := change.First, change.First+change.Count; first < end; {
+	for first, end := range splitRange(change.First, change.Count) {
 		extent := first / ExtentBlockCount
-		count := min(end, (extent+1)*ExtentBlockCount) - first
-		if count == ExtentBlockCount {
-			r.replaceRowLocked(extent, uniform)
+		if end-first == ExtentBlockCount {
+			r.replaceRowLocked(extent, uniform, undo)
 		} else if err := r.modifyPageLocked(extent, func(content *page, _ slotID) error {
-			for index := first; index < first+count; index++ {
+			for index := first; index < end; index++ {
 				content.setEntry(index, change.Entry)
 			}
 			return nil
 		}); err != nil {
 			return err
 		}
-		first += count
 	}
 	return nil
 }
 
-func (r *Replica) replaceRowLocked(extent int64, value row) {
-	if slot := r.table.getRow(extent).Slot; slot != noSlot {
-		previous := retiredSlot{slot: slot, returnsSpace: value.Slot == noSlot || !r.slots.canReuseSlot(slot, extent)}
-		if !r.pin.retainSlot(extent, previous) {
-			r.retiredSlots = append(r.retiredSlots, previous)
-		}
+// retireSlotLocked takes a slot that extent no longer has.
+func (r *Replica) retireSlotLocked(extent int64, slot slotID) {
+	previous := retiredSlot{slot: slot, returnsSpace: r.table.getRow(extent).Slot == noSlot || !r.slots.canReuseSlot(slot, extent)}
+	if !r.pin.retainSlot(extent, previous) {
+		r.retiredSlots = append(r.retiredSlots, previous)
 	}
+}
+
+// replaceRowLocked takes the undoBatch of the change, or nil.
+func (r *Replica) replaceRowLocked(extent int64, value row, undo *undoBatch) {
+	slot := r.table.getRow(extent).Slot
 	delete(r.pages, extent)
 	r.table.setRow(extent, value)
+	if slot != noSlot && !undo.retainSlot(extent, slot) {
+		r.retireSlotLocked(extent, slot)
+	}
 	if value.State == stateDamaged {
 		r.reportDamage(extent)
 	} else {

@@ -213,10 +213,14 @@ func (r *Replica) applyChange(c *change) (err error) {
 		r.setError(r.describeStorageFailure(err)) // Readers must not see the partial change.
 		return err
 	}
+	r.requestCommitIfNeededLocked()
+	return nil
+}
+
+func (r *Replica) requestCommitIfNeededLocked() {
 	if len(r.retiredSlots) >= r.getRetiredSlotLimit() || int64(len(r.pages))*BlockSize >= r.journal.segmentBytes {
 		r.journal.requestCommit()
 	}
-	return nil
 }
 
 // getRetiredSlotLimit returns the number of replaced slots that starts a table commit: a sixteenth

@@ -18,6 +18,7 @@ type tableSnapshot struct {
 	description  manifestReplica
 	writes       []pageWrite
 	retiredSlots []retiredSlot
+	undo         undoLog
 }
 
 type pageWrite struct {
@@ -91,6 +92,7 @@ func (r *Replica) storeTable() (*tableSnapshot, error) {
 		}
 		r.describedNumber = number
 	}
+	snapshot.description.Undo = snapshot.undo.encryptBatches(r.files)
 	return snapshot, syncFiles(r.files.listFiles())
 }
 
@@ -101,7 +103,7 @@ func (r *Replica) takeSnapshot() (*tableSnapshot, error) {
 		return nil, err
 	}
 	snapshot := &tableSnapshot{description: manifestReplica{Identity: r.identity, State: r.state, RecordNumber: r.recordNumber, GrownBytes: r.recordedBytes}, retiredSlots: r.retiredSlots}
-	r.retiredSlots = nil
+	snapshot.undo, r.retiredSlots = r.undo, nil
 	for extent, cached := range r.pages {
 		if cached.isDirty {
 			value := r.table.getRow(extent)

@@ -104,7 +104,7 @@ func (r *Replica) InspectExtent(extent int64, limit diskrecord.Stamp) (*Inventor
 }
 
 // ReadDifference calls visit with the blocks that the owner of inventory lacks or has under another
-// stamp. Blocks that it could not use have no data. The data is valid only during the call.
+// stamp. Blocks after its bound come from the undo log, or have no data. The data is valid only during the call.
 func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) error) error {
 	if err := r.validateExtent(inventory.Extent); err != nil {
 		return err
@@ -115,7 +115,7 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 	}
 	buffer, targetBlocks := acquireSlotBuffer(), indexBlocks(inventory.Blocks)
 	defer buffer.releaseBuffer()
-	blocks, view, _, err := r.readExtent(inventory.Extent, buffer, func(block Block) blockSelection {
+	selector := func(block Block) blockSelection {
 		switch target, isListed := targetBlocks.getBlock(block.Index); {
 		case target.IsIntact() && (inventory.Limit.IsBefore(target.Stamp) || block.IsIntact() && block.Stamp == target.Stamp):
 			return selectNothing
@@ -125,10 +125,18 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 			return selectStamp
 		}
 		return selectValue
-	})
+	}
+	blocks, view, _, err := r.readExtent(inventory.Extent, buffer, selector)
 	if err != nil {
 		return err
 	}
+	blocks = r.revertBlocks(view, blocks, buffer, selector, func(index int64) (bound, requiredProgress diskrecord.Stamp) {
+		target, isListed := targetBlocks.getBlock(index)
+		if bound = GetLaterStamp(inventory.Limit, target.Stamp); isListed {
+			return bound, bound
+		}
+		return bound, inventory.getOmittedBound()
+	})
 	return visit(Difference{Blocks: blocks, Status: view.status, buffer: buffer})
 }
 

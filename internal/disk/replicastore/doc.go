@@ -36,8 +36,10 @@
 //     writes them to their other positions, syncs the files and replaces the manifest.
 //  4. Only then are replaced slots and the journal segment reused.
 //
+// From cluster version 3, what a batch replaces is kept until that batch is acknowledged; see undo.go.
+//
 // After an I/O error the replicas can only be read, sealed and deleted, until a replay of the journal
-// succeeds. Block data in the journal is encrypted with a key that only the replica's index file
+// succeeds. Block data in the journal and the manifest is encrypted with a key that only the replica's index file
 // holds, so the deletion of a replica leaves none of its bytes readable in any file.
 //
 // A replica uses 2 to 9 file descriptors and up to 8 more during bulk transfers, and 32 bytes of memory

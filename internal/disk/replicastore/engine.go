@@ -243,3 +243,7 @@ func (e *Engine) validateCapacityLocked(sizeBytes int64) error {
 	}
 	return nil
 }
+
+func (e *Engine) isVersionEnabled(number version.Number) bool {
+	return e.config.Versions != nil && e.config.Versions.IsEnabled(number)
+}

@@ -43,6 +43,8 @@ type manifestReplica struct {
 	FileLengths []int64 `cbor:"5,keyasint,omitempty"`
 	// GrownBytes, unless zero, replaces Identity.SizeBytes as the size of the disk.
 	GrownBytes int64 `cbor:"6,keyasint,omitempty"`
+	// Undo is omitted from the description in the index file.
+	Undo []undoBatch `cbor:"7,keyasint,omitempty" since:"3"`
 }
 
 func newReplicaIdentity(id fileID, disk ids.VMID, sizeBytes int64) replicaIdentity {

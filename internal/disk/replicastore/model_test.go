@@ -88,10 +88,11 @@ func drawBatch(random *rand.Rand, stamp, previous diskrecord.Stamp) Batch {
 
 // faultyHost runs one engine at a time on a file system that fails operations and loses power.
 type faultyHost struct {
-	t      *testing.T
-	random *rand.Rand
-	memory *vfs.MemFS
-	epoch  ids.Epoch
+	t         *testing.T
+	random    *rand.Rand
+	memory    *vfs.MemFS
+	epoch     ids.Epoch
+	newConfig func(vfs.FS) Config
 	// disks has the content after each batch that was ever sent.
 	disks map[diskrecord.Stamp]modelDisk
 
@@ -100,19 +101,21 @@ type faultyHost struct {
 	operationCount, failureStart, failureEnd, crashOperation int
 	failure                                                  error
 	acknowledged                                             diskrecord.Stamp
+	hasFailedRead                                            bool
 	// crashed is the file system after the power loss, and durable what was acknowledged before it.
 	crashed     *vfs.MemFS
 	durable     diskrecord.Stamp
 	crashRandom *rand.Rand
 }
 
-func (h *faultyHost) injectFault(errorfs.Op) error {
+func (h *faultyHost) injectFault(operation errorfs.Op) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.operationCount++; h.operationCount == h.crashOperation {
 		h.crashed, h.durable = losePower(h.t, h.memory, h.crashRandom), h.acknowledged
 	}
 	if h.failureStart <= h.operationCount && h.operationCount < h.failureEnd {
+		h.hasFailedRead = h.hasFailedRead || operation.Kind == errorfs.OpFileReadAt
 		return h.failure
 	}
 	return nil
@@ -155,7 +158,7 @@ func (h *faultyHost) runUntilCrash() {
 	for !h.hasCrashed() {
 		var err error
 		if engine == nil {
-			engine, err = Open(newTestConfig(errorfs.Wrap(h.memory, errorfs.InjectorFunc(h.injectFault))))
+			engine, err = Open(h.newConfig(errorfs.Wrap(h.memory, errorfs.InjectorFunc(h.injectFault))))
 		} else {
 			err = h.runWriter(engine)
 		}
@@ -237,7 +240,7 @@ func (h *faultyHost) checkContent(replica *Replica) (damagedCount int) {
 }
 
 func newFaultyHost(t *testing.T, random *rand.Rand) *faultyHost {
-	return &faultyHost{t: t, random: random, memory: vfs.NewCrashableMem(), disks: map[diskrecord.Stamp]modelDisk{{}: {}}}
+	return &faultyHost{t: t, random: random, memory: vfs.NewCrashableMem(), newConfig: newTestConfig, disks: map[diskrecord.Stamp]modelDisk{{}: {}}}
 }
 
 func TestPowerLossAndIOErrorsKeepAcknowledgedBatches(t *testing.T) {

@@ -155,18 +155,26 @@ func (r *Replica) ReadChanges(after diskrecord.Stamp) (Batch, Status, error) {
 	isChanged := func(stamp diskrecord.Stamp) bool {
 		return batch.Previous.IsBefore(stamp) && !stamp.IsBefore(status.First)
 	}
+	inFlight, isExact := r.undo.listBatchesBetween(batch.Previous, status.Progress)
 	buffer := acquireSlotBuffer()
 	defer buffer.releaseBuffer()
 	for extent, value := range r.table.iterateRows(0, r.GetExtentCount()) {
 		if !isChanged(value.Stamp) {
 			continue
 		}
-		if value.Slot == noSlot && value.State != stateAbsent {
+		// The stamp of a corrupt block is only a bound.
+		written := inFlight.getChangedBlocks(extent)
+		if isExact && value.State == stateDamaged && written == (blockMask{}) {
+			continue
+		}
+		if value.Slot == noSlot && (value.State == statePresent || value.State == stateDamaged && !isExact) {
 			first, end := r.getExtentBounds(extent)
 			batch.addRange(BlockRange{First: first, Count: end - first, Stamp: value.Stamp, Corrupt: value.State != statePresent})
 			continue
 		}
-		blocks, hasDamage := r.readView(r.getViewLocked(extent), buffer, func(block Block) blockSelection { return selectValueIf(isChanged(block.Stamp)) })
+		blocks, hasDamage := r.readView(r.getViewLocked(extent), buffer, func(block Block) blockSelection {
+			return selectValueIf(isChanged(block.Stamp) && (!block.Corrupt || !isExact || written.hasBlock(block.Index)))
+		})
 		if hasDamage {
 			r.reportDamage(extent)
 		}

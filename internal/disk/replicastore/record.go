@@ -1,8 +1,6 @@
 package replicastore
 
 import (
-	"crypto/aes"
-	"crypto/rand"
 	"fmt"
 	"slices"
 
@@ -30,8 +28,11 @@ type record struct {
 	Nonce []byte `cbor:"9,keyasint,omitempty"`
 	// GrownBytes, unless zero, is the size of the disk. It takes effect first.
 	GrownBytes int64 `cbor:"10,keyasint,omitempty"`
+	// KeepsUndo adds what the record replaces to the undo log. UndoIndexes are those of its undoBatch.
+	KeepsUndo   bool    `cbor:"11,keyasint,omitempty" since:"3"`
+	UndoIndexes []int64 `cbor:"12,keyasint,omitempty" since:"3"`
 
-	// data is the body of the record: the ciphertext of those Blocks that have data.
+	// data is the body of the record: the ciphertext of those Blocks that have data, and then of UndoIndexes.
 	data []byte
 	// pooledData, if set, holds data.
 	pooledData *bufferpool.Buffer
@@ -61,7 +62,7 @@ type blockChange struct {
 
 // reserveBlocks precedes the first addBlock.
 func (c *record) reserveBlocks(blockCount int) {
-	c.pooledData = bufferpool.Acquire(blockCount * BlockSize)
+	c.pooledData = bufferpool.Acquire(2 * blockCount * BlockSize) // Each block may have undo data.
 	c.Blocks, c.data = make([]blockChange, 0, blockCount), c.pooledData.Bytes[:0]
 }
 
@@ -78,13 +79,7 @@ func (c *record) addBlock(block Block, expectedStamp diskrecord.Stamp) {
 }
 
 // encryptData follows the last addBlock.
-func (c *record) encryptData(files *replicaFiles) {
-	if len(c.data) > 0 {
-		c.Nonce = make([]byte, aes.BlockSize)
-		rand.Read(c.Nonce)
-		files.applyKeystream(c.data, c.Nonce)
-	}
-}
+func (c *record) encryptData(files *replicaFiles) { c.Nonce = files.encryptData(c.data) }
 
 func decodeRecord(payload []byte) (*record, error) {
 	decoded, data, err := splitMessage[record](payload)
@@ -94,15 +89,14 @@ func decodeRecord(payload []byte) (*record, error) {
 
 // validateRecord checks that c can be applied to a disk of blockCount blocks.
 func (c *record) validateRecord(blockCount int64) error {
-	dataBytes := 0
+	dataBlockCount := len(c.UndoIndexes)
 	for _, change := range c.Blocks {
 		if change.Entry.hasData() {
-			dataBytes += BlockSize
+			dataBlockCount++
 		}
 	}
-	if dataBytes != len(c.data) || dataBytes > 0 && len(c.Nonce) != aes.BlockSize {
-		return fmt.Errorf("record %d has %d bytes of data and a nonce of %d, expected %d bytes of data: %w",
-			c.Number, len(c.data), len(c.Nonce), dataBytes, ErrInvalidArgument)
+	if err := validateCiphertext(c.data, c.Nonce, dataBlockCount); err != nil {
+		return fmt.Errorf("record %d: %w", c.Number, err)
 	}
 	if slices.ContainsFunc(c.Ranges, func(change rangeChange) bool { return !isRangeValid(change.First, change.Count, blockCount) }) ||
 		slices.ContainsFunc(c.Rows, func(change rowChange) bool { return !isRangeValid(change.Extent, 1, countExtents(blockCount)) }) ||

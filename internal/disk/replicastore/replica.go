@@ -69,6 +69,7 @@ type Replica struct {
 	pages        map[int64]*cachedPage
 	retiredSlots []retiredSlot
 	pin          *Pin
+	undo         undoLog
 	tail         tailMeter
 }
 
@@ -76,7 +77,7 @@ type Replica struct {
 type cachedPage struct {
 	content *page
 	isDirty bool
-	// isFrozen makes content immutable, because a table commit writes it or a pin refers to it.
+	// isFrozen makes content immutable, because a table commit writes it, or a pin or the undo log refers to it.
 	isFrozen bool
 }
 

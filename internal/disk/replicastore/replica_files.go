@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -91,6 +92,24 @@ func (f *replicaFiles) applyKeystream(data, nonce []byte) {
 	if len(data) > 0 {
 		cipher.NewCTR(f.journalKey, nonce).XORKeyStream(data, data)
 	}
+}
+
+// encryptData encrypts data in place under a new nonce, which is nil if data is empty.
+func (f *replicaFiles) encryptData(data []byte) (nonce []byte) {
+	if len(data) > 0 {
+		nonce = make([]byte, aes.BlockSize)
+		rand.Read(nonce)
+		f.applyKeystream(data, nonce)
+	}
+	return nonce
+}
+
+// validateCiphertext checks that data and nonce can be the result of encryptData for blockCount blocks.
+func validateCiphertext(data, nonce []byte, blockCount int) error {
+	if len(data) != blockCount*BlockSize || blockCount > 0 && len(nonce) != aes.BlockSize {
+		return fmt.Errorf("%d bytes of data with a nonce of %d, expected %d blocks: %w", len(data), len(nonce), blockCount, ErrInvalidArgument)
+	}
+	return nil
 }
 
 func (f *replicaFiles) closeFiles() {

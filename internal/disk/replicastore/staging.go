@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/format/version"
 )
 
 // stageBatch fills c with the changes of batch. Whole extents become durable in free slots, and the
@@ -33,8 +34,11 @@ func (r *Replica) stageBatch(ctx context.Context, c *record, batch Batch) error 
 			c.addBlock(block, diskrecord.Stamp{})
 		}
 	}
-	c.encryptData(r.files)
 	err := r.cachePages(c)
+	if err == nil && r.engine.isVersionEnabled(version.V3) {
+		r.stageUndoData(c)
+	}
+	c.encryptData(r.files)
 	if err == nil && len(images) > 0 {
 		c.Rows, err = r.storeImages(ctx, images)
 	}

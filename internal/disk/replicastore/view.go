@@ -15,6 +15,7 @@ type extentView struct {
 	// page is immutable. It is nil until it has been loaded.
 	page   *page
 	status Status
+	undo   undoLog
 }
 
 // blockSelection is the part of a block that a read returns.
@@ -41,7 +42,7 @@ func selectValueIf(isSelected bool) blockSelection {
 
 // getViewLocked requires r.mu for reading.
 func (r *Replica) getViewLocked(extent int64) extentView {
-	view := extentView{extent: extent, row: r.table.getRow(extent), status: r.getStatusLocked()}
+	view := extentView{extent: extent, row: r.table.getRow(extent), status: r.getStatusLocked(), undo: r.undo}
 	if cached := r.pages[extent]; cached != nil {
 		if view.page = cached.content; !cached.isFrozen {
 			view.page = cached.content.clonePage()

@@ -94,7 +94,7 @@ func (e *episode) planAimedCrash() []string {
 		for range stepCount {
 			a.takeStep()
 		}
-		if host := a.drawHolder(diskrecord.Record.ListCompleteHosts); host != nil && !a.hasDiscardedWriteOnMergeSource(host) {
+		if host := a.drawHolder(diskrecord.Record.ListCompleteHosts); host != nil {
 			a.Logf("%s stays down; the disk is %+v", host.Name, a.getLatestDiskRecord(a.disk))
 			host.Crash()
 		}
@@ -116,26 +116,6 @@ func (a *aimedFaults) drawHolder(listHolders func(diskrecord.Record) []ids.HostI
 		}
 	}
 	return nil
-}
-
-// hasDiscardedWriteOnMergeSource reports the state in which the crash of holder is not drawn, because it shows the known bug
-// discarded-write-on-merge-source: holder has the only complete replica, and lacks a write of an earlier epoch that another copy has.
-func (a *aimedFaults) hasDiscardedWriteOnMergeSource(holder *Host) bool {
-	record := a.getLatestDiskRecord(a.disk)
-	if len(record.ListCompleteHosts()) > 1 {
-		return false
-	}
-	disks := a.oracle.copyDisks(func(id ids.VMID) bool { return id == a.disk })
-	complete := holder.readStoredCopies(disks)[a.disk]
-	for _, other := range listStoredCopies(a.ListHosts(), disks)[a.disk] {
-		for block, stamp := range complete.stamps {
-			if stamp.IsBefore(other.stamps[block]) && other.stamps[block].Epoch < record.Epoch {
-				a.Logf("%s has a discarded write of block %d", other.host.Name, block)
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // takeStep begins or ends a fault. It prefers the states in which a merge is the disk's second copy.

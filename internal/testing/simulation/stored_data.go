@@ -67,8 +67,6 @@ type storedCopy struct {
 	progress, corruptStamp diskrecord.Stamp
 	// hasValue is true for each block that is intact and has a value that its model allows.
 	hasValue []bool
-	// stamps has the stamp of each block.
-	stamps []diskrecord.Stamp
 }
 
 // readStoredCopies returns the host's copies of disks. The host may be down.
@@ -100,7 +98,7 @@ func (h *Host) readStoredCopies(disks map[ids.VMID]diskModel) map[ids.VMID]store
 func compareReplica(replica *replicastore.Replica, disk diskModel, readCheckpoint func() storedCheckpoint) storedCopy {
 	readCheckpoint = sync.OnceValue(readCheckpoint)
 	replica.Grow(int64(len(disk.blocks)) * replicastore.BlockSize) // The new blocks of an older copy were never written.
-	result := storedCopy{hasValue: make([]bool, len(disk.blocks)), stamps: make([]diskrecord.Stamp, len(disk.blocks))}
+	result := storedCopy{hasValue: make([]bool, len(disk.blocks))}
 	for first := 0; first < len(disk.blocks); first += replicastore.ExtentBlockCount {
 		// A failed read returns no blocks.
 		blocks, status, _ := replica.ReadBlocks(int64(first), int64(min(replicastore.ExtentBlockCount, len(disk.blocks)-first)))
@@ -112,7 +110,7 @@ func compareReplica(replica *replicastore.Replica, disk diskModel, readCheckpoin
 			if block.Corrupt {
 				result.corruptStamp = replicastore.GetLaterStamp(result.corruptStamp, block.Stamp)
 			}
-			result.hasValue[block.Index], result.stamps[block.Index] = disk.allowsBlock(block), block.Stamp
+			result.hasValue[block.Index] = disk.allowsBlock(block)
 		}
 	}
 	return result
