@@ -15,5 +15,7 @@ Letting the old VM's group repeat the creation fails too: it cannot tell a succe
 **Cost.** New fields, which need cluster version 3. A `ReplaceVM` that has failed after its deletion can still create the VM, whose ID is then not that of the first attempt.
 A forced recovery of the shard drops its pending replacements, because the lost commits may have ended them.
 
+**Runs.** On five real agents, one was killed during 16 concurrent replacements. The previous release lost three VMs in three of four runs, and this one none in three.
+
 **Tests.** `TestReplacementOutlivesItsAgent`, whose run at version 2 is marked as `replacement-crash-at-version-2`; `TestAgentCrashAtAnyTimeOfAReplacementLeavesAVM`;
 `TestInterruptedReplacementDoesNotFollowALaterDeletion`; `TestInterruptedReplacementWithoutCapacityEndsWithAnEvent`.

@@ -82,7 +82,7 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	if err != nil {
 		return entry.Record, fmt.Errorf("snapshot %s cannot be read, so the disk is unchanged: %w", snapshot.Name, err)
 	}
-	var former Snapshot
+	var former formerDisk
 	defer func() { s.releaseFormerDisk(ctx, record, former) }()
 	record, err = s.importCheckpoint(ctx, entry, Source{}, snapshot.Manifest, func(current vmrecord.Record) (err error) {
 		if err := cmp.Or(precondition(current), current.ValidateStopped()); err != nil {
@@ -106,12 +106,18 @@ func (s *Service) RestoreSnapshot(ctx context.Context, entry catalog.Entry, snap
 	return record, fmt.Errorf("snapshot %s cannot be read, so the disk has its former content: %w", snapshot.Name, errors.Unwrap(err))
 }
 
-// saveFormerDisk uploads the disk that a restore is about to discard. It returns the zero value for a disk that is known
-// not to be whole, which may be the reason for the restore. The disk's record keeps the checkpoint until an import has
-// finished. At cluster version 2 it does not, so the result is a snapshot with a name, for releaseFormerDisk.
-func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (former Snapshot, err error) {
+// formerDisk is the content that a restore discards. A hold keeps it. At cluster version 2, which has no holds, it is a
+// snapshot with a name.
+type formerDisk struct {
+	Snapshot
+	releaseHold func()
+}
+
+// saveFormerDisk uploads the disk that a restore is about to discard, and keeps it until releaseFormerDisk. It returns
+// the zero value for a disk that is known not to be whole, which may be the reason for the restore.
+func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (former formerDisk, err error) {
 	if record.HasUnfinishedImport() {
-		return Snapshot{}, nil
+		return formerDisk{}, nil
 	}
 	disks := s.Provisioner.Disks
 	if !s.isVersion3Enabled() {
@@ -119,26 +125,42 @@ func (s *Service) saveFormerDisk(ctx context.Context, record vmrecord.Record) (f
 		former.Checkpoint, err = disks.PinCheckpoint(ctx, record.ID, pinPrefix+former.Name)
 	}
 	if former.Name == "" || errors.Is(err, diskrecord.ErrTooManyPins) {
-		former.Name = ""
-		former.Checkpoint, err = disks.UploadCheckpoint(ctx, record.ID)
+		former, err = s.holdCurrentDisk(ctx, record.ID)
 	}
 	switch {
-	case err == nil && !former.HasCorruptBlocks:
+	case err == nil:
 		return former, nil
-	case err == nil, errors.Is(err, diskrecord.ErrCorruptCheckpoint), errors.Is(err, replicastore.ErrIncomplete), disks.HasLostObjects(ctx, record.ID):
-		return Snapshot{}, nil
+	case errors.Is(err, diskrecord.ErrCorruptCheckpoint), errors.Is(err, replicastore.ErrIncomplete), disks.HasLostObjects(ctx, record.ID):
+		return formerDisk{}, nil
 	}
-	return Snapshot{}, err
+	return formerDisk{}, err
+}
+
+// holdCurrentDisk uploads the disk of vm, again if a compaction replaces the checkpoint before its hold is committed.
+func (s *Service) holdCurrentDisk(ctx context.Context, vm ids.VMID) (former formerDisk, err error) {
+	for err = ErrNotFound; errors.Is(err, ErrNotFound); {
+		if former.Checkpoint, err = s.Provisioner.Disks.UploadCheckpoint(ctx, vm); err != nil {
+			return former, err
+		} else if former.HasCorruptBlocks {
+			return former, diskrecord.ErrCorruptCheckpoint
+		}
+		former.releaseHold, err = s.holdSnapshot(ctx, vm, former.Snapshot)
+	}
+	return former, err
 }
 
 // releaseFormerDisk takes a result of saveFormerDisk. The snapshot stays if it is the only whole state of the disk.
-func (s *Service) releaseFormerDisk(ctx context.Context, record vmrecord.Record, former Snapshot) {
+// The hold need not: at cluster version 3 the disk's record keeps a whole checkpoint until an import has finished.
+func (s *Service) releaseFormerDisk(ctx context.Context, record vmrecord.Record, former formerDisk) {
+	if former.releaseHold != nil {
+		former.releaseHold()
+	}
 	if former.Name == "" || record.ID == 0 || record.HasUnfinishedImport() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), holdTimeout)
 	defer cancel()
-	_ = s.DeleteSnapshot(ctx, record.ID, former) // Otherwise the operator can delete it.
+	_ = s.DeleteSnapshot(ctx, record.ID, former.Snapshot) // Otherwise the operator can delete it.
 }
 
 // requireImport accepts a record whose latest import is that of expected.

@@ -150,3 +150,33 @@ func TestDiskReturnsIfAnObjectThatItSharesWithTheSnapshotIsLost(t *testing.T) {
 		})
 	})
 }
+
+func TestDiskReturnsAlthoughALaterCheckpointHasReplacedTheSavedOne(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+			b.createFilledVM(1)
+			createSnapshot(b.Cluster, subjectVM, "good")
+			snapshotObject := listObjectNames(b.Cluster, ".blocks")[0]
+			b.fillDisk(2)
+			b.rewriteCheckpoint()
+			var isLost atomic.Bool
+			b.setHook(func(_ objectstore.Operation, name string) error {
+				if name != snapshotObject {
+					return nil
+				} else if vm, _ := getAPIHost(b.Cluster).GetVM(subjectVM); vm.GetImportState() == evacv1.ImportState_IMPORT_STATE_INCOMPLETE && !isLost.Swap(true) {
+					b.rewriteCheckpoint()
+					b.bucket.EditObject(name, removeContent)
+				}
+				return nil
+			})
+			if err := b.restoreSnapshot("good"); err == nil || !strings.Contains(err.Error(), "has its former content") {
+				b.t.Fatalf("the restore returned %v, expected an error and the former content", err)
+			}
+			b.requireDisk(2)
+			disk, err := diskrecord.Type.Read(b.t.Context(), getAPIHost(b.Cluster).GetNode().Groups, parseVMID(readSubjectVM(b.Cluster, b.api)))
+			if err != nil || slices.ContainsFunc(disk.Checkpoints.Pins, diskrecord.Pin.IsHold) {
+				b.t.Errorf("the pins are %+v with error %v, expected no hold", disk.Checkpoints.Pins, err)
+			}
+		})
+	})
+}

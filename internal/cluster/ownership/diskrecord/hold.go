@@ -19,7 +19,7 @@ var ErrPinReserved = wire.NewError("disk.pin_reserved", "a restore of the pinned
 func (p Pin) IsHold() bool { return !p.ExpiryTime.IsZero() }
 
 // HoldCheckpoint adds the pin id for a reader of the given version, or extends it. It is rejected with
-// ErrNoCheckpoint unless some pin has that version. Anybody may remove the hold after expiryTime.
+// ErrNoCheckpoint unless that version is pinned or the latest. Anybody may remove the hold after expiryTime.
 func HoldCheckpoint(id string, version uint64, expiryTime time.Time) Command {
 	return Command{Operation: operationHoldCheckpoint, PinID: id, Checkpoint: Checkpoint{Version: version, Time: expiryTime}}
 }
@@ -41,17 +41,18 @@ func (c *Checkpoints) countHolds() (holdCount int) {
 }
 
 func (c *Checkpoints) holdCheckpoint(id string, version uint64, expiryTime time.Time) error {
-	sourceIndex := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.Checkpoint.Version == version })
+	sources := append(slices.Clip(c.Pins), Pin{Checkpoint: c.Latest})
+	sourceIndex := slices.IndexFunc(sources, func(pin Pin) bool { return pin.Checkpoint.Version == version })
 	index := slices.IndexFunc(c.Pins, func(pin Pin) bool { return pin.ID == id })
 	switch {
 	case id == "" || len(id) > MaxPinIDLength || expiryTime.IsZero() || index >= 0 && !c.Pins[index].IsHold():
 		return fmt.Errorf("hold %.80q needs an expiry time, and an ID of 1 to %d bytes that no other pin has: %w", id, MaxPinIDLength, ErrInvalidCommand)
-	case sourceIndex < 0:
-		return fmt.Errorf("no pin has version %d: %w", version, ErrNoCheckpoint)
+	case sourceIndex < 0 || version == 0:
+		return fmt.Errorf("version %d is neither pinned nor the latest: %w", version, ErrNoCheckpoint)
 	case index < 0 && c.countHolds() >= maxHoldCount:
 		return fmt.Errorf("the limit is %d readers: %w", maxHoldCount, ErrTooManyPins)
 	case index < 0:
-		c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: c.Pins[sourceIndex].Checkpoint, ExpiryTime: expiryTime})
+		c.Pins = append(slices.Clip(c.Pins), Pin{ID: id, Checkpoint: sources[sourceIndex].Checkpoint, ExpiryTime: expiryTime})
 	case expiryTime.After(c.Pins[index].ExpiryTime):
 		c.Pins = slices.Clone(c.Pins)
 		c.Pins[index].ExpiryTime = expiryTime
