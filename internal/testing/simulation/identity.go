@@ -51,14 +51,20 @@ func (c *Cluster) AllowDeletion(name string) {
 	maps.DeleteFunc(c.oracle.retained, func(_ ids.VMID, other string) bool { return other == name })
 }
 
-// AllowLostChanges accepts the loss of all earlier events and updates, which a forced recovery may cause.
-func (c *Cluster) AllowLostChanges() {
+// AllowLostChanges is allowRecoveryOfVMs for every VM.
+func (c *Cluster) AllowLostChanges() { c.allowRecoveryOfVMs(func(ids.VMID) bool { return true }) }
+
+// allowRecoveryOfVMs accepts a restart, and the loss of earlier events and updates, for each VM whose groups a forced recovery rebuilds.
+func (c *Cluster) allowRecoveryOfVMs(isRebuilt func(ids.VMID) bool) {
 	c.oracle.mu.Lock()
 	defer c.oracle.mu.Unlock()
-	clear(c.oracle.updateCounts)
-	for _, vm := range c.oracle.vms {
-		for _, boot := range vm.boots {
-			boot.mayLackEvent = true
+	maps.DeleteFunc(c.oracle.updateCounts, func(id ids.VMID, _ []int) bool { return isRebuilt(id) })
+	for id, vm := range c.oracle.vms {
+		if isRebuilt(id) {
+			vm.mayRestart = true
+			for _, boot := range vm.boots {
+				boot.mayLackEvent = true
+			}
 		}
 	}
 }

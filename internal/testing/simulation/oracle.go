@@ -33,6 +33,8 @@ type oracle struct {
 	// dataFaults holds when a fault last changed the files of a host, until the repair is certain. The time is
 	// zero for an erasure, which leaves no latent damage and so is repaired at the next convergence.
 	dataFaults map[*Host]time.Time
+	// faultyFiles holds the names in the disks directory of each of those hosts, before its faults.
+	faultyFiles map[*Host][]string
 	// retained holds the names of the acknowledged VMs whose deletion has not been requested.
 	retained map[ids.VMID]string
 	// updateCounts holds the results of the acknowledged calls of Host.IncrementLabel, in any order.
@@ -47,6 +49,8 @@ type vmModel struct {
 	disk   diskModel
 	// mayRestart is true if a fault or a request since the last convergence justifies a new boot.
 	mayRestart bool
+	// hasLostWriter is true if a fault since the last convergence may have ended a device with a batch in flight.
+	hasLostWriter bool
 	// isDiskDeleted is true once a host has removed a disk replica because the VM's deletion was committed.
 	isDiskDeleted bool
 	// successors have run under the name or the address of this VM after its deletion.
@@ -67,7 +71,7 @@ type bootModel struct {
 	running      *guest
 	// pauseCount identifies the only device state from which the boot may continue.
 	pauseCount uint64
-	// mayLackEvent is set by AllowLostChanges.
+	// mayLackEvent is set by allowRecoveryOfVMs.
 	mayLackEvent bool
 }
 
@@ -85,7 +89,7 @@ func newOracle(c *Cluster) *oracle {
 	o := &oracle{
 		cluster: c, noise: make([]byte, 256*memory.PageSize), vms: map[ids.VMID]*vmModel{},
 		workloads: map[string]Workload{}, startCounts: map[ids.HostID]int{}, faulty: map[*process]bool{},
-		dataFaults: map[*Host]time.Time{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID][]int{},
+		dataFaults: map[*Host]time.Time{}, faultyFiles: map[*Host][]string{}, retained: map[ids.VMID]string{}, updateCounts: map[ids.VMID][]int{},
 	}
 	random := c.NewRandom(0)
 	for index := range o.noise {
@@ -122,22 +126,44 @@ func (o *oracle) recordFault(p *process) {
 	defer o.mu.Unlock()
 	o.faulty[p] = true
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
-		g.vm.mayRestart = true
+		g.vm.mayRestart, g.vm.hasLostWriter = true, true
 	}
 }
 
 func (o *oracle) recordDataFault(host *Host) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.recordFaultyFilesLocked(host)
 	o.dataFaults[host] = time.Now()
 }
 
 func (o *oracle) recordErasure(host *Host) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.recordFaultyFilesLocked(host)
 	if _, isFaulty := o.dataFaults[host]; !isFaulty {
 		o.dataFaults[host] = time.Time{}
 	}
+}
+
+func (o *oracle) recordFaultyFilesLocked(host *Host) {
+	if _, isFaulty := o.dataFaults[host]; !isFaulty {
+		delete(o.faultyFiles, host)
+	}
+	names, _ := host.files.Load().List(diskDirectory) // An erased host has no such directory.
+	o.faultyFiles[host] = append(o.faultyFiles[host], names...)
+}
+
+// countFaultyHolders counts the hosts other than remover that have had a data fault, and a replica of disk then or now.
+func (o *oracle) countFaultyHolders(disk ids.VMID, remover *Host) (count int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for host := range o.dataFaults {
+		if host != remover && len(selectIndexFiles(o.faultyFiles[host], disk))+len(listIndexFiles(host.files.Load(), disk)) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // recordCrash ends p and its guests in one step.
@@ -147,7 +173,7 @@ func (o *oracle) recordCrash(p *process, captureFiles func()) {
 	captureFiles()
 	p.crash()
 	for _, g := range o.listGuestsLocked(func(g *guest) bool { return g.process == p }) {
-		g.vm.mayRestart = true
+		g.vm.mayRestart, g.vm.hasLostWriter = true, true
 		g.terminateLocked()
 	}
 	for _, kept := range p.keptGuests {
@@ -167,7 +193,7 @@ func (o *oracle) recordConvergence(records []vmrecord.Record) {
 		}
 	}
 	for _, vm := range o.vms {
-		vm.mayRestart = len(vm.guests) == 0
+		vm.mayRestart, vm.hasLostWriter = len(vm.guests) == 0, false
 	}
 }
 

@@ -1,12 +1,12 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/ids"
 	"evac/internal/operator/apiserver"
 )
 
@@ -55,10 +55,7 @@ func (c *Cluster) setExpectation(name string, allowed expectation) {
 
 func (e *episode) recoverCluster() {
 	e.AllowWritesLostWithStoppedHosts()
-	e.AllowLostChanges()
-	for index := range nameCount {
-		e.AllowRestart(fmt.Sprintf("vm-%d", index))
-	}
+	e.allowRecoveryOfVMs(e.takeSnapshot().lacksMajority)
 	// The survivors may lack the changes of intent of this episode.
 	for name := range e.busyNames {
 		e.setExpectation(name, expectAbsent|expectRunning|expectStopped)
@@ -70,6 +67,25 @@ func (e *episode) recoverCluster() {
 	e.RequireNoError(err)
 }
 
+// lacksMajority reports whether a group of vm has no running replica, or one that has no running majority of voters.
+func (s *clusterSnapshot) lacksMajority(vm ids.VMID) bool {
+	for _, kind := range vmGroupKinds {
+		replicas := s.replicas[vm.GetGroup(kind)]
+		if len(replicas) == 0 {
+			return true
+		}
+		for _, info := range replicas {
+			for _, voters := range [][]ids.HostID{info.Voters, info.OutgoingVoters} {
+				running := slices.DeleteFunc(slices.Clone(voters), func(voter ids.HostID) bool { _, hasReplica := replicas[voter]; return !hasReplica })
+				if len(voters) > 0 && 2*len(running) <= len(voters) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // planCreatesAfterRecovery may take the names and addresses of VMs that only the lost hosts know.
 func (e *episode) planCreatesAfterRecovery() {
 	for range e.random.IntN(4) {
@@ -79,8 +95,8 @@ func (e *episode) planCreatesAfterRecovery() {
 	}
 }
 
-// repeatLostDeletions deletes each VM that a stale survivor has revived after the deletion of its disk, if
-// the VM then reports that disk as lost. An unfinished deletion must complete without this.
+// repeatLostDeletions deletes each VM that a stale survivor has revived after the deletion of its disk in this episode, if
+// the VM then reports that disk as lost. An unfinished deletion must complete without this, and an earlier one has reached every host.
 func (e *episode) repeatLostDeletions() {
 	listRevivedVMs := func() []*evacv1.VM {
 		listing, _ := CallAPI(getAPIHost(e.Cluster), (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{}) // Convergence checks the catalog.
@@ -88,7 +104,7 @@ func (e *episode) repeatLostDeletions() {
 		defer e.oracle.mu.Unlock()
 		return slices.DeleteFunc(listing.GetVms(), func(vm *evacv1.VM) bool {
 			model := e.oracle.vms[parseVMID(vm)]
-			return model == nil || !model.isDiskDeleted || vm.State == evacv1.VMState_VM_STATE_DELETING
+			return model == nil || !model.isDiskDeleted || !e.busyNames[model.name] || vm.State == evacv1.VMState_VM_STATE_DELETING
 		})
 	}
 	if len(listRevivedVMs()) == 0 {

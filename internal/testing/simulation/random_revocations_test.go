@@ -6,6 +6,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/control/evacuation"
 )
 
 const (
@@ -14,8 +15,16 @@ const (
 	waveNotice = maxWindow + maxOutage + 30*time.Second
 )
 
+// revokeHost permits restarts only from the time at which the host stops its remaining guests, and only of the VMs that still depend on it.
 func (e *episode) revokeHost(host *Host, notice time.Duration) {
-	host.AllowRestarts()
+	e.tasks.Go(func() {
+		if p := host.process.Load(); e.sleepUnlessClosed(notice-evacuation.StopMargin-time.Millisecond) && p != nil && p.ctx.Err() == nil {
+			host.AllowRestarts()
+			for _, instance := range p.node.Supervisor.ListInstances() {
+				e.AllowRestart(instance.Record.Spec.Name) // The source of a post-copy has no guest.
+			}
+		}
+	})
 	if err := host.Revoke(notice); err != nil {
 		e.reportViolation("revoke %s: %v", host.Name, err)
 	}

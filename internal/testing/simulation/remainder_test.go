@@ -35,7 +35,7 @@ func TestVMThatRecoveryRevivesWithoutDiskCanBeDeletedAgain(t *testing.T) {
 		crashAndCopyData(listOtherHosts(c, survivor))
 		c.Heal()
 		time.Sleep(gossipTimeout)
-		e := &episode{Cluster: c, random: c.NewRandom(0)}
+		e := &episode{Cluster: c, random: c.NewRandom(0), busyNames: map[string]bool{subjectVM: true}}
 		e.recoverCluster()
 		for _, host := range c.ListHosts() {
 			host.Start()

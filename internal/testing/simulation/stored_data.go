@@ -42,8 +42,12 @@ func (o *oracle) copyDisks(include func(ids.VMID) bool) map[ids.VMID]diskModel {
 // listIndexFiles returns the names that identify the replicas of disk in files.
 func listIndexFiles(files vfs.FS, disk ids.VMID) []string {
 	names, _ := files.List(diskDirectory) // An erased host has no such directory.
+	return selectIndexFiles(names, disk)
+}
+
+func selectIndexFiles(names []string, disk ids.VMID) []string {
 	suffix := "-" + disk.String()
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, suffix) })
 }
 
 // hasReplicaFiles ignores a replica that the running agent is about to remove.
@@ -186,9 +190,7 @@ func (p *process) checkRemainingCopies(disk ids.VMID) error {
 	}
 	otherHosts := slices.DeleteFunc(p.cluster.ListHosts(), func(host *Host) bool { return host == p.host })
 	remaining := listStoredCopies(otherHosts, disks)[disk]
-	o.mu.Lock()
-	requiredCount := max(1, remainingCopyCount-len(o.dataFaults))
-	o.mu.Unlock()
+	requiredCount := max(1, remainingCopyCount-o.countFaultyHolders(disk, p.host))
 	for block, hasValue := range removed.hasValue {
 		value := disks[disk].blocks[block].current
 		if count := countCopiesOfBlock(remaining, block); hasValue && value != (blockValue{}) && count < requiredCount {
@@ -240,9 +242,9 @@ func (c *Cluster) AllowWritesLostWithStoppedHosts() {
 
 // listAmbiguousDisks returns the disks whose last batch is stored only as corrupt blocks, and whose preceding batch is on
 // one other whole copy, whose host has restarted. The files would be the same if that copy had acknowledged the batch and had
-// been rolled back. A host that has kept running knows that it was not, so its disk must return unaided.
+// been rolled back. A holder or a writer that has kept running knows that it was not, so its disk must return unaided.
 func (c *Cluster) listAmbiguousDisks(hasRestarted func(*Host) bool) (ambiguous []ids.VMID) {
-	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return !c.oracle.vms[id].isDiskDeleted })
+	disks := c.oracle.copyDisks(func(id ids.VMID) bool { return !c.oracle.vms[id].isDiskDeleted && c.oracle.vms[id].hasLostWriter })
 	for id, copies := range listStoredCopies(c.ListHosts(), disks) {
 		copies = slices.DeleteFunc(copies, func(stored storedCopy) bool { return stored.isRebuilding })
 		slices.SortFunc(copies, func(a, b storedCopy) int { return b.progress.Compare(a.progress) })
