@@ -3,10 +3,12 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +70,8 @@ type process struct {
 	ctx          context.Context
 	crash        context.CancelFunc
 	storageFault atomic.Pointer[StorageFault]
+	// hasLogError is set when storageFault has failed an operation on the Raft log.
+	hasLogError atomic.Bool
 	// lastStepTime is in Unix nanoseconds. simultaneousStepCount counts the steps at that time.
 	lastStepTime, simultaneousStepCount atomic.Int64
 	// newRegions passes a region to the Driver.Start that follows OnGuestMemory. Its capacity of one
@@ -279,7 +283,7 @@ func (h *Host) startProcessLocked() error {
 		if count := p.node.Groups.GetStats().DisabledCount; count > 0 {
 			c.reportViolation("%s disabled %d Raft replicas", h.Name, count)
 		}
-		if err := p.node.Close(); err != nil {
+		if err := p.node.Close(); err != nil && (!p.hasLogError.Load() || !errors.Is(err, syscall.ENOSPC)) {
 			c.reportViolation("close %s: %v", h.Name, err)
 		}
 		peers.Close()
@@ -311,7 +315,11 @@ func (p *process) waitUntilStopped() {
 	if h.process.Load() != p {
 		return
 	}
-	p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, p.node.Groups.Err())
+	if p.hasLogError.Load() {
+		p.cluster.Logf("the agent of %s exits: %v", h.Name, p.node.Groups.Err())
+	} else {
+		p.cluster.reportViolation("the consensus node of %s failed: %v", h.Name, p.node.Groups.Err())
+	}
 	h.crashLocked()
 }
 

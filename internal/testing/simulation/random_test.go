@@ -166,7 +166,7 @@ func (e *episode) planMixedFaults() []string {
 		e.planCrashes, e.planCrashes, e.planPowerLoss, e.planDataLoss, e.planDataLoss, e.planRevocation, e.planRevocation, e.planNoHostFault,
 		e.planSilentDamage, e.planDamageAndCrashes, e.planDamageAndDataLoss, e.planWave, e.planWave, e.planRecovery, e.planRecovery,
 		e.planRefusedDirectories, e.planSwappedDirectories, e.planAcceptedDirectory, e.planAcceptedDirectory,
-		e.planAgentKills, e.planAgentKills, e.planAgentKills,
+		e.planAgentKills, e.planAgentKills, e.planAgentKills, e.planFullRaftVolumes,
 	)}
 	others := []func(){e.planMigration, e.planMigration, e.planGuestExit, e.planStopAndStart, e.planCreates, e.planDelete, e.planReplace, e.planUpdates}
 	if !e.isBudgetExhausted {

@@ -26,6 +26,8 @@ type StorageFault struct {
 	// IsFullAtWrite makes the creations and writes of replica files fail with ENOSPC. IsFullAtSync does that
 	// to their syncs, as a file system with delayed allocation may.
 	IsFullAtWrite, IsFullAtSync bool
+	// IsLogFullAtWrite and IsLogFullAtSync do the same to the Raft log, which ends the agent.
+	IsLogFullAtWrite, IsLogFullAtSync bool
 }
 
 // SetStorageFault applies until the next call or crash. It has no effect on a host that is down.
@@ -49,8 +51,9 @@ func (h *Host) SetReplicasStalled(isStalled bool) {
 // observeFileOperation reports the steps of a host's storage and injects its faults.
 func (p *process) observeFileOperation(operation errorfs.Op) error {
 	kind, isRaft := operation.Kind, strings.HasPrefix(operation.Path, dataDirectory+"/raft/")
+	isLog := isRaft && strings.HasSuffix(operation.Path, ".log")
 	// Pebble holds a mutex during its other syncs, so a delay there would stop the clock.
-	isLogSync := isRaft && strings.HasSuffix(operation.Path, ".log") && (kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData)
+	isLogSync := isLog && (kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData)
 	isReplicaSync := !isRaft && kind == errorfs.OpFileSyncData
 	switch {
 	case isLogSync:
@@ -70,6 +73,10 @@ func (p *process) observeFileOperation(operation errorfs.Op) error {
 	}
 	for ; p.ctx.Err() == nil && (isLogSync && fault.IsLogStalled || isReplicaSync && fault.AreReplicasStalled || isHostState && fault.IsHostStateStalled); fault = p.storageFault.Load() {
 		time.Sleep(50 * time.Millisecond)
+	}
+	if fault.IsLogFullAtWrite && isLog && kind == errorfs.OpFileWrite || fault.IsLogFullAtSync && isLogSync {
+		p.hasLogError.Store(true)
+		return syscall.ENOSPC
 	}
 	isWrite := kind == errorfs.OpFileWriteAt || kind == errorfs.OpCreate
 	if (fault.IsFullAtWrite && isWrite || fault.IsFullAtSync && isReplicaSync) && strings.HasPrefix(operation.Path, diskDirectory+"/") {
