@@ -366,8 +366,11 @@ func (r *round) updateRecord() error {
 	}
 	failedHosts := r.listFailedHosts(record)
 	if !r.hasCompleteCopy(record) {
-		if record.Lost && len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
-			return d.describeLoss(record)
+		if len(subtractHosts(record.ListCompleteHosts(), failedHosts...)) == 0 {
+			if record.Lost {
+				return d.describeLoss(record)
+			}
+			r.verifyTailHolders(record)
 		}
 		return nil
 	}

@@ -197,3 +197,23 @@ func (s *Store) holdsLastTail(ctx context.Context, disk ids.VMID, record diskrec
 	}
 	return false
 }
+
+// verifyTailHolders lets a rebuilding replica merge although its host has restarted. It has lost nothing to a rollback if it
+// has the last batch that the device has sent. The acknowledged one would not suffice, because it may have confirmed later ones.
+func (r *round) verifyTailHolders(record diskrecord.Record) {
+	d := r.device
+	select {
+	case <-d.ready:
+	default:
+		return // An unfinished attachment may still choose another head.
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
+	defer cancel()
+	hosts := filterHosts(subtractHosts(record.ListHosts(), record.ListCompleteHosts()...), func(host ids.HostID) bool { return !d.store.isSuspect(host) })
+	for host, status := range d.store.fetchStatuses(ctx, d.disk, hosts) {
+		if !status.Verified && status.Rebuilding && status.Progress == r.sent {
+			// The next read of the record repeats a call that fails.
+			_, _ = callHost(ctx, d.store, verifyMethod, host, verifyRequest{Disk: d.disk, Generation: status.Generation, Version: record.GetVersion()})
+		}
+	}
+}
