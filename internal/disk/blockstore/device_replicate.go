@@ -257,8 +257,10 @@ func (r *round) listFailedHosts(record diskrecord.Record) []ids.HostID {
 		if state.isAcknowledged {
 			continue
 		}
+		// Suspicion lasts until the next heartbeat after a partition, so the request itself must have failed or be overdue.
+		isUnreachable := r.device.store.isSuspect(replica.Host) && (state.err != nil || r.tick > 0)
 		if state.isReplicaUnusable() || state.err != nil && r.isLate(state, failingTickLimit) ||
-			r.isLate(state, silentTickLimit-r.surveyTickCounts[replica.Host]) || r.device.store.isSuspect(replica.Host) {
+			r.isLate(state, silentTickLimit-r.surveyTickCounts[replica.Host]) || isUnreachable {
 			hosts = append(hosts, replica.Host)
 		}
 	}

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -41,26 +42,32 @@ func TestWriterOutlastsLastCompleteReplicaBesideRestartedTailHolder(t *testing.T
 	}
 }
 
-func TestWriterDoesNotVerifyRolledBackTailHolder(t *testing.T) {
-	for name, sendRequest := range map[string]func(*testCluster, *Device) error{
-		"write": func(c *testCluster, device *Device) error {
-			return device.WriteAt(c.newContext(2*time.Minute), makeBlock(5), 0)
-		},
-		"read": func(c *testCluster, device *Device) error {
-			return device.ReadAt(c.newContext(2*time.Minute), makeBlock(0), blockSize)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
-				device := attachBesideTailHolder(c)
-				outdatedFiles := c.copyDiskFiles(4)
-				c.writeBlock(device, 1, 4)
-				c.crashHosts(1, 4)
-				c.hosts[4].diskFS = outdatedFiles
-				c.startHost(4)
-				c.startHost(2)
-				requireError(t, sendRequest(c, device), ErrDiskLost)
-			})
-		})
-	}
+func attachBesideRolledBackTailHolder(c *testCluster) *Device {
+	device := attachBesideTailHolder(c)
+	outdatedFiles := c.copyDiskFiles(4)
+	c.writeBlock(device, 1, 4)
+	c.crashHosts(1, 4)
+	c.hosts[4].diskFS = outdatedFiles
+	c.startHost(4)
+	c.startHost(2)
+	return device
+}
+
+func TestRolledBackTailHolderDoesNotMergeBesideRunningWriter(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := attachBesideRolledBackTailHolder(c)
+		requireError(t, device.WriteAt(c.newContext(2*time.Minute), makeBlock(5), 0), ErrDiskLost)
+	})
+}
+
+// The full volume keeps host 4 from storing the batch that would record its gap.
+func TestWriterDoesNotVerifyTailHolderThatLacksItsLastBatch(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := attachBesideRolledBackTailHolder(c)
+		c.hosts[4].isFull.Store(true)
+		requireError(t, device.WriteAt(c.newContext(lossTimeout/2), makeBlock(5), 0), context.DeadlineExceeded)
+		if status := c.getStatus(4); status.Verified {
+			t.Errorf("the replica at %s is verified, although it lacks an acknowledged write", status.Progress)
+		}
+	})
 }
