@@ -18,3 +18,6 @@ from host to host, with a new epoch each time.
 **Cost.** Two round trips before each boot, and 0.5 s for each host that is cut off. A partition that begins between the question and the attachment still keeps the VM down.
 
 **Test.** `TestVMRestartsOnHostThatReachesItsDisk`.
+
+I expected the same mistake in live moves, and simulated both cases. A target that is cut from three holders is cut from most voters, and is refused. One that reaches
+only the source's replica stalls writes for about 3 s, until the others have been replaced.

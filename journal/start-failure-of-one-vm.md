@@ -11,6 +11,6 @@ After any failed migration the source avoided that target for all its VMs, and d
 
 A target says when the failure is its start of that guest. The source then avoids it for that VM only, with the same backoff. A target whose driver is really broken
 still loses all VMs soon: after two different ones it reports the driver as unusable. Other failures, such as silence, still count for all VMs at once.
-A standby holder that has failed to start the VM no longer gets its reservation ahead of the search.
+A standby holder that has failed to start the VM [twice](holder-after-a-failed-start.md) no longer gets its reservation ahead of the search.
 
 **Test.** `TestVMThatNoTargetStartsDelaysNoOtherVM`.

@@ -133,7 +133,7 @@ func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand De
 	return response.Owner, err
 }
 
-// ReserveMemoryUnlessBusy is ReserveMemoryOn, but fails while host receives an urgent disk copy or expects that the guest would not start.
+// ReserveMemoryUnlessBusy is ReserveMemoryOn, but fails while host receives an urgent disk copy or cannot use the VM's driver.
 func (p *Placer) ReserveMemoryUnlessBusy(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
 	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand, NeedsFreeLink: true})
 	return response.Owner, err

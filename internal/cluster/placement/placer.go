@@ -99,7 +99,7 @@ func Serve(t *transport.Transport, local vmrecord.Owner, ledger *Ledger, getLoad
 			return reserveResponse{}, ErrLinkBusy
 		}
 		// Such a request names its host, so no search has made this concession.
-		if request.NeedsFreeLink && getLoad().expectsStartFailure(request.Demand) {
+		if request.NeedsFreeLink && slices.Contains(getLoad().UnusableDrivers, request.Demand.Driver) {
 			return reserveResponse{}, fmt.Errorf("%w: the host cannot start the guest", ErrNoCapacity)
 		}
 		newerLoad, err := ledger.reserveUnlessFuller(request.Demand, request.SeenUsedBytes)

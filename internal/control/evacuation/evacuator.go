@@ -221,7 +221,9 @@ func (e *Evacuator) advanceEvacuation() bool {
 	snapshot := e.takeSnapshot(instances, timeToDeadline)
 	e.measureLink(snapshot)
 	decision := Decide(snapshot)
-	e.warnGuests(snapshot, decision.Plan, deadline, noticeTime)
+	lateVMs := snapshot.findLateVMs(decision.Plan, e.Placer.Members.ListMembers())
+	decision.forbidLatePostcopies(lateVMs)
+	e.warnGuests(snapshot, lateVMs, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)
 	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))
 	return len(snapshot.VMs) > 0

@@ -168,7 +168,7 @@ func (e *Evacuator) cancelMovesToLeavingHosts() {
 
 // migrateInstance runs a migration and records what its outcome shows about the target.
 func (e *Evacuator) migrateInstance(request supervisor.MigrationRequest) error {
-	request.FailureCount = e.reservations.getFailureCount(request.Target.Host)
+	request.FailureCount = e.reservations.getFailureCount(request.Key.VM, request.Target.Host)
 	_, err := e.Supervisor.Migrate(e.ctx, request)
 	e.recordOutcome(request.Key.VM, request.Target.Host, err)
 	return err
@@ -199,6 +199,7 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 		excluded = append(excluded, e.listDegradedHosts()...)
 	}
 	replacement, err := e.Placer.ReserveMemory(e.ctx, e.getSearchDemand(record), excluded...)
+	e.updateAttempts(vm, func(a *Attempts) { a.LacksOtherTarget = err != nil })
 	if err != nil {
 		return
 	}

@@ -107,11 +107,11 @@ func (r *reservations) avoidTargetFor(vm ids.VMID, host ids.HostID) {
 	r.startFailures[vm].addFailure(host, now)
 }
 
-// getFailureCount returns how many migrations to host have failed in a row.
-func (r *reservations) getFailureCount(host ids.HostID) int {
+// getFailureCount returns how many migrations to host have failed in a row, without the failed starts of other VMs than vm.
+func (r *reservations) getFailureCount(vm ids.VMID, host ids.HostID) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.failures[host].count
+	return r.failures[host].count + r.startFailures[vm][host].count
 }
 
 func (r *reservations) clearFailures(host ids.HostID) {

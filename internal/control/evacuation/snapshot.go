@@ -53,6 +53,8 @@ type Attempts struct {
 	RetargetCount int
 	// AbandonedRate is the Target.Rate at the last of those changes.
 	AbandonedRate float64
+	// LacksOtherTarget is set if the latest search for another target found none.
+	LacksOtherTarget bool
 }
 
 // Target describes the host to which a VM moves.

@@ -74,5 +74,5 @@ func (r *reservations) shouldReserveOn(record vmrecord.Record, host ids.HostID) 
 		return false
 	}
 	// Any other target needs all pages over a link, so one failure excludes a holder only for its backoff.
-	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(host) > 1), host)
+	return r.needsReservation(record.ID) && !slices.Contains(r.listExcluded(record, r.getFailureCount(record.ID, host) > 1), host)
 }

@@ -43,10 +43,19 @@ type warningEvent struct {
 	time, restartTime time.Time
 }
 
-// warnGuests tells the guests what plan means for them, and shuts down those that it cannot save.
-func (e *Evacuator) warnGuests(snapshot *Snapshot, plan Plan, deadline, noticeTime time.Time) {
+// forbidLatePostcopies keeps the guests of lateVMs on the host that can shut them down, until they fit after all.
+func (d Decision) forbidLatePostcopies(lateVMs map[*VM]bool) {
+	for vm, isLate := range lateVMs {
+		if assigned := d.Assignments[vm.Key]; isLate && vm.HasPowerButton {
+			assigned.Strategy = migration.StrategyPrecopy
+			d.Assignments[vm.Key] = assigned
+		}
+	}
+}
+
+// warnGuests tells the guests what to expect, and shuts down those that cannot be saved.
+func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadline, noticeTime time.Time) {
 	now, stopTime := time.Now(), getTransferDeadline(deadline)
-	lateVMs := snapshot.findLateVMs(plan, e.Placer.Members.ListMembers())
 	for _, vm := range snapshot.VMs {
 		if !vm.Running {
 			continue
@@ -101,7 +110,11 @@ func (s *Snapshot) findLateVMs(plan Plan, members []membership.Member) map[*VM]b
 				byteCount = max(byteCount, vm.estimateReceivedBytes(s.LinkRate))
 			}
 		}
-		if lateVMs[vm] = isLate(byteCount, rate) || vm.Outgoing == nil && isLate(fleetBytes+byteCount, fleetRate); !lateVMs[vm] {
+		needsTarget := vm.Outgoing == nil
+		if !needsTarget && isLate(byteCount, rate) && vm.RetargetCount < maxRetargetCount && !vm.LacksOtherTarget {
+			needsTarget, byteCount, rate = true, migration.ConvertToWireBytes(vm.Profile, vm.Profile.NonZeroBytes), fastestRate
+		}
+		if lateVMs[vm] = isLate(byteCount, rate) || needsTarget && isLate(fleetBytes+byteCount, fleetRate); !lateVMs[vm] {
 			fleetBytes += byteCount
 		}
 	}

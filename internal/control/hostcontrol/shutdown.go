@@ -54,6 +54,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	if err := ctx.Err(); errors.Is(err, context.Canceled) {
 		return fmt.Errorf("the drain ended before it began: %w", err)
 	}
+	earlierShutdownCount := c.Supervisor.CountDeadlineShutdowns()
 	c.Disks.ExpectReturn()
 	c.ApplyChange(Change{exitDeadline: deadline})
 	defer c.outbox.waitUntilReplicated(ctx)
@@ -62,7 +63,7 @@ func (c *Controller) DrainForShutdown(ctx context.Context, timeout time.Duration
 	for {
 		guestCount := len(c.Supervisor.ListInstances())
 		if time.Until(deadline) > evacuation.StopMargin {
-			lateGuestCount = guestCount
+			lateGuestCount = guestCount + c.Supervisor.CountDeadlineShutdowns() - earlierShutdownCount
 		}
 		voterCount, diskCount := c.countVoters(), c.countRecordedReplicas(ctx, releasedDisks)
 		if guestCount+voterCount+diskCount == 0 && lateGuestCount > 0 {

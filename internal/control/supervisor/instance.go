@@ -95,6 +95,8 @@ type instance struct {
 	warningEndTime time.Time
 	// restartPressTime is the time of ShutDownForRestart.
 	restartPressTime time.Time
+	// isShutdownCounted is set once deadlineShutdownCount includes the guest.
+	isShutdownCounted bool
 	// restartProbe makes superviseProbe read the spec again.
 	restartProbe context.CancelFunc
 	// outgoing is the migration in progress, or the one that ended together with the instance.

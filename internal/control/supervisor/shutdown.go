@@ -72,10 +72,17 @@ func (i *instance) getExitReason(err error) *stopReason {
 		return &stopReason{shutdown: vmrecord.ShutdownOnRequest, message: "the guest shut down on request"}
 	}
 	if i.record.Intent == vmrecord.IntentRunning && (!i.warning.RestartTime.IsZero() || i.isShuttingDownForRestartLocked() || time.Now().Before(i.expectedShutdownEnd)) {
+		if !i.isShutdownCounted {
+			i.isShutdownCounted = true
+			i.deadlineShutdownCount.Add(1)
+		}
 		return &stopReason{cause: vmrecord.CauseMissedDeadline, message: "the guest shut down before the deadline of host " + i.Local.Name}
 	}
 	return &stopReason{shutdown: vmrecord.ShutdownByGuest, message: driver.ErrPoweredOff.Error()}
 }
+
+// CountDeadlineShutdowns returns how many guests have powered off on this host because a restart was expected.
+func (s *Supervisor) CountDeadlineShutdowns() int { return int(s.deadlineShutdownCount.Load()) }
 
 // preferExitReason returns the guest's own cause if it ends soon, and otherwise err. An operation on the memory of
 // a guest that is exiting fails before the driver reports the exit.

@@ -75,6 +75,7 @@ type InstanceStatus struct {
 	Movable bool
 	// IsShuttingDown is set for restartShutdownTime after ShutDownForRestart.
 	IsShuttingDown bool
+	HasPowerButton bool
 	// Interference says how a migration is slowing or stopping the guest, and is empty if none is.
 	// LastInterferenceTime is when one last did. A guest's silence until then is not its own failure.
 	Interference         lifecycle.Interference
@@ -98,6 +99,7 @@ func (i *instance) getStatus() InstanceStatus {
 		Interference: i.state.GetInterference(), LastInterferenceTime: i.interferenceTime, SentPacketCount: i.sentPacketCount.Load(),
 	}
 	status.IsShuttingDown, status.HasProbeFailed = i.isShuttingDownForRestartLocked(), i.hasProbeFailed.Load()
+	status.HasPowerButton = i.powerButton != nil
 	status.DiskReadBytes, status.DiskWrittenBytes = i.disk.readBytes.Load(), i.disk.writtenBytes.Load()
 	if passed, probe := i.passedProbe.Load(), i.record.Spec.Probe; passed != nil {
 		status.HasProbePassed = passed.Port == probe.Port && passed.HTTPPath == probe.HTTPPath

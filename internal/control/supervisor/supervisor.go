@@ -21,6 +21,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/failpoint"
@@ -106,6 +107,8 @@ type Supervisor struct {
 	started chan struct{}
 	// adoptionErrors says why orphans were discarded. It does not change after Start.
 	adoptionErrors map[migration.Key]error
+
+	deadlineShutdownCount atomic.Int64
 
 	// mu guards instances, and is held from the admission of an instance to its registration. A
 	// host whose ledger is closed and that has no instances therefore stays empty.

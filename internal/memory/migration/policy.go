@@ -63,6 +63,8 @@ const (
 	// StrategyThrottle slows the guest with SenderOptions.Throttle. It falls back to post-copy
 	// if the deadline is near or the highest throttle is insufficient.
 	StrategyThrottle
+	// StrategyPrecopy continues until the pre-copy converges or gets another strategy.
+	StrategyPrecopy
 )
 
 // tuning holds the sizes that follow from the link rate.
@@ -150,7 +152,7 @@ func decideAction(o observation) action {
 	if o.isDrained && o.remainingCount <= max(minPausePages, pausePages/8) || isStalled && o.remainingCount <= 2*pausePages {
 		return actionPause
 	}
-	if !isStalled && o.remainingCount <= 2*pausePages {
+	if !isStalled && o.remainingCount <= 2*pausePages || o.strategy == StrategyPrecopy {
 		return actionContinue
 	}
 	isWasteful := o.isWasteful()

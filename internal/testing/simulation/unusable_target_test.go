@@ -128,3 +128,31 @@ func TestGuestIsWarnedEarlyIfEveryTargetIsTooSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestHolderIsTriedAgainAfterOneFailedStart(t *testing.T) {
+	for _, isFailureLasting := range []bool{false, true} {
+		t.Run(fmt.Sprint("lasting=", isFailureLasting), func(t *testing.T) {
+			var failingHost atomic.Pointer[Host]
+			options := Options{GroupSize: 3, HostCount: 6, DiskBytes: 16 * DefaultMemoryBytes,
+				ConfigureNode: limitDrivers(func(host *Host, name string) bool { return name == "" || host != failingHost.Load() })}
+			runParallelCluster(t, options, func(t *testing.T, c *Cluster) {
+				createVMs(c, 1)
+				holder, source := waitUntilStandbyFilled(c, subjectVM), getVMHosts(c, subjectVM).owner
+				failingHost.Store(holder)
+				if source.MigrateVM(subjectVM, holder) == nil {
+					t.Fatal("the migration succeeded without a guest on its target")
+				}
+				if !isFailureLasting {
+					failingHost.Store(nil)
+				}
+				time.Sleep(10 * time.Second)
+				c.RequireNoError(source.Revoke(time.Minute))
+				waitUntilReleased(c, time.Minute, source)
+				requireBootCount(c, subjectVM, 1)
+				if owner := getVMHosts(c, subjectVM).owner; (owner == holder) == isFailureLasting {
+					t.Errorf("the VM is on %s, and its holder was %s", owner.Name, holder.Name)
+				}
+			})
+		})
+	}
+}
