@@ -222,7 +222,7 @@ func (e *Evacuator) advanceEvacuation() bool {
 	e.measureLink(snapshot)
 	decision := Decide(snapshot)
 	lateVMs := snapshot.findLateVMs(decision.Plan, e.Placer.Members.ListMembers())
-	decision.forbidLatePostcopies(lateVMs)
+	decision.retainLateGuests(lateVMs)
 	e.warnGuests(snapshot, lateVMs, deadline, noticeTime)
 	e.executeDecision(snapshot, decision, deadline)
 	e.Liveness.SetMigrating(slices.ContainsFunc(snapshot.VMs, func(vm *VM) bool { return !vm.IsUnplaced }))

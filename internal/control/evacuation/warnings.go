@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/base/ids"
@@ -34,6 +35,8 @@ type guestWarning struct {
 	// agreementTime is when the plan last agreed with Warning.
 	agreementTime  time.Time
 	isShuttingDown bool
+	// isPressing is set while the supervisor repeats the press, which a move ends.
+	isPressing bool
 }
 
 // warningEvent is comparable. Equal values give one event.
@@ -43,8 +46,11 @@ type warningEvent struct {
 	time, restartTime time.Time
 }
 
-// forbidLatePostcopies keeps the guests of lateVMs on the host that can shut them down, until they fit after all.
-func (d Decision) forbidLatePostcopies(lateVMs map[*VM]bool) {
+// retainLateGuests keeps the guests of lateVMs on the host that can shut them down, until they fit after all.
+func (d *Decision) retainLateGuests(lateVMs map[*VM]bool) {
+	d.Actions = slices.DeleteFunc(d.Actions, func(action Action) bool {
+		return lateVMs[action.VM] && action.VM.IsShuttingDown && (action.Kind == ActionStart || action.Kind == ActionLoad)
+	})
 	for vm, isLate := range lateVMs {
 		if assigned := d.Assignments[vm.Key]; isLate && vm.HasPowerButton {
 			assigned.Strategy = migration.StrategyPrecopy
@@ -61,7 +67,8 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadlin
 			continue
 		}
 		expected, told := supervisor.Warning{IsMoveComing: true}, e.warnings[vm.Key]
-		if vm.IsUnplaced || told.isShuttingDown || lateVMs[vm] {
+		isLate := vm.IsUnplaced || lateVMs[vm]
+		if isLate || told.isShuttingDown {
 			expected.RestartTime = stopTime
 		}
 		if !told.IsMoveComing {
@@ -75,8 +82,9 @@ func (e *Evacuator) warnGuests(snapshot *Snapshot, lateVMs map[*VM]bool, deadlin
 			e.warnGuest(vm.InstanceStatus, expected)
 		}
 		isDue := stopTime.Sub(now) <= min(maxShutdownTime, stopTime.Sub(noticeTime)/shutdownDivisor)
-		if isDue && !told.isShuttingDown && !expected.RestartTime.IsZero() && expected == told.Warning && e.Supervisor.ShutDownForRestart(vm.Key) {
-			told.isShuttingDown = true
+		told.isPressing = told.isPressing && (isLate || vm.Outgoing == nil)
+		if isDue && isLate && !told.isPressing && !expected.RestartTime.IsZero() && expected == told.Warning && e.Supervisor.ShutDownForRestart(vm.Key) {
+			told.isShuttingDown, told.isPressing = true, true
 			e.mu.Lock()
 			e.addStoppedVMLocked(vm.Record.Spec.Name)
 			e.mu.Unlock()

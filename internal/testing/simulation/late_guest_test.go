@@ -15,7 +15,7 @@ import (
 	"evac/internal/vm/driver"
 )
 
-// powerOffDriver starts guests that power off at the first press of their button.
+// powerOffDriver starts guests that power off when a press of their button makes pressCount positive.
 type powerOffDriver struct {
 	guestDriver
 	pressCount *atomic.Int64
@@ -35,7 +35,9 @@ func (d powerOffDriver) Start(ctx context.Context, config driver.Config) (driver
 }
 
 func (g powerOffGuest) PressPowerButton(context.Context) error {
-	g.pressCount.Add(1)
+	if g.pressCount.Add(1) <= 0 {
+		return nil
+	}
 	return g.Close()
 }
 
@@ -101,6 +103,19 @@ func TestDrainFailsIfGuestShutsDownForItsTimeout(t *testing.T) {
 		err := source.GetNode().Controller.DrainForShutdown(t.Context(), 20*time.Second)
 		if pressCount.Load() != 1 || err == nil || !strings.Contains(err.Error(), "1 guests had not left") {
 			t.Errorf("the drain returned %v after %d presses, expected an error about the one guest", err, pressCount.Load())
+		}
+	})
+}
+
+func TestButtonIsPressedAgainBesideSlowTargets(t *testing.T) {
+	runWithSlowHosts(t, []string{"host-0", "host-1", "host-2"}, func(t *testing.T, c *Cluster, source *Host, pressCount *atomic.Int64) {
+		const ignoredCount = 2
+		c.AllowRestart(subjectVM)
+		pressCount.Store(-ignoredCount)
+		c.RequireNoError(source.Revoke(30 * time.Second))
+		time.Sleep(29 * time.Second)
+		if pressCount.Load() != 1 {
+			t.Errorf("the button was pressed %d times, expected %d", pressCount.Load()+ignoredCount, ignoredCount+1)
 		}
 	})
 }
