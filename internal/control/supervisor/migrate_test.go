@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/lifecycle"
 )
 
@@ -103,4 +104,20 @@ func TestMigrationDoesNotCommitToFrozenTargetGuest(t *testing.T) {
 		}
 		f.requireSoleOwner(f.source, f.target)
 	})
+}
+
+// The guest was an earlier agent's, so gateways may have permits that this agent has not revoked.
+func TestEpochWithoutInstanceEndsUnfenced(t *testing.T) {
+	for cause, adoptionErr := range map[vmrecord.Cause]error{vmrecord.CauseAgentRestart: ErrStartFailed, vmrecord.CauseGuestExit: nil} {
+		t.Run(string(cause), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.source.adoptionErrors[sourceKey] = adoptionErr
+				_, err := vmrecord.Type.Propose(t.Context(), f.source.Groups, testVM, vmrecord.Boot(sourceKey.Epoch, 1))
+				f.requireNoError(err)
+				if record := f.syncOwner(); record.HasOwner() || !record.Unfenced || record.RestartCause != cause || record.Events[len(record.Events)-1].Message == "" {
+					t.Errorf("the record is %+v, expected an unfenced VM without an owner, with cause %s and a message", record, cause)
+				}
+			})
+		})
+	}
 }

@@ -68,10 +68,13 @@ func (s *Supervisor) repairDrift(ctx context.Context, record vmrecord.Record) er
 			return nil
 		}
 		command = vmrecord.AbortMigration(record.Epoch, record.Migration.Epoch, "the source has ended it")
-	case record.Booted && s.adoptionErrors[key] != nil:
-		command = vmrecord.Release(record.Epoch, vmrecord.CauseAgentRestart, s.adoptionErrors[key].Error())
 	case record.Booted:
-		command = vmrecord.Release(record.Epoch, vmrecord.CauseGuestExit, "the owner has no guest")
+		// No instance has revoked the guest's permits, so the next owner must wait out the route leases.
+		command = vmrecord.Evict(record.Epoch, vmrecord.CauseGuestExit)
+		command.Message = "the owner has no guest"
+		if err := s.adoptionErrors[key]; err != nil {
+			command.Cause, command.Message = vmrecord.CauseAgentRestart, err.Error()
+		}
 	case record.Intent != vmrecord.IntentRunning:
 		command = vmrecord.Decline(record.Epoch)
 	default:

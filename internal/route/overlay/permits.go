@@ -25,6 +25,8 @@ const (
 	renewalsPerLifetime = 4
 	// clockRateDivisor expresses that clock rates differ by less than 5%.
 	clockRateDivisor = 20
+	// unknownGateway stands for all gateways while gossip lists none, as before the agent has joined. It acknowledges nothing.
+	unknownGateway ids.HostID = 0
 )
 
 type permitMode uint8
@@ -106,16 +108,16 @@ func (p *Port) restorePermits() {
 
 // setPermitMode returns the gateways that have had a permit, if mode is a change.
 func (p *Port) setPermitMode(mode permitMode) (gateways []ids.HostID) {
-	var inheritingGateways []membership.Member
+	var inheritingGateways []ids.HostID
 	if e := p.endpoint; mode != permitsNormal && time.Until(e.inheritedPermitExpiry) > 0 {
-		inheritingGateways = slices.DeleteFunc(slices.Clone(e.members.ListMembers()), func(member membership.Member) bool {
-			return member.Role != membership.RoleGateway
-		})
+		if inheritingGateways = membership.ListGateways(e.members); len(inheritingGateways) == 0 {
+			inheritingGateways = []ids.HostID{unknownGateway}
+		}
 	}
 	p.permits.mu.Lock()
 	defer p.permits.mu.Unlock()
 	for _, gateway := range inheritingGateways {
-		p.ensureIssuedPermitsLocked(gateway.ID)
+		p.ensureIssuedPermitsLocked(gateway)
 	}
 	p.permits.changeTime = time.Now()
 	if !p.permits.setModeLocked(mode) {
@@ -183,7 +185,7 @@ func (p *Port) sendPermits(kind tunnel.Kind, gateways ...ids.HostID) {
 	writer := p.endpoint.socket.AcquireWriter(p.vm)
 	defer writer.Release()
 	for _, gateway := range gateways {
-		if permit := p.issuePermit(gateway, false); permit.Expiry != 0 || kind == tunnel.KindPermitChange {
+		if permit := p.issuePermit(gateway, false); gateway != unknownGateway && (permit.Expiry != 0 || kind == tunnel.KindPermitChange) {
 			writer.Append(gateway, tunnel.NewPermitRecord(kind, p.vm, p.epoch, permit))
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"evac/internal/base/ids"
+	"evac/internal/cluster/membership"
+	"evac/internal/format/version"
 	"evac/internal/route/overlay/tunnel"
 	"evac/internal/route/routelease"
 )
@@ -41,4 +43,17 @@ func TestChangeOfPermitsOutlastsThemOnASlowClock(t *testing.T) {
 			t.Errorf("a port with revoked permits issued %+v", permit)
 		}
 	})
+}
+
+func TestAgentThatHasNotJoinedGossipWaitsOutInheritedPermits(t *testing.T) {
+	e := &Endpoint{
+		ports: make(map[ids.VMID][]*Port), members: membership.NewStatic().Join(membership.Member{ID: 1}),
+		versions: &version.Tracker{}, inheritedPermitExpiry: time.Now().Add(time.Hour),
+	}
+	e.versions.SetClusterVersion(version.V3)
+	port := e.OpenPort(1, netip.Addr{}, 1)
+	port.setPermitMode(permitsRevoked)
+	if gateways, expiry := port.listUnacknowledgedGateways(); len(gateways) == 0 || !expiry.Equal(e.inheritedPermitExpiry) {
+		t.Errorf("the revocation waits for %v until %v, expected a wait until %v", gateways, expiry, e.inheritedPermitExpiry)
+	}
 }
