@@ -22,11 +22,16 @@ A model went through these leads and limits. "Not reproduced" means that the nam
 | Raft tombstones and the watermarks of former peers never expire. | A member of any age may return, and only they stop it from acting on a state that it has lost. Any expiry trades that safety for 75 MB per 100,000 VMs. |
 | Copies of damaged journals, and objects from before a recovery, are kept. | They may be the last trace of a disk's writes, and no committed record can show that they are not. Each arises only from damage or from an operator's command. |
 | A machine vanished 11 s after its host's release. | A released host has nothing that the cluster needs, and the run's checks of data and restarts held. Its logs are gone, so the cause cannot be traced. |
+| An agent that cannot write its Raft store exits, and ends its guests. | That is a crash of one host: its VMs restart with every acknowledged write. After a failed sync the store's content is unknown, so the agent must not vote. docs/guarantees.md excepts it from adoption. |
+| Writes took 16 to 23 s after a zone was cut off. | None was lost, and the zone's replicas were removed within the promised time. The rest was [a queue in the client](fault-matrix.md#disk-writes-after-a-zone-is-cut-off) on a saturated machine. |
+| The tests on real processes allow pauses of 5 or 30 s, or ignore them. | This is a gap of the tests: they share processors, so a limit of 200 ms would measure the other tests. The drills check the limit, and `TestCutLinkBetweenTargetAndLeaderDoesNotProlongPause` does in virtual time. In `agent-restarts` a pause contains the agent's restart, and does exceed 200 ms; the alternative is to lose the guest's memory. |
 | Overloaded gateways made healthy hosts evacuate. | Those moves are live. A host that loses a gateway cannot tell that from a fault of its own path, for which a move is the right answer. An exact limit on their number would need consensus on the path of every such evacuation. |
 
 ## Not settled
 
 Two runs of `wave` collapsed under overload and left no logs. [Three causes](wave-overload.md) of such collapses have been fixed since, and a fourth is a [commit that outlasts its caller](slow-commits.md).
-Whether they explain those runs cannot be known, and the drill was not repeated for this review.
+Whether they explain those runs cannot be known. A third of that fleet (15 hosts, 205 VMs, scale 512) was then pinned to one and to two cores of a busy machine.
+184 and 63 creates timed out, and neither run finished seeding. Disks were reported lost beside live holders; whether all return with enough processors was not tested.
+The drill no longer hung: one run exited 2.7 s after SIGINT, and the other by itself after 138 s without progress. No fix for such a shortage was attempted.
 
 Agents that started together once needed 4.6 s, and their VMs restarted. That did not recur on real processes: in nine simultaneous kills of five agents, ten VMs kept their guests.
