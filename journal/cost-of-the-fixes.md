@@ -1,4 +1,6 @@
-# What the correctness fixes cost in a wave
+# What the correctness fixes cost
+
+## A wave
 
 `evac drill run scenarios/wave.yaml` ran on an otherwise idle machine with 32 vCPUs, alternately with 6ef76d0 and a9670d8, three times each. All six runs passed, with every VM live.
 
@@ -16,3 +18,22 @@
 The release, the disk writes and the commits were slower in every run, and the pauses and the evacuation overlap. The newer build also lost more time to the hypervisor, so the
 commits' share is uncertain. No fix was measured alone. The suspects are the [permits](delayed-packets.md) for the median pause, and the
 [last full replica](last-full-replica.md) and the [wait for gateways](release-while-forwarding.md) for the release.
+
+## Disk writes
+
+a9670d8 precedes the [undo log](undo-log.md), and 235ed6d has it. The [benchmarks](../docs/performance.md#disk-writes) ran alternately on the same kind of machine, without a warm-up.
+
+| In the order of the runs | 6ef76d0 | 235ed6d | Change of the median |
+|---|---|---|---|
+| Random 4 KiB writes per second, ext4, depth 1 | 1,428; 1,624; 1,369 | 1,135; 1,174; 1,070 | -21% |
+| Depth 32 | 8,647; 7,530; 8,332 | 6,511; 6,644; 5,994 | -22% |
+| Depth 256 | 10,709; 9,481; 11,527 | 7,433; 8,391; 8,609 | -22% |
+| tmpfs, depth 1 | 2,864; 2,893; 3,072 | 2,491; 2,785; 2,627 | -9% |
+| Depth 32 | 28,996; 29,279; 28,840 | 19,741; 20,579; 20,502 | -29% |
+| Depth 256 | 56,422; 52,962; 52,524 | 32,550; 37,125; 33,474 | -37% |
+| Sequential 1 MiB writes, MB/s, ext4 | 521; 426; 457 | 495; 476; 459 | +4% |
+| tmpfs | 1,009; 1,106; 1,095 | 1,041; 1,045; 1,036 | -5% |
+| 128 KiB, ext4 | 343; 336; 326 | 325; 361; 332 | -1% |
+| tmpfs | 607; 859; 858 | 832; 904; 847 | -1% |
+
+The sequential writes, which go to new blocks, are within the old range.
