@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -108,10 +109,29 @@ func (c *testCluster) stopGatewayAtSyscall(process int, source *overlay.Port, pa
 	return func() { close(resumed) }
 }
 
+// skipWithoutBPF probes the machine with a trivial program, so that a defect of the expiry filter still fails the test.
+func skipWithoutBPF(t *testing.T) {
+	const loopbackIndex = 1
+	linkFD, err := attachIngressProgram(loopbackIndex, []bpfInstruction{{opcode: unix.BPF_ALU64 | unix.BPF_MOV, immediate: -1}, {opcode: unix.BPF_JMP | unix.BPF_EXIT}})
+	if err != nil {
+		t.Skipf("needs BPF programs at a device's ingress: %v", err)
+	}
+	_ = unix.Close(linkFD)
+	for _, capability := range []uintptr{unix.CAP_BPF, unix.CAP_SETPCAP} {
+		if isPresent, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, capability, 0, 0, 0); isPresent != 1 {
+			t.Skip("needs CAP_BPF and CAP_SETPCAP")
+		}
+	}
+	if offsets, _ := os.ReadFile("/proc/self/timens_offsets"); bytes.ContainsAny(offsets, "123456789") {
+		t.Skipf("needs the kernel's clocks, but the time namespace has the offsets %q", offsets)
+	}
+}
+
 // stopGatewayBeforeDeviceWrite starts a cluster whose gateway is about to write marker 1 of source to its device.
 func stopGatewayBeforeDeviceWrite(t *testing.T) (client markerClient, source *overlay.Port, resume func()) {
 	const payloadSize = 123
 	c := startCluster(t)
+	skipWithoutBPF(t)
 	// These are the capabilities of evac-gateway.service, with which the BPF verifier is stricter than for root.
 	child := exec.Command("setpriv", "--bounding-set", "-all,+net_admin,+net_bind_service,+bpf", getExecutablePath())
 	c.runGatewayCommand(child)
