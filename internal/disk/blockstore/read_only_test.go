@@ -3,9 +3,11 @@ package blockstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 )
 
@@ -111,4 +113,80 @@ func TestRestartedReplicaRejectsSetVersionBelowItsLostFence(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the new replicas can store the write in flight, so they are ahead of their sources when the VM moves.
+func TestTakeoverFinishesWhenRebuildsAreAheadOfFullHolders(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(4, 1)
+		c.fillDisk(device, 1)
+		c.fillFileSystems(1, 2, 3)
+		requireError(t, device.WriteAt(c.newContext(time.Second), makeBlock(2), 0), context.DeadlineExceeded)
+		for number := range hostNumber(3) {
+			c.setLeaving(number+1, true)
+		}
+		c.waitUntil("the new replicas have the write", func() bool {
+			return !slices.ContainsFunc([]hostNumber{4, 5, 6}, func(host hostNumber) bool {
+				return !c.readRecord().HasReplica(host) || !c.getStatus(1).Progress.IsBefore(c.getStatus(host).Progress)
+			})
+		})
+		device = c.hosts[5].store.Attach(testDisk, testSizeBytes, 2)
+		requireNoError(t, device.WaitUntilReady(c.newContext(lossTimeout)))
+		c.crashHosts(1, 2, 3)
+		c.requireBlock(device, testBlockCount-1, 1)
+		c.waitUntilReplicasAre(4, 5, 6)
+		c.requireIdenticalReplicas(device)
+	})
+}
+
+func TestWholeReplicaAheadOfItsSourceIsPromotedIfAttachmentDoesNotFinish(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		injectFault func(*testCluster)
+		timeout     time.Duration
+	}{
+		{"crash of the source", func(c *testCluster) { c.crashHost(1) }, lossTimeout / 3},
+		{"notice to the source", func(c *testCluster) { c.setLeaving(1, true) }, lossTimeout / 3},
+		{"no fault", func(*testCluster) {}, lossTimeout},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 1, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+				c.rebuildHost2AheadOfUnfinishedAttachment()
+				time.Sleep(lossTimeout / 3)
+				test.injectFault(c)
+				time.Sleep(test.timeout)
+				if record := c.readRecord(); !slices.Contains(record.ListCompleteHosts(), 2) {
+					t.Fatalf("record is %+v, expected host 2 to be complete", record)
+				}
+				c.requireIdenticalBlocks(2, map[int64]uint64{0: 2, testBlockCount - 1: 1})
+			})
+		})
+	}
+}
+
+// rebuildHost2AheadOfUnfinishedAttachment starts the rebuild of a new replica, which has a batch that host 1 lacks.
+func (c *testCluster) rebuildHost2AheadOfUnfinishedAttachment() {
+	device := c.attachDisk(controlHosts[1], 1)
+	c.fillDisk(device, 1)
+	c.startHost(2)
+	defer c.blockRebuilds(2)()
+	c.waitUntil("host 2 has a batch", func() bool {
+		c.writeBlock(device, 0, 2)
+		return c.readRecord().HasReplica(2) && !c.getStatus(2).Progress.IsZero()
+	})
+	c.writeBlock(device, 0, 2)
+	c.startUnacknowledgedWrite(device, controlHosts[1], 5, 2, 1)
+	c.changeRecord(func(diskrecord.Version) diskrecord.Command { return diskrecord.Attach(c.hosts[1].id, 2, 1, 0) })
+}
+
+func TestForcedRecoveryFailsWhileEveryHolderIsReadOnly(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(1, 1), 1)
+		c.fillFileSystems(1, 2, 3)
+		requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(10*time.Second), testDisk), context.DeadlineExceeded)
+		c.startHost(4)
+		c.startHost(5)
+		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(2*time.Minute), testDisk))
+		c.requireBlock(c.attachDisk(4, 2), 0, 1)
+	})
 }
