@@ -26,6 +26,8 @@ var (
 	InitialTokens = Disposable{regexp.MustCompile(`^(join-token|admin-credentials\.json)$`)}
 	// AcceptFiles are an operator's one-time confirmations of a volume.
 	AcceptFiles = Disposable{regexp.MustCompile(`^accept-volume$`)}
+	// DeletionMarkers are empty, and stand for the deletion of a disk replica until a manifest omits it.
+	DeletionMarkers = Disposable{regexp.MustCompile(`^deleted-[0-9a-f]{16}$`)}
 )
 
 func (d Disposable) validateName(name string) error {

@@ -1,7 +1,9 @@
 package replicastore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
 	"strconv"
 
@@ -15,9 +17,10 @@ import (
 const (
 	manifestName = "manifest"
 	// An operator creates lostManifestName to start without the manifest.
-	lostManifestName  = "manifest.damaged"
-	replicaNamePrefix = "replica-"
-	indexNamePrefix   = "index-"
+	lostManifestName     = "manifest.damaged"
+	replicaNamePrefix    = "replica-"
+	indexNamePrefix      = "index-"
+	deletionMarkerPrefix = "deleted-"
 )
 
 var replicaNamePattern = regexp.MustCompile(`^(?:` + replicaNamePrefix + `([0-9a-f]{16})(?:\.[1-8])?|` + indexNamePrefix + `([0-9a-f]{16})-([0-9a-f]{16}))$`)
@@ -33,6 +36,8 @@ type directory struct {
 
 func getReplicaName(id fileID) string      { return fmt.Sprintf("%s%016x", replicaNamePrefix, id) }
 func getJournalName(segment uint64) string { return fmt.Sprintf("journal-%d", segment%2) }
+
+func getDeletionMarkerName(id fileID) string { return fmt.Sprintf("%s%016x", deletionMarkerPrefix, id) }
 
 func getDataName(id fileID, file int) string {
 	if file == 0 {
@@ -90,4 +95,19 @@ func (d directory) resumeDeletion(id fileID, disk ids.VMID) error {
 		return err
 	}
 	return d.removeReplicaFiles(permit, id, disk)
+}
+
+func (d directory) createDeletionMarker(id fileID) error {
+	file, err := durable.OpenFile(d.fs, d.getPath(getDeletionMarkerName(id)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), d.syncEntries())
+}
+
+// isMarkedDeleted is false for a replica whose files an operator has put back.
+func (d directory) isMarkedDeleted(identity replicaIdentity) bool {
+	_, markerErr := d.fs.Stat(d.getPath(getDeletionMarkerName(identity.FileID)))
+	_, indexErr := d.fs.Stat(d.getPath(getIndexName(identity.FileID, identity.Disk)))
+	return markerErr == nil && errors.Is(indexErr, fs.ErrNotExist)
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"evac/internal/format/version"
 )
 
 // A replay writes, so it fails for as long as a file system is full or read-only. The engine then replays
@@ -89,8 +91,8 @@ func (e *Engine) lockDirectory(ctx context.Context, timeout time.Duration) (unlo
 	return func() { e.directoryLock.Release(1) }, nil
 }
 
-// deleteWithoutRecord frees the space that a record would need. If the process ends before the next
-// manifest is written, the replica returns with every written extent damaged.
+// deleteWithoutRecord frees the space that a record would need. An empty file, which needs no block, then marks the deletion
+// until the next manifest. If the process ends without either, the replica returns with every written extent damaged.
 func (r *Replica) deleteWithoutRecord(ctx context.Context, deletion *change, prepare prepareFunc) error {
 	unlock, err := r.engine.lockDirectory(ctx, stallTimeout)
 	if err != nil {
@@ -109,6 +111,11 @@ func (r *Replica) deleteWithoutRecord(ctx context.Context, deletion *change, pre
 		return r.describeStorageFailure(err)
 	}
 	r.engine.unrecordedDeletions = append(r.engine.unrecordedDeletions, r.identity)
+	if r.engine.isVersionEnabled(version.V3) {
+		if err := r.engine.directory.createDeletionMarker(r.identity.FileID); err != nil {
+			r.engine.config.Logger.Warn("the deletion of a disk replica is not durable yet", "disk", r.GetDisk(), "error", err)
+		}
+	}
 	return r.applyChange(deletion)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -96,6 +97,37 @@ func TestDeletionOnFullFileSystemRemovesFilesPermanently(t *testing.T) {
 			if files, err := engine.directory.findOrphans(nil); err != nil || len(files) > 0 || engine.GetUsedBytes() > 0 {
 				t.Fatalf("files %v remain with error %v, and %d bytes are used", files, err, engine.GetUsedBytes())
 			}
+		}
+	})
+}
+
+func TestDeletionOnFullFileSystemOutlastsPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		written := openVersion3Replica(t, memory, State{})
+		writeBatches(t, written, makeBatch(1, 3))
+		written.engine.Close()
+		earlierFiles := readFiles(t, directory{memory, testDirectory})
+		engine, err := Open(newVersion3Config(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))))
+		requireNoError(t, err)
+		defer engine.Close()
+		requireNoError(t, deleteReplica(t, engine.ListReplicas()[0]))
+		restarted := openEngine(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+		if names := slices.Sorted(maps.Keys(readFiles(t, restarted.directory))); !slices.Equal(names, []string{"journal-0", "journal-1", manifestName}) {
+			t.Fatalf("the directory has the files %v, expected none of the deleted replica", names)
+		}
+		// The marker of the deletion does not apply to files that an operator has put back.
+		restored := directory{memory.CrashClone(vfs.CrashCloneCfg{}), testDirectory}
+		for name, content := range earlierFiles {
+			requireNoError(t, restored.replaceFile(name, content))
+		}
+		if sequences := readSequences(t, openVersion3Replica(t, restored.fs, State{})); sequences[3] != 1 {
+			t.Fatalf("the restored replica has the blocks %v, expected block 3", sequences)
 		}
 	})
 }

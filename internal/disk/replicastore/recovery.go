@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"evac/internal/base/ids"
+	"evac/internal/base/removal"
 	"evac/internal/format/wire"
 )
 
@@ -61,6 +62,7 @@ func (e *Engine) recoverState(writeErr error) error {
 	}
 	if next.stop(writeErr); writeErr == nil {
 		e.unrecordedDeletions = nil
+		_ = removal.DeletionMarkers.RemoveFiles(e.directory.fs, e.directory.path) // The manifest no longer names their replicas.
 	}
 	r.installReplicas(orphans)
 	return nil
@@ -171,7 +173,15 @@ func (r *recovery) loadReplicas(stored manifest) error {
 	for _, deleted := range r.unrecordedDeletions {
 		log.deleted[deleted.FileID] = &deleted
 	}
+	for id, records := range log.records {
+		if created := records[0].Created; created != nil && r.directory.isMarkedDeleted(*created) {
+			log.deleted[id] = created
+		}
+	}
 	for _, description := range stored.Replicas {
+		if r.directory.isMarkedDeleted(description.Identity) {
+			log.deleted[description.Identity.FileID] = &description.Identity
+		}
 		if log.deleted[description.Identity.FileID] != nil {
 			continue
 		}
