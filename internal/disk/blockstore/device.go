@@ -136,6 +136,14 @@ func (d *Device) requestRound() <-chan struct{} {
 	return d.nextRound
 }
 
+// verifyLastHolder probes the only complete replica that answers, if it may have restarted. No other replica can verify
+// it, and an idle device would leave it without a repair.
+func (d *Device) verifyLastHolder(host ids.HostID) {
+	if status, err := d.store.sealReplica(d.ctx, host, sealRequest{Disk: d.disk}); !d.store.isSuspect(host) && (err != nil || !status.Verified) {
+		d.requestRound()
+	}
+}
+
 func (d *Device) getState() (diskrecord.Record, diskrecord.Stamp) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

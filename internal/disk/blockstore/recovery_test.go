@@ -105,3 +105,59 @@ func TestOnlyAnUnusedDiskIsRecoveredWithoutAReplica(t *testing.T) {
 		})
 	}
 }
+
+// restartLastHolder leaves a disk whose only running holder, host 1, is unverified.
+func restartLastHolder(c *testCluster) {
+	c.crashHosts(1, 2, 3)
+	c.startHost(1)
+}
+
+func TestDiskWithOnlyOneRestartedHolderIsReportedLost(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		c.fillDisk(c.attachDisk(2, 1), 1)
+		restartLastHolder(c)
+		requireError(t, c.hosts[4].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(2*lossTimeout)), ErrDiskLost)
+		c.startHost(2)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		c.requireBlock(c.attachDisk(4, 3), 0, 1)
+	})
+}
+
+func TestIdleWriterVerifiesLastHolderAfterItsRestart(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 5, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		time.Sleep(time.Second)
+		restartLastHolder(c)
+		c.waitUntil("hosts 4 and 5 are complete", func() bool {
+			record := c.readRecord()
+			if record.Lost {
+				t.Fatalf("record %+v reports a loss, although the writer can verify host 1", record)
+			}
+			return len(subtractHosts([]hostNumber{4, 5}, record.ListCompleteHosts()...)) == 0
+		})
+		c.requireBlock(device, 0, 1)
+	})
+}
+
+// Only the rebuilding replica on host 4 has the last batch, so host 1 is trusted only after a takeover has sent it there.
+func TestLostDiskReturnsWithRebuildThatIsAheadOfRestartedHolder(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
+		device := c.attachDisk(controlHosts[1], 1)
+		c.fillDisk(device, 1)
+		c.blockRebuilds(4)
+		c.crashHost(3)
+		c.waitUntil("host 4 has a batch", func() bool {
+			c.writeBlock(device, 0, 2)
+			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
+		})
+		c.writeBlock(device, 0, 2)
+		c.startUnacknowledgedWrite(device, controlHosts[1], 1, 3, 1, 2)
+		c.crashHosts(1, 2, 4)
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		c.startHost(1)
+		c.startHost(4)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		c.requireBlock(c.attachDisk(4, 2), 0, 2)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -281,6 +282,13 @@ func (s *Store) handleLivenessChange(host ids.HostID) {
 	defer s.mu.Unlock()
 	for device := range s.devices {
 		device.changed.Notify()
+		record, _ := device.getState()
+		if !record.HasReplica(host) {
+			continue
+		}
+		if holders := slices.DeleteFunc(record.ListCompleteHosts(), s.isSuspect); len(holders) == 1 {
+			s.startGoroutineLocked(func() { device.verifyLastHolder(holders[0]) })
+		}
 	}
 	for _, controller := range s.controllers {
 		if controller.watches.hasHost(host) {
