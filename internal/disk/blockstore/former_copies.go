@@ -13,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -159,8 +160,8 @@ func (s *Store) hasIntactChanges(ctx context.Context, disk ids.VMID, source, hos
 }
 
 // mayOverwriteCopy reports whether a resync may begin on host, which replaces the blocks that have changed. That
-// needs a trusted source that lacks no block which host could supply, and host must not be the one with
-// which a tail holder would be merged. Only a second copy outranks values that cannot be proven current.
+// needs a trusted source that lacks no block which host could supply, and must not cost a tail holder
+// the blocks with which it would be merged. Only a second copy outranks values that cannot be proven current.
 func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) bool {
 	disk := request.Disk
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
@@ -185,9 +186,10 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 			return false
 		}
 	}
+	endsMergeSource := !s.config.Transport.GetVersions().IsEnabled(version.V3) // Version 2 stores no State.GapStart.
 	if !slices.ContainsFunc(record.ListTailHolders(), func(holder ids.HostID) bool {
-		_, hasAnswered := result.statuses[holder]
-		return hasAnswered && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
+		status, hasAnswered := result.statuses[holder]
+		return endsMergeSource && hasAnswered && !status.IsReadOnly && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
 	}) {
 		return true
 	}
