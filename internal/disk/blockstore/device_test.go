@@ -213,8 +213,10 @@ func TestRolledBackReplicaIsNotTrustedAlone(t *testing.T) {
 		c.hosts[1].diskFS = snapshot
 		c.startHost(1)
 		device = c.hosts[1].store.Attach(testDisk, testSizeBytes, 2)
-		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), context.DeadlineExceeded)
+		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
 		c.startHost(2)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		device = c.attachDisk(1, 4)
 		c.requireBlock(device, 0, 2)
 		c.waitUntilReplicasAre(1, 2)
 		c.requireIdenticalReplicas(device)
@@ -309,8 +311,10 @@ func TestSupersededWriterCannotVerifyRolledBackReplica(t *testing.T) {
 		requireError(t, err, ErrStaleEpoch)
 
 		device := c.hosts[1].store.Attach(testDisk, testSizeBytes, 3)
-		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), context.DeadlineExceeded)
+		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
 		c.startHost(2)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		device = c.attachDisk(1, 4)
 		c.requireBlock(device, 0, 2)
 	})
 }

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"context"
 	"testing"
 	"time"
 )
@@ -31,8 +30,10 @@ func TestOutdatedControllerCannotVerifyRolledBackReplica(t *testing.T) {
 			t.Fatalf("%d replicas answered, expected those of hosts 1 and 3", len(result.statuses))
 		}
 		device = c.hosts[1].store.Attach(testDisk, testSizeBytes, 2)
-		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), context.DeadlineExceeded)
+		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrDiskLost)
 		c.startHost(2)
+		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
+		device = c.attachDisk(1, 4)
 		c.requireBlock(device, 0, 3)
 	})
 }
