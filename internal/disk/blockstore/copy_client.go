@@ -50,6 +50,8 @@ type extentCopy struct {
 	limit diskrecord.Stamp
 	// checkpoint is that of the inventories.
 	checkpoint diskrecord.Stamp
+	// firstStamp is the argument of RestrictToBatchesFrom.
+	firstStamp diskrecord.Stamp
 	// progressLimits is a result of computeProgressLimits for the sources that may be off the local chain.
 	progressLimits map[ids.HostID]diskrecord.Stamp
 	// getLossPolicy applies to the blocks that no source can supply. Nil accepts no loss.

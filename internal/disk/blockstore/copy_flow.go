@@ -147,6 +147,7 @@ func (f *copyFlow) requestExtent(claim taskClaim) error {
 	}
 	f.inventories, f.requestedBytes = append(f.inventories, inventory), f.requestedBytes+getRequestWeight(claim)
 	inventory.Checkpoint = f.checkpoint
+	inventory.RestrictToBatchesFrom(f.firstStamp)
 	return f.frames.writeFrame(inventory, inventory.ListRequestBlocks())
 }
 

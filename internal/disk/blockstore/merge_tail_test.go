@@ -60,3 +60,50 @@ func TestAcknowledgedValueSurvivesDiscardedWriteOnMergeSource(t *testing.T) {
 		c.requireBlock(c.attachDisk(4, 3), 0, 2)
 	})
 }
+
+// Only host 4 has the writes that host 2 lacks, and it cannot finish its merge.
+func TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack(t *testing.T) {
+	for _, fault := range []string{"notice", "full volume", "rollback"} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
+				device := c.attachDisk(1, 1)
+				c.fillDisk(device, 1)
+				c.blockRebuilds(4)
+				c.crashHosts(2, 3)
+				c.writeBlock(device, 0, 2)
+				oldFiles := c.copyDiskFiles(4)
+				requireNoError(t, device.DiscardRange(t.Context(), blockSize, blockSize))
+				c.writeBlock(device, 200, 3)
+				c.writeBlock(device, 2, 4)
+				c.crashHost(1)
+				switch fault {
+				case "notice":
+					c.setLeaving(4, true)
+				case "full volume":
+					c.hosts[4].isFull.Store(true)
+				case "rollback":
+					c.crashHost(4)
+					c.hosts[4].diskFS = oldFiles
+					c.startHost(4)
+				}
+				c.startHost(2)
+				c.startHost(5)
+				c.startHost(6)
+				time.Sleep(20 * time.Second)
+				if fault == "rollback" {
+					requireError(t, c.hosts[5].store.Attach(testDisk, testSizeBytes, 2).WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
+					if status := c.getStatus(5); !status.Progress.IsZero() {
+						t.Fatalf("host 5 is at %s, expected no batch of the rolled-back replica", status.Progress)
+					}
+					return
+				}
+				c.crashHost(4)
+				c.waitUntilComplete(5)
+				device = c.attachDisk(5, 2)
+				for index, expected := range map[int64]uint64{0: 2, 1: 0, 2: 4, 3: 1, 200: 3, 201: 1, testBlockCount - 1: 1} {
+					c.requireBlock(device, index, expected)
+				}
+			})
+		})
+	}
+}

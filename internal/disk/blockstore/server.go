@@ -97,6 +97,7 @@ func (s *Store) registerHandlers() {
 	readMethod.Handle(t, s.handleRead)
 	changesMethod.Handle(t, s.handleChanges)
 	offerRepairMethod.Handle(t, s.handleOfferRepair)
+	tailMethod.Handle(t, s.handleTail)
 	inspectMethod.Handle(t, s.handleInspect)
 	summaryMethod.Handle(t, s.handleSummary)
 	checkpointMethod.Handle(t, s.handleCheckpoint)

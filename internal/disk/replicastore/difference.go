@@ -37,9 +37,15 @@ type Inventory struct {
 	wholeProgress diskrecord.Stamp
 	// hasDamage reports that an unavailable block may be unreadable instead of absent.
 	hasDamage bool
+	// firstStamp is set by RestrictToBatchesFrom.
+	firstStamp diskrecord.Stamp
 	// response is set by ReserveResponse.
 	response *slotBuffer
 }
+
+// RestrictToBatchesFrom makes the copy take only the blocks that were written from the batch first on, as from a source
+// whose gap precedes that batch. The extent then does not count as rebuilt. The zero stamp restricts nothing.
+func (i *Inventory) RestrictToBatchesFrom(first diskrecord.Stamp) { i.firstStamp = first }
 
 // LacksBlocks reports whether a block is known not to have its value.
 func (i *Inventory) LacksBlocks() bool {

@@ -34,7 +34,8 @@ type StagedExtent struct {
 	// RepairedCount counts the corrupt, unreadable or outdated blocks outside a gap that were replaced.
 	RepairedCount int
 
-	generation uint64
+	generation   uint64
+	isRestricted bool
 	// At most one of row and journaled has changes.
 	row       *rowChange
 	journaled record
@@ -45,7 +46,7 @@ type StagedExtent struct {
 // StageExtent takes the result of ReadDifference for inventory from a source at sourceProgress. It
 // does not retain offered. Unless it fails, the caller must pass the result to CommitExtents.
 func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgress diskrecord.Stamp, policy LossPolicy) (StagedExtent, error) {
-	staged := StagedExtent{Extent: inventory.Extent, generation: inventory.generation, expectedStamps: inventory.stamps}
+	staged := StagedExtent{Extent: inventory.Extent, generation: inventory.generation, isRestricted: !inventory.firstStamp.IsZero(), expectedStamps: inventory.stamps}
 	first, end := r.getExtentBounds(inventory.Extent)
 	if err := cmp.Or(validateBlocks(offered, first, end), r.validateSourceProgress(sourceProgress, inventory.Limit)); err != nil {
 		return staged, err
@@ -70,6 +71,11 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		// Of the blocks that the source does not mention, only one that the target has listed as intact is equal.
 		isUnsupplied := isOffered && !block.IsIntact() || !isOffered && (inventory.isAbsent(local) || local.IsIntact() && local.Stamp.IsZero())
 		switch {
+		case staged.isRestricted && block.Stamp.IsBefore(inventory.firstStamp):
+			// A later local block that the source lacks is from a discarded batch, which only the local gap exposes.
+			if isOffered && !inventory.isAbsent(local) && !inventory.stamps[index].IsBefore(inventory.firstStamp) {
+				staged.Missing = append(staged.Missing, Block{Index: index, Stamp: bound})
+			}
 		case isInGap && isUnsupplied && inventory.isUnchanged(local, block, isOffered):
 		case isInGap && isUnsupplied && inventory.isCovered(block.Stamp):
 			if absentBound := getAbsentBound(inventory.Checkpoint, inventory.Limit); !inventory.isAbsent(local) || local.Stamp.IsBefore(absentBound) {
@@ -190,6 +196,8 @@ func (r *Replica) recordOutcome(staged *StagedExtent) error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	switch {
+	case staged.isRestricted:
+		return nil
 	case staged.LostCount > 0:
 	case r.table.getRow(staged.Extent).State == stateDamaged:
 		return nil // The entry page was lost after the inspection.

@@ -2,6 +2,7 @@ package replicastore
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 )
 
@@ -173,5 +175,52 @@ func TestRepairLowersBoundWithoutUndoingConcurrentRepair(t *testing.T) {
 		copyAllExtents(t, target, former, makeStamp(0), AcceptNoLoss)
 		requireNoError(t, target.CommitExtents(t.Context(), delayed))
 		requireEqualReplicas(t, target, former)
+	})
+}
+
+// The tail holder and the target may begin with old blocks, and with those of batches that a takeover has discarded.
+func TestCopiedTailAndOlderCopyYieldTheDisk(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		var batches []Batch
+		for sequence := range uint64(12) {
+			batches = append(batches, drawBatch(random, diskrecord.Stamp{Epoch: ids.Epoch(sequence + 1), Sequence: 1}, diskrecord.Stamp{Epoch: ids.Epoch(sequence), Sequence: min(sequence, 1)}))
+		}
+		join := func(index int) (replica *Replica, hasDiscardedBatch bool) {
+			replica = createTestReplica(t, State{Rebuilding: true})
+			writeBatches(t, replica, batches[:random.IntN(index)]...)
+			if head := getStatus(t, replica).Progress; !head.IsZero() && random.IntN(2) == 0 {
+				writeBatches(t, replica, drawBatch(random, GetNextStamp(head), head))
+				hasDiscardedBatch = true
+			}
+			writeBatches(t, replica, batches[index:]...)
+			return replica, hasDiscardedBatch
+		}
+		complete, older := createTestReplica(t, State{}), createTestReplica(t, State{})
+		writeBatches(t, complete, batches...)
+		writeBatches(t, older, batches[:4+random.IntN(3)]...)
+		holder, _ := join(4)
+		target, hasDiscardedBatch := join(10)
+		tail, generation := getStatus(t, holder), getStatus(t, target).Generation
+		for extent := range target.GetExtentCount() {
+			inventory, err := target.InspectExtent(extent, diskrecord.Stamp{})
+			requireNoError(t, err)
+			inventory.Checkpoint = tail.Base
+			inventory.RestrictToBatchesFrom(tail.First)
+			staged := make([]StagedExtent, 1)
+			requireNoError(t, holder.ReadDifference(inventory, func(difference Difference) (err error) {
+				staged[0], err = target.StageExtent(inventory, difference.Blocks, tail.Progress, AcceptNoLoss)
+				return err
+			}))
+			if requireNoError(t, target.CommitExtents(t.Context(), staged)); len(staged[0].Missing) > 0 {
+				if !hasDiscardedBatch {
+					t.Fatalf("blocks %v are missing", staged[0].Missing)
+				}
+				return
+			}
+		}
+		requireError(t, target.FinishRebuild(t.Context(), generation), ErrIncomplete)
+		requireNoError(t, target.AdoptGap(t.Context(), generation, tail.State))
+		copyAllExtents(t, target, older, diskrecord.Stamp{}, AcceptNoLoss)
+		requireEqualReplicas(t, target, complete)
 	})
 }

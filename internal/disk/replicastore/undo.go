@@ -23,7 +23,7 @@ type undoBatch struct {
 	// Previous and Stamp are the progress of the replica before and after the batch.
 	Previous diskrecord.Stamp `cbor:"1,keyasint"`
 	Stamp    diskrecord.Stamp `cbor:"2,keyasint"`
-	// Extents has every extent that the batch has changed, unless IsTruncated is set.
+	// Extents has every extent that has changed between them, unless IsTruncated is set, as after a gap.
 	Extents     map[int64]undoExtent `cbor:"3,keyasint,omitempty"`
 	IsTruncated bool                 `cbor:"4,keyasint,omitempty"`
 	// Data has the unverified content of the blocks at Indexes before they were overwritten in place. In the
@@ -104,7 +104,7 @@ func (r *Replica) locateOverwrittenBlocks(changes []blockChange) (runs []blockRu
 // captureUndoLocked precedes the changes of c, whose data has been decrypted.
 func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	batch := &undoBatch{
-		Previous: r.state.Progress, Stamp: c.State.Progress, Extents: make(map[int64]undoExtent),
+		Previous: r.state.Progress, Stamp: c.State.Progress, Extents: make(map[int64]undoExtent), IsTruncated: c.State.Base != r.state.Base,
 		Indexes: c.UndoIndexes, Data: slices.Clone(c.data[len(c.data)-len(c.UndoIndexes)*BlockSize:]),
 	}
 	addBlocks := func(first, end int64, isReplaced bool) {
@@ -120,7 +120,8 @@ func (r *Replica) captureUndoLocked(c *record) *undoBatch {
 	}
 	for _, change := range c.Ranges {
 		for first, end := range splitRange(change.First, change.Count) {
-			if batch.IsTruncated = len(batch.Extents) >= maxUndoExtentCount; batch.IsTruncated {
+			if len(batch.Extents) >= maxUndoExtentCount {
+				batch.IsTruncated = true
 				break
 			}
 			addBlocks(first, end, end-first == ExtentBlockCount)

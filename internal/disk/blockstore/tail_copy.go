@@ -1,0 +1,123 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"evac/internal/base/ids"
+	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
+	"evac/internal/network/linksched"
+	"evac/internal/network/transport"
+)
+
+// A rebuilding replica that has joined too late for a merge copies the earlier batches from a member that can merge. The
+// disk then no longer depends on that member. See journal/tail-copy.md.
+
+// tailMethod returns the status of a rebuilding replica that has a merge source, and so every acknowledged batch after its gap.
+var tailMethod = transport.Method[ids.VMID, replicastore.Status]{Name: "disk.v3.tail", Class: linksched.ClassControl}
+
+func (s *Store) handleTail(ctx context.Context, _ ids.HostID, disk ids.VMID) (replicastore.Status, error) {
+	record, err := s.readRecord(ctx, disk)
+	if err != nil {
+		return replicastore.Status{}, err
+	}
+	status, err := s.handleSeal(ctx, s.host, sealRequest{Disk: disk, Version: record.GetVersion()})
+	if err != nil {
+		return status, err
+	}
+	if _, _, ok := s.findMergeSource(ctx, disk, record, status); !ok {
+		return status, fmt.Errorf("replica of disk %s at %s has no merge source: %w", disk, status.Progress, replicastore.ErrIncomplete)
+	}
+	return status, nil
+}
+
+// copyTail takes the tail of the first other rebuilding replica that can supply one.
+func (a *rebuildAttempt) copyTail(ctx context.Context) error {
+	s := a.worker.store
+	errs := []error{fmt.Errorf("no trusted replica on hosts %v", a.record.ListCompleteHosts())}
+	for _, replica := range a.record.Replicas {
+		if replica.Complete || replica.Host == s.host || s.isSuspect(replica.Host) || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+			continue
+		}
+		err := a.copyTailFrom(ctx, replica.Host)
+		if err == nil {
+			s.config.Logger.Info("copied the later batches of a disk for a merge", "disk", a.worker.disk, "source", replica.Host)
+			return nil
+		}
+		// No class of error is kept, because none is a reason to withdraw the local replica.
+		errs = append(errs, fmt.Errorf("copy the tail from %s: %s", replica.Host, err.Error()))
+	}
+	return errors.Join(errs...)
+}
+
+func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID) error {
+	s, disk := a.worker.store, a.worker.disk
+	callCtx, cancel := context.WithTimeout(ctx, mergeCallTimeout)
+	defer cancel()
+	tail, err := tailMethod.Call(callCtx, s.config.Transport, host, disk)
+	if err != nil {
+		return err
+	}
+	local, err := a.joinTail(ctx, host, tail)
+	if err != nil {
+		return err
+	}
+	// A local block of that period which the source lacks is from a discarded batch.
+	var extents []int64
+	for summarized, generation := range map[ids.HostID]uint64{host: tail.Generation, s.host: local.Generation} {
+		for summary, err := range s.fetchSummaries(ctx, summarized, disk, 0, a.replica.GetExtentCount(), diskrecord.Stamp{}) {
+			if err := errors.Join(err, summary.Status.ValidateGeneration(generation)); err != nil {
+				return err
+			}
+			for _, listed := range summary.Extents {
+				if !listed.Stamp.IsBefore(tail.First) {
+					extents = append(extents, listed.Extent)
+				}
+			}
+		}
+	}
+	slices.Sort(extents)
+	var pending []replicastore.PendingExtent
+	for _, extent := range slices.Compact(extents) {
+		pending = append(pending, replicastore.PendingExtent{Extent: extent, ByteCount: blockSize})
+	}
+	copier := &extentCopy{
+		worker: a.worker, replica: a.replica, sources: []copySource{{host, tail.Generation}}, generation: local.Generation,
+		checkpoint: tail.Base, firstStamp: tail.First, progressLimits: map[ids.HostID]diskrecord.Stamp{host: tail.Progress},
+	}
+	if err := copier.copyExtents(ctx, pending); err != nil {
+		return err
+	}
+	return a.replica.AdoptGap(ctx, local.Generation, tail.State)
+}
+
+// joinTail brings the local replica to the last batch of tail, which is the result of tailMethod on host. It
+// returns the local status, whose gap ends later than that of tail and no later than its progress.
+func (a *rebuildAttempt) joinTail(ctx context.Context, host ids.HostID, tail replicastore.Status) (replicastore.Status, error) {
+	local, err := a.replica.GetStatus()
+	if err != nil {
+		return local, err
+	}
+	batch, current, err := a.worker.store.fetchChanges(ctx, host, changesRequest{Disk: a.worker.disk, After: local.Progress})
+	if err := errors.Join(err, current.ValidateGeneration(tail.Generation)); err != nil {
+		return local, err
+	}
+	// A second gap would discard the batches that the local replica has received.
+	if !tail.First.IsZero() && (local.First.IsZero() || batch.Continues(local.Progress)) && !batch.SpreadsCorruption(local.Progress) {
+		if err := a.replica.CatchUp(ctx, batch); err != nil {
+			return local, err
+		}
+	}
+	if local, err = a.replica.GetStatus(); err != nil {
+		return local, err
+	}
+	if tail.First.IsZero() || !local.HasAncestor(tail.Progress) || !tail.Base.IsBefore(local.Base) || tail.Progress.IsBefore(local.Base) {
+		return local, fmt.Errorf("the batches from %s to %s do not extend those from %s to %s", tail.Base, tail.Progress, local.Base, local.Progress)
+	}
+	a.worker.recordCurrentTail(ctx, a.replica, a.record)
+	return local, nil
+}

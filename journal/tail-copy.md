@@ -1,0 +1,20 @@
+# A tail that could not leave its holder
+
+**Found by** an independent test of the disks (a model), on real processes. After a pause and one crash, a tail holder was merging with the removed replica. It got a
+notice that was shorter than the merge. Three other members received nothing, and 3 to 5 acknowledged blocks were lost. With a full volume instead, the disk stayed lost.
+
+**Cause.** Only the tail holder could be the target of a merge, because no replica copied from a rebuilding one.
+
+**Fix.** A member without a source asks the other rebuilding ones whether they can merge. From one that can, it copies the blocks that were written after that
+one's gap, and then takes over its gap (`blockstore/tail_copy.go`). It then merges by the unchanged rules. This happens at once, not only after a notice.
+
+| Rejected | Why |
+|---|---|
+| One copy from two partial sources | The tail would leave only as fast as the whole disk. |
+| Copy from any member that is ahead | A holder that was rolled back would pass on old data to a member that counts as current. |
+
+A member with a discarded batch of that period takes over no gap, because its own gap is what marks those blocks.
+
+**Cost.** One request, from cluster version 3. Several merges can share the source's uplink, in the order of their ranks. No member joins a disk that is already reported lost.
+
+**Tests.** `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.
