@@ -12,6 +12,7 @@ import (
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 )
 
 // backNewReplicas replaces the first holders, and stalls the store so that their successors fetch no block.
@@ -223,8 +224,9 @@ func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) 
 }
 
 // An unacknowledged batch has overwritten block 7 on every full replica, and the store has lost its previous value.
+// From version 3, the undo log has that value, and either head is right.
 func TestTakeoverKeepsBatchOfSilentFullReplicasIfCheckpointHasLostObjects(t *testing.T) {
-	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(t *testing.T, c *testCluster, _ *Device) {
 		device := c.attachDisk(1, 2)
 		c.backNewReplicas()
 		backedHosts := subtractHosts(c.readRecord().ListHosts(), 1, 2, 3)
