@@ -23,6 +23,7 @@ block; after one crash they must. An operator runs `evac vm recover` only if eve
 | 6ef76d0 | Faults at random times, and only the crash aimed | 102 from 12000000 | 12000052 |
 | 6ef76d0 | Every step aimed | 400 from 12001000 | Lost: 12001008, 12001112 (also after `evac vm recover`), 12001174, 12001220 |
 | 6ef76d0 | Final | 200 from 12060000 | Lost: 12060075, 12060150 |
+| 6ef76d0 | Final, ported again by another developer (a model) | 300 from 13100000 | Lost although the running hosts had every block: 13100046, 13100186, 13100212. Unexplained restart: 13100166 |
 
 A seed repeats only with one binary, so a port of the harness needs its own batch.
 

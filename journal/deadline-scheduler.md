@@ -67,7 +67,10 @@ so it was dropped.
 
 The first version of that test had links of 2 to 5 MB/s, and 28 of 100 fleets missed. There the floor of 145 kB/s per guest flow takes up to a quarter
 of the link. The links were raised together with three changes: guests keep 5% instead of 10%, a source avoids its own busy targets, and a long
-transfer with a target of its own starts early under any notice that fits. The slow links were not run again.
+transfer with a target of its own starts early under any notice that fits.
+
+The test now runs its three fleets at both rates; the slow ones passed 153 of 153 runs. Of seeds 2001 to 2100 on slow links, five each lost one VM at 2a50837. Those misses were not traced,
+and no fix was tried. `TestEveryVMStaysLiveInHardestFleetsOnSlowLinks` runs them, and is marked as expected to fail.
 
 ## What failed
 

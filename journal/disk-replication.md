@@ -76,5 +76,5 @@ of a VM that is not migrating, in a shortened `capacity`, both variants at the s
 The change made `TestWaitingRebuildsMoveToFreeLinks` fail in 45% of its runs, and showed that the test could not
 fail before. A rebuild fetches the disk's last batch by an unpaced call, and that batch had been 40% of the test's
 disk: with relocation disabled, the six copies took 25 to 27 s against a limit of 30. They now take 27 to 36 s with
-relocation and 39 to 43 s without, and the limit is what one link needs. Two links could do it in 20 s; the gap was
-not examined.
+relocation and 39 to 43 s without, and the limit is what one link needs. Two links could do it in 20 s; the gap is
+unexplained. In 100 runs at 2a50837 the copies took 28 to 36 s against a limit of 38.5, whether two or three had moved, so the receiving links are not the limit.

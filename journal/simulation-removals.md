@@ -71,4 +71,4 @@ concurrent goroutines share its stream.
 
 ## Not drawn
 
-ENOSPC in the Raft store, disks of more than one extent outside the [aimed crashes](aimed-crashes.md), and lost hosts that are cut off but not stopped during a recovery.
+See [the exemptions](simulation-exemptions.md#remaining).

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,32 +14,70 @@ import (
 	"evac/internal/control/evacuation"
 	"evac/internal/memory"
 	"evac/internal/network/linksched"
+	"evac/internal/testing/knownbug"
 )
 
-// EVAC_SIMULATION_DEADLINE_COUNT is the number of fleets. They differ in links, latency, standby memory, sizes,
-// priorities, dirty rates and guest traffic. Links have 1 to 2.5 times EVAC_SIMULATION_MIN_LINK_RATE bytes per second.
+// The links of a fleet have 1 to 2.5 times one of these rates, in bytes per second.
+const slowLinkRate, fastLinkRate = 2_000_000, 8_000_000
+
+// EVAC_SIMULATION_DEADLINE_COUNT is the number of fleets for each link rate. They differ in links, latency, standby memory, sizes,
+// priorities, dirty rates and guest traffic. EVAC_SIMULATION_MIN_LINK_RATE selects one rate.
 func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 	t.Parallel()
-	minLinkRate := float64(getSetting(t, "EVAC_SIMULATION_MIN_LINK_RATE", 8_000_000))
-	for index := range getSetting(t, "EVAC_SIMULATION_DEADLINE_COUNT", 3) {
-		seed := getFirstSeed(t) + uint64(index)
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			random, linkRates := rand.New(rand.NewPCG(seed, 0)), map[string]float64{}
-			options := Options{Seed: seed, GroupSize: 3, HostCount: 5 + random.IntN(3), MemoryBytes: 256 << 20, DiskBytes: 256 << 20}
-			options.ConfigureMember = func(member *membership.Member) {
-				linkRates[member.Name] = minLinkRate * math.Pow(2.5, random.Float64())
-				member.LinkBytesPerSecond = int64(linkRates[member.Name])
-			}
-			if random.IntN(3) > 0 {
-				options.ConfigureNode = disableStandby
-			}
-			RunCluster(t, options, func(t *testing.T, c *Cluster) { runRandomDeadline(t, c, random, linkRates) })
-		})
+	minLinkRates := []int{slowLinkRate, fastLinkRate}
+	if selected := getSetting(t, "EVAC_SIMULATION_MIN_LINK_RATE", 0); selected > 0 {
+		minLinkRates = []int{selected}
+	}
+	for _, minLinkRate := range minLinkRates {
+		for index := range getSetting(t, "EVAC_SIMULATION_DEADLINE_COUNT", 3) {
+			seed := getFirstSeed(t) + uint64(index)
+			t.Run(fmt.Sprintf("rate=%d/seed=%d", minLinkRate, seed), func(t *testing.T) {
+				t.Parallel()
+				runRandomFleet(t, seed, minLinkRate, func(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
+					for _, name := range runRandomDeadline(t, c, random, linkRates, func(*Host) {}) {
+						requireBootCount(c, name, 1)
+					}
+				})
+			})
+		}
 	}
 }
 
-func runRandomDeadline(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
+// These are the fleets of seeds 2001 to 2100 that have missed their deadline. Each may keep it in one run.
+func TestEveryVMStaysLiveInHardestFleetsOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	var restarted []string
+	for _, seed := range []uint64{2015, 2021, 2056, 2057, 2060} {
+		runRandomFleet(t, seed, slowLinkRate, func(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
+			for _, name := range runRandomDeadline(t, c, random, linkRates, (*Host).AllowRestarts) {
+				if c.GetVMStats(name).BootCount > 1 {
+					restarted = append(restarted, fmt.Sprintf("%s of seed %d", name, seed))
+				}
+			}
+		})
+	}
+	knownbug.ExpectFailure(t, "missed-deadline-on-slow-links", func(t testing.TB) {
+		if len(restarted) > 0 {
+			t.Errorf("VMs %q have restarted, expected none", restarted)
+		}
+	})
+}
+
+func runRandomFleet(t *testing.T, seed uint64, minLinkRate int, test func(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64)) {
+	random, linkRates := rand.New(rand.NewPCG(seed, 0)), map[string]float64{}
+	options := Options{Seed: seed, GroupSize: 3, HostCount: 5 + random.IntN(3), MemoryBytes: 256 << 20, DiskBytes: 256 << 20}
+	options.ConfigureMember = func(member *membership.Member) {
+		linkRates[member.Name] = float64(minLinkRate) * math.Pow(2.5, random.Float64())
+		member.LinkBytesPerSecond = int64(linkRates[member.Name])
+	}
+	if random.IntN(3) > 0 {
+		options.ConfigureNode = disableStandby
+	}
+	RunCluster(t, options, func(t *testing.T, c *Cluster) { test(t, c, random, linkRates) })
+}
+
+// runRandomDeadline calls prepareSource before each notice, and returns the names of the VMs after the evacuation.
+func runRandomDeadline(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64, prepareSource func(*Host)) []string {
 	latency := time.Duration(100e3 * math.Pow(10, random.Float64()))
 	c.network.SetLatency(latency, 2*latency)
 	sources, workloads := c.ListHosts()[:1+random.IntN(2)], map[string]Workload{}
@@ -73,14 +112,13 @@ func runRandomDeadline(t *testing.T, c *Cluster, random *rand.Rand, linkRates ma
 	}
 	bound, startTime := time.Duration(max(seconds, totalBytes/totalRate)*float64(time.Second)), time.Now()
 	for _, source := range sources {
+		prepareSource(source)
 		c.RequireNoError(source.Revoke(bound*5/4 + evacuation.StopMargin))
 	}
 	waitUntilEmpty(c, 2*bound, sources...)
 	t.Logf("the evacuation took %.2f times the bound of %v", time.Since(startTime).Seconds()/bound.Seconds(), bound)
 	time.Sleep(2 * time.Second)
-	for name := range workloads {
-		requireBootCount(c, name, 1)
-	}
+	return slices.Collect(maps.Keys(workloads))
 }
 
 func TestHostInItsReserveMovesVMsToAReplacementHostOnce(t *testing.T) {

@@ -1,0 +1,41 @@
+# Narrowing the exemptions of the random simulation
+
+## Problem
+
+Several checks had been loosened for a whole cluster or episode after one kind of failure. A bug elsewhere could pass under such an exemption.
+
+## Changes
+
+| Exemption | Before | Now |
+|---|---|---|
+| Restarts, lost events and lost updates at a forced recovery | Every VM | Only a VM with a group that lacks a running majority |
+| Restarts after a notice | Every VM that had a guest on the host, from the notice on | Only the VMs that still depend on the host when it stops its guests |
+| One other copy at a removal, instead of two | Every disk, after a data fault of any host | Only a disk of which that host had a replica, and not at that host's own removal |
+| `evac vm recover` for an ambiguous disk | Whatever had become of the writer | Only if a fault may have ended the writer |
+| A second deletion of a revived VM | Any deleted VM | Only one with a request in the episode of the recovery |
+
+The simulation also draws ENOSPC at the writes and syncs of the Raft log, on some or all hosts. The agent must then exit.
+`TestUpdateIsNotAcknowledgedWhileMostRaftVolumesAreFull` scripts that. 300 seeds from 13200000 passed with it as the host fault of every mixed episode.
+
+## Batches
+
+No seed was dropped or run twice. Neither failure depends on a narrowed check.
+
+| Product code | First seed | Seeds | Failed |
+|---|---|---|---|
+| a9670d8 | 13000000 | 1,099 | [13001064](restarted-tail-holder.md), fixed |
+| 7773186 | 13010000 | 341 | |
+| 0fc6caf, with the changes of 0ddc37e and c31bb9a | 13020000 | 418 | [13020150](uncommitted-voter-removal.md), open |
+| c31bb9a | 13030000 | 454 | |
+
+## Remaining
+
+| Exemption or gap | Why |
+|---|---|
+| A recovery may lose writes if every surviving whole copy is stale. | No running host has them. |
+| The second loss of a disk or group waits for the repair of the first (`claimLoss`). | Two such losses exceed what evac promises. The rule sees only applied configurations, so [one case](uncommitted-voter-removal.md) still fails a seed. |
+| A revived VM is deleted again. | The known bug `deletion-lost-with-its-hosts` |
+| No recovery runs beside hosts that are only cut off. | The known bug `recovery-beside-running-majority` |
+| Objects are lost only while every replica is full. | Only the tests of `blockstore` lose them beside backed replicas. |
+| Guest input and real freezes | The simulated gateway passes only output, and a virtual clock cannot stop one host. |
+| Larger disks meet only the [aimed crashes](aimed-crashes.md), and no seed runs at cluster version 2. | Not built |
