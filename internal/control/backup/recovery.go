@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,12 +14,13 @@ import (
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/control/provision"
+	"evac/internal/disk/blockstore"
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/image"
 	"evac/internal/disk/objectstore"
 )
 
-// RestoreImage copies an image of source, unless this cluster has one of its name.
+// RestoreImage copies an image of source, unless this cluster has one of its name. That one must have the same content.
 func (s *Service) RestoreImage(ctx context.Context, source Source, id vmrecord.ImageID) (isRestored bool, err error) {
 	store, err := s.Objects.OpenStore(source.URL, source.Secrets)
 	if err != nil {
@@ -34,9 +36,44 @@ func (s *Service) RestoreImage(ctx context.Context, source Source, id vmrecord.I
 		_, err = s.CopyToImage(ctx, images[index].Name, reader)
 	}
 	if errors.Is(err, image.ErrExists) {
-		return false, nil
+		return false, s.requireEqualImage(ctx, images[index].Name, reader)
 	}
 	return err == nil, err
+}
+
+// requireEqualImage returns vmrecord.ErrConflict unless this cluster's image with name has the content of expected.
+func (s *Service) requireEqualImage(ctx context.Context, name string, expected *checkpoint.Reader) error {
+	existing, err := s.Provisioner.Images.FindImage(ctx, name)
+	if err != nil {
+		return err
+	}
+	actual, err := s.openCheckpoint(ctx, Source{}, existing.Manifest)
+	if err != nil {
+		return err
+	}
+	isEqual, err := hasEqualContent(ctx, actual, expected)
+	if err == nil && !isEqual {
+		err = fmt.Errorf("another image has the name %s; see evac image list: %w", name, vmrecord.ErrConflict)
+	}
+	return err
+}
+
+func hasEqualContent(ctx context.Context, first, second *checkpoint.Reader) (bool, error) {
+	firstRanges, firstErr := ListDataRanges(ctx, first)
+	secondRanges, secondErr := ListDataRanges(ctx, second)
+	if err := cmp.Or(firstErr, secondErr); err != nil || first.Manifest.SizeBytes != second.Manifest.SizeBytes {
+		return false, err
+	}
+	ranges := slices.Concat(firstRanges, secondRanges)
+	slices.SortFunc(ranges, func(a, b blockstore.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, selected := range slices.Compact(ranges) {
+		firstData, secondData := make([]byte, selected.Length), make([]byte, selected.Length)
+		err := cmp.Or(first.ReadAt(ctx, firstData, selected.Offset), second.ReadAt(ctx, secondData, selected.Offset))
+		if err != nil || !bytes.Equal(firstData, secondData) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // RestoredVM is the result of RestoreVM.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/objectstore"
@@ -63,12 +64,17 @@ func TestRestoreOfAnUnlistedVMFromTheOwnBucketIsRepeatable(t *testing.T) {
 	})
 }
 
-// createClone returns a stopped VM that has only the blocks of its image.
-func (b *backupCluster) createClone() *evacv1.VM {
+// importBaseImage adds the image "base", which is zero after firstByte.
+func (b *backupCluster) importBaseImage(firstByte byte, sizeBytes int64) {
 	stream, err := b.api.ImportImage(b.t.Context())
 	b.RequireNoError(err)
-	b.RequireNoError(stream.Send(&evacv1.ImportImageRequest{Name: "base", SizeBytes: 4096, Data: []byte{1}, ZeroBytes: 4095}))
+	b.RequireNoError(stream.Send(&evacv1.ImportImageRequest{Name: "base", SizeBytes: sizeBytes, Data: []byte{firstByte}, ZeroBytes: sizeBytes - 1}))
 	b.RequireNoError(getError(stream.CloseAndReceive()))
+}
+
+// createClone returns a stopped VM that has only the blocks of its image.
+func (b *backupCluster) createClone() *evacv1.VM {
+	b.importBaseImage(1, 4096)
 	spec := newSubjectSpec()
 	spec.Image = "base"
 	response, err := b.api.CreateVM(b.t.Context(), &evacv1.CreateVMRequest{Spec: spec, Stopped: true})
@@ -98,6 +104,29 @@ func TestCanceledCloneLeavesNoManifest(t *testing.T) {
 		requireErrorCode(b.Cluster, connect.CodeAborted, getError(b.api.ReplaceVM(b.t.Context(), request)))
 		if names := listObjectNames(b.Cluster, ".manifest"); len(names) != len(expectedNames) {
 			b.t.Errorf("the manifests are %v, expected %v", names, expectedNames)
+		}
+	})
+}
+
+func TestClusterRestoreRefusesAnotherImageOfTheSameName(t *testing.T) {
+	t.Parallel()
+	source := runBackupCluster(t, nil, func(b *backupCluster) { b.createClone() })
+	runBackupCluster(t, nil, func(b *backupCluster) {
+		b.otherBucket.Store(source)
+		access := proto.CloneOf(backupSource)
+		access.Url = otherBucketURL
+		listing, err := b.api.ListBackups(b.t.Context(), &evacv1.ListBackupsRequest{Source: access})
+		b.RequireNoError(err)
+		request := &evacv1.RestoreBackupRequest{Source: access, SourceImageId: listing.Images[0].Id}
+		for firstByte, sizeBytes := range []int64{4096, 8192, 4096} {
+			b.importBaseImage(byte(firstByte), sizeBytes)
+			requireErrorCode(b.Cluster, connect.CodeFailedPrecondition, getError(b.api.RestoreBackup(b.t.Context(), request)))
+			b.RequireNoError(getError(b.api.DeleteImage(b.t.Context(), &evacv1.DeleteImageRequest{Name: "base"})))
+		}
+		for _, expected := range []bool{true, false} {
+			if response, err := b.api.RestoreBackup(b.t.Context(), request); err != nil || response.Restored != expected {
+				b.t.Errorf("the restore returned %v with error %v, expected restored: %t", response, err, expected)
+			}
 		}
 	})
 }

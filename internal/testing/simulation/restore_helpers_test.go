@@ -29,6 +29,8 @@ const (
 	halfDiskBytes   = filledDiskBytes / 2
 	// publicationTime suffices for a checkpoint and a document, and is shorter than the interval of their read-back.
 	publicationTime = 8 * time.Second
+	otherBucketName = "other"
+	otherBucketURL  = "http://store.invalid/" + otherBucketName
 )
 
 var backupSource = &evacv1.ObjectStoreAccess{Url: objectStoreURL, DataKey: objectstoretest.Key[:], AccessKeyId: "id", SecretAccessKey: "secret"}
@@ -61,6 +63,8 @@ type backupCluster struct {
 	*Cluster
 	api  *client.Client
 	hook atomic.Pointer[requestHook]
+	// otherBucket is what otherBucketURL denotes.
+	otherBucket atomic.Pointer[objectstoretest.Bucket]
 }
 
 // runBackupCluster returns the objects that the cluster would leave if it were lost when test returns. If source is
@@ -78,8 +82,10 @@ func runBackupClusterWithOptions(t *testing.T, overrides Options, source *object
 		ClusterVersion: overrides.ClusterVersion,
 	}
 	options.ConfigureNode = func(host *Host, config *agent.NodeConfig) {
-		config.OpenBucket = func(objectstore.Location, objectstore.Credentials, *linksched.Scheduler) (objectstore.Bucket, error) {
-			if source != nil {
+		config.OpenBucket = func(location objectstore.Location, _ objectstore.Credentials, _ *linksched.Scheduler) (objectstore.Bucket, error) {
+			if location.Bucket == otherBucketName {
+				return b.otherBucket.Load(), nil
+			} else if source != nil {
 				return hookedBucket{source, &b.hook}, nil
 			}
 			return hookedBucket{host.cluster.bucket, &b.hook}, nil
