@@ -7,6 +7,7 @@ notice that was shorter than the merge. Three other members received nothing, an
 
 **Fix.** A member without a source asks the other rebuilding ones whether they can merge. From one that can, it copies the blocks that were written after that
 one's gap, and then takes over its gap (`blockstore/tail_copy.go`). It then merges by the unchanged rules. This happens at once, not only after a notice.
+A merge can outlast the report of a loss, so members also join a lost disk while a tail holder is alive.
 
 | Rejected | Why |
 |---|---|
@@ -15,6 +16,8 @@ one's gap, and then takes over its gap (`blockstore/tail_copy.go`). It then merg
 
 A member with a discarded batch of that period takes over no gap, because its own gap is what marks those blocks.
 
-**Cost.** One request, from cluster version 3. Several merges can share the source's uplink, in the order of their ranks. No member joins a disk that is already reported lost.
+**Cost.** One request, from cluster version 3. Several merges can share the source's uplink, in the order of their ranks.
+
+With the fix, the case passed in seven of eight runs. In the other, the merge source had rejoined and got a notice too, which was shorter than one copy.
 
 **Tests.** `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.

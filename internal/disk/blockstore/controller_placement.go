@@ -45,7 +45,8 @@ func (b backoff) isActive() bool { return time.Now().Before(b.until) }
 func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) bool {
 	s := c.store
 	kept := filterHosts(record.ListHosts(), s.isStable)
-	if record.Lost || len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= diskrecord.TargetReplicaCount {
+	hasNoSource := record.Lost && !slices.ContainsFunc(record.ListTailHolders(), s.isAlive)
+	if hasNoSource || len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= diskrecord.TargetReplicaCount {
 		return false
 	}
 	maps.DeleteFunc(c.backoffs, func(_ ids.HostID, b backoff) bool { return time.Since(b.until) > maxBackoff })

@@ -63,7 +63,7 @@ func TestAcknowledgedValueSurvivesDiscardedWriteOnMergeSource(t *testing.T) {
 
 // Only host 4 has the writes that host 2 lacks, and it cannot finish its merge.
 func TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack(t *testing.T) {
-	for _, fault := range []string{"notice", "full volume", "rollback"} {
+	for _, fault := range []string{"notice", "notice after the loss", "full volume", "rollback"} {
 		t.Run(fault, func(t *testing.T) {
 			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
 				device := c.attachDisk(1, 1)
@@ -78,6 +78,9 @@ func TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack(t *testing.T) {
 				c.crashHost(1)
 				switch fault {
 				case "notice":
+					c.setLeaving(4, true)
+				case "notice after the loss":
+					c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
 					c.setLeaving(4, true)
 				case "full volume":
 					c.hosts[4].isFull.Store(true)
