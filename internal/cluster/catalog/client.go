@@ -65,7 +65,11 @@ func runQuery[Result any](ctx context.Context, c *Client, shard Shard, request q
 
 // GetEntry returns the entry of name, and tells Groups where to find the VM's groups.
 func (c *Client) GetEntry(ctx context.Context, name string) (Entry, error) {
-	entry, err := runQuery[Entry](ctx, c, GetShard(name), query{Name: name})
+	return c.queryEntry(ctx, query{Name: name})
+}
+
+func (c *Client) queryEntry(ctx context.Context, request query) (Entry, error) {
+	entry, err := runQuery[Entry](ctx, c, GetShard(request.Name), request)
 	if err == nil {
 		c.Groups.AddHints(entry.Record.ID.GetGroup(ids.KindVM), entry.Voters)
 	}

@@ -83,6 +83,8 @@ type Entry struct {
 	IsUnconfirmed bool `cbor:"11,keyasint,omitempty"`
 	// Lenders holds the other shards in which the VM may have claimed an address.
 	Lenders []Shard `cbor:"12,keyasint,omitempty"`
+	// ReplacedVM is set only in a query's result that describes the PendingReplacement of that VM.
+	ReplacedVM ids.VMID `cbor:"320,keyasint,omitempty" since:"3"`
 }
 
 // Summary is a copy of the state of a VM's groups.

@@ -22,6 +22,8 @@ type entryKey struct {
 	RetainsAddress bool `cbor:"261,keyasint,omitempty"`
 	// Replacement makes the removal of an entry leave a PendingReplacement.
 	Replacement *vmrecord.Replacement `cbor:"320,keyasint,omitempty" since:"3"`
+	// ReplacedVM, unless it is zero, must have a PendingReplacement for an Unstage.
+	ReplacedVM ids.VMID `cbor:"321,keyasint,omitempty" since:"3"`
 }
 
 type registerCommand struct {
@@ -132,10 +134,8 @@ func (s shardState) registerEntry(request registerCommand) (Entry, error) {
 	if err := s.rejectRemoved(entry.Record.ID); err != nil && !s.isVersion1Command() {
 		return Entry{}, err
 	}
-	if request.ReplacedVM != 0 {
-		if err := s.requirePendingReplacement(entry.Record.Spec.Name, request.ReplacedVM); err != nil {
-			return Entry{}, err
-		}
+	if err := s.requirePendingReplacement(entry.Record.Spec.Name, request.ReplacedVM); err != nil {
+		return Entry{}, err
 	}
 	if !request.BorrowsAddress {
 		address, err := s.allocateAddress(entry.getShard(), request.Network, entry.Record.ID)

@@ -89,6 +89,8 @@ type query struct {
 	Time time.Time `cbor:"261,keyasint,omitzero"`
 	// Containing limits ListEntries to those whose encoding has this text, which saves decoding the others.
 	Containing string `cbor:"260,keyasint,omitempty"`
+	// IncludesReplacements makes Name and ListEntries also return an entry for each PendingReplacement.
+	IncludesReplacements bool `cbor:"320,keyasint,omitempty" since:"3"`
 }
 
 // Machine is the state machine of every shard.
@@ -178,6 +180,11 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 			}
 			return true
 		})
+		if request.IncludesReplacements {
+			for _, pending := range shard.listReplacements() {
+				entries = append(entries, wire.Encode(pending.buildEntry()))
+			}
+		}
 		result = entries
 	case request.UndeliveredCount > 0:
 		result, err = shard.readUndeliveredEvents(request.Shard, request.UndeliveredCount)
@@ -185,6 +192,8 @@ func (Machine) Query(state *multiraft.State, data []byte) ([]byte, error) {
 		result, err = shard.listSettings()
 	case request.Events != nil:
 		result, err = shard.listEvents(request.Shard, *request.Events)
+	case request.IncludesReplacements && shard.getReplacement(request.Name).ReplacedVM != 0:
+		result = shard.getReplacement(request.Name).buildEntry()
 	default:
 		result, err = shard.getEntry(request.Name)
 	}

@@ -7,6 +7,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -16,30 +17,72 @@ type PendingReplacement struct {
 	Replacement vmrecord.Replacement `cbor:"2,keyasint,omitzero" since:"3"`
 }
 
+// buildEntry describes the VM that will exist. It has no address and no groups.
+func (p PendingReplacement) buildEntry() Entry {
+	record := vmrecord.Record{
+		ID: p.Replacement.VM, Spec: p.Replacement.Spec, CreateTime: p.Replacement.CreateTime, WaitReason: "it replaces a deleted VM, and is not created yet",
+	}
+	if p.Replacement.IsStopped {
+		record.Intent = vmrecord.IntentStopped
+	}
+	return Entry{State: EntryActive, Summary: Summary{Record: record}, ReplacedVM: p.ReplacedVM}
+}
+
+// IsPendingReplacement reports whether e describes a VM that is not created yet.
+func (e Entry) IsPendingReplacement() bool { return e.ReplacedVM != 0 }
+
+// GetEntryOrReplacement is GetEntry, but describes the pending replacement of name if there is one.
+func (c *Client) GetEntryOrReplacement(ctx context.Context, name string) (Entry, error) {
+	return c.queryEntry(ctx, query{Name: name, IncludesReplacements: c.Transport.GetVersions().IsEnabled(version.V3)})
+}
+
+// ListEntriesAndReplacements is ListEntries with the pending replacements.
+func (c *Client) ListEntriesAndReplacements(ctx context.Context) ([]Entry, ShardErrors) {
+	request := query{ListEntries: true, IncludesReplacements: c.Transport.GetVersions().IsEnabled(version.V3)}
+	return collectFromShards(ctx, func(ctx context.Context, shard Shard) ([]Entry, error) { return c.queryEntries(ctx, shard, request) })
+}
+
 // ListPendingReplacements returns those of a local shard replica.
 func (c *Client) ListPendingReplacements(shard Shard) (replacements []PendingReplacement) {
 	c.Groups.ViewLocal(shard.GetGroup(), func(_ multiraft.GroupInfo, state *multiraft.State) {
-		replacements, _ = decodeValues[PendingReplacement](state, replacementPrefix)
+		replacements = shardState{State: state}.listReplacements()
 	})
 	return replacements
 }
 
-// CancelReplacement ends pending without a VM. It is idempotent.
-func (c *Client) CancelReplacement(ctx context.Context, pending PendingReplacement) error {
-	name := pending.Replacement.Spec.Name
-	return c.proposeCommand(ctx, GetShard(name), command{CancelReplacement: &entryKey{Name: name, VM: pending.ReplacedVM}})
+// CancelReplacement ends the pending replacement of replacedVM, if it has one, and abandons its attempts.
+func (c *Client) CancelReplacement(ctx context.Context, name string, replacedVM ids.VMID) error {
+	return c.proposeCommand(ctx, GetShard(name), command{CancelReplacement: &entryKey{Name: name, VM: replacedVM}})
 }
 
+// getReplacement returns the zero value if name has none.
+func (s shardState) getReplacement(name string) PendingReplacement {
+	pending, _ := wire.Decode[PendingReplacement](s.Get(replacementPrefix + name))
+	return pending
+}
+
+func (s shardState) listReplacements() []PendingReplacement {
+	replacements, _ := decodeValues[PendingReplacement](s.State, replacementPrefix)
+	return replacements
+}
+
+// requirePendingReplacement requires nothing if replacedVM is zero.
 func (s shardState) requirePendingReplacement(name string, replacedVM ids.VMID) error {
-	if pending, _ := wire.Decode[PendingReplacement](s.Get(replacementPrefix + name)); pending.ReplacedVM != replacedVM {
+	if replacedVM != 0 && s.getReplacement(name).ReplacedVM != replacedVM {
 		return fmt.Errorf("the replacement of VM %s with ID %s has ended: %w", name, replacedVM, vmrecord.ErrConflict)
 	}
 	return nil
 }
 
 func (s shardState) cancelReplacement(key entryKey) {
-	if s.requirePendingReplacement(key.Name, key.VM) == nil {
-		s.endReplacement(key.Name)
+	pending := s.getReplacement(key.Name)
+	if pending.ReplacedVM != key.VM {
+		return
+	}
+	s.endReplacement(key.Name)
+	named, _ := s.getEntry(key.Name)
+	for _, vm := range []ids.VMID{pending.Replacement.VM, named.Record.ID} {
+		_ = s.setEntryState(stateCommand{Key: entryKey{Name: key.Name, VM: vm}, State: EntryAbandoned}) // The attempt may have ended.
 	}
 }
 
@@ -51,8 +94,7 @@ func (s shardState) endReplacement(name string) {
 
 // endAllReplacements follows a forced recovery. The lost generation may have created and deleted their VMs.
 func (s shardState) endAllReplacements() {
-	replacements, _ := decodeValues[PendingReplacement](s.State, replacementPrefix)
-	for _, pending := range replacements {
+	for _, pending := range s.listReplacements() {
 		s.endReplacement(pending.Replacement.Spec.Name)
 	}
 }

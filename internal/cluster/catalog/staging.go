@@ -26,9 +26,9 @@ func parseStagingName(text string) (name string, isStaging bool) {
 }
 
 // Unstage moves the entry of vm, which must be in EntryCreating, from its staging name to name. It
-// is idempotent, and returns vmrecord.ErrConflict if another VM has the name.
-func (c *Client) Unstage(ctx context.Context, name string, vm ids.VMID) error {
-	return c.proposeCommand(ctx, GetShard(name), command{Unstage: &entryKey{Name: name, VM: vm}})
+// is idempotent, and returns vmrecord.ErrConflict if another VM has the name. replacedVM is as for Register.
+func (c *Client) Unstage(ctx context.Context, name string, vm, replacedVM ids.VMID) error {
+	return c.proposeCommand(ctx, GetShard(name), command{Unstage: &entryKey{Name: name, VM: vm, ReplacedVM: replacedVM}})
 }
 
 func (s shardState) unstageEntry(key entryKey) error {
@@ -38,6 +38,9 @@ func (s shardState) unstageEntry(key entryKey) error {
 	}
 	if entry.State != EntryCreating || s.Get(entryPrefix+key.Name) != nil {
 		return fmt.Errorf("the name %s is taken, or the creation of VM %s has ended: %w", key.Name, key.VM, vmrecord.ErrConflict)
+	}
+	if err := s.requirePendingReplacement(key.Name, key.ReplacedVM); err != nil {
+		return err
 	}
 	s.deleteEntry(entry)
 	entry.Record.Spec.Name = key.Name

@@ -53,14 +53,19 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		p.cancelCreation(ctx, c, false)
 		return catalog.Entry{}, err
 	}
-	if p.inheritAddress(ctx, c) != nil || p.Catalog.Unstage(ctx, name, vm) != nil {
+	if c.replaced.Replacement != nil {
+		request.replacedVM = replaced.ID
+	}
+	if p.inheritAddress(ctx, c) != nil || p.Catalog.Unstage(ctx, name, vm, request.replacedVM) != nil {
 		p.cancelCreation(ctx, c, false)
 	} else if entry, err := p.completeCreation(ctx, c); err == nil {
 		return entry, nil
 	}
 	// A chosen host has failed, or a concurrent request has taken the name.
 	entry, _, err := p.CreateVM(ctx, request)
-	if err != nil {
+	if errors.Is(err, vmrecord.ErrConflict) {
+		return entry, fmt.Errorf("VM %s was deleted, and another request or a recovery has ended its replacement: %w", name, catalog.ErrNotFound)
+	} else if err != nil {
 		return entry, fmt.Errorf("VM %s was deleted, and its replacement does not exist yet; create it again: %w", name, err)
 	}
 	return entry, nil
@@ -72,7 +77,7 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 	// Before version 3 no successor is recorded, so of two valid concurrent requests both can succeed.
 	recordsSuccessor, wasProposed := p.Placer.Transport.GetVersions().IsEnabled(version.V3), false
 	if recordsSuccessor {
-		c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped}
+		c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now()}
 	}
 	change := intentChange{intent: vmrecord.IntentDeleted, successor: c.vm, replacement: c.replaced.Replacement}
 	record, err := p.proposeIntent(ctx, c.replaced, change, precondition.recordVerdict(&wasProposed))
@@ -94,7 +99,29 @@ func (p *Provisioner) ResumeReplacement(ctx context.Context, pending catalog.Pen
 	if err := p.Catalog.AppendEvent(ctx, event); err != nil {
 		return err
 	}
-	return p.Catalog.CancelReplacement(ctx, pending)
+	return p.Catalog.CancelReplacement(ctx, spec.Name, pending.ReplacedVM)
+}
+
+// DeleteReplacement is DeleteVM for the entry of a pending replacement.
+func (p *Provisioner) DeleteReplacement(ctx context.Context, pending catalog.Entry, precondition Precondition) error {
+	name := pending.Record.Spec.Name
+	if err := precondition(pending.Record); err != nil {
+		return err
+	} else if err := p.Catalog.CancelReplacement(ctx, name, pending.ReplacedVM); err != nil {
+		return err
+	}
+	noteEffect(ctx)
+	switch entry, err := p.Catalog.GetEntry(ctx, name); {
+	case errors.Is(err, catalog.ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	case entry.State == catalog.EntryActive:
+		return fmt.Errorf("VM %s has meanwhile been created with ID %s; repeat the deletion: %w", name, entry.Record.ID, vmrecord.ErrConflict)
+	case entry.State == catalog.EntryAbandoned:
+		return p.completeDeletion(ctx, entry.Record, p.abandonCreation(ctx, entry, true))
+	}
+	return nil
 }
 
 // startRenewals renews the reservation on host, unless that is zero, until ctx ends or stop has returned.

@@ -72,7 +72,7 @@ func newTargetHandler(listTargets func(context.Context) ([]targetGroup, error)) 
 func (s *Server) listVMTargets(ctx context.Context) (groups []targetGroup, err error) {
 	entries, _, err := s.listEntries(ctx, &evacv1.ListVMsRequest{})
 	for _, entry := range entries {
-		if record := entry.Record; record.Intent == vmrecord.IntentRunning || record.IsRestarting {
+		if record := entry.Record; (record.Intent == vmrecord.IntentRunning || record.IsRestarting) && !entry.IsPendingReplacement() {
 			labels := map[string]string{metaPrefix + "vm": record.Spec.Name, metaPrefix + "vm_id": record.ID.String(), metaPrefix + "host": record.Owner.Name}
 			for _, key := range slices.Sorted(maps.Keys(record.Spec.Labels)) {
 				labels[metaPrefix+"label_"+invalidLabelCharacter.ReplaceAllString(key, "_")] = record.Spec.Labels[key]

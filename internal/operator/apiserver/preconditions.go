@@ -35,17 +35,17 @@ type conditionalRequest interface {
 // findTargetVM returns the VM that a change is meant for: the one with expectedID or, if that is
 // empty, the one that had the name when the request was sent.
 func (s *Server) findTargetVM(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
-	return s.resolveName(ctx, name, expectedID, getArrival(ctx).isConnectionNew)
+	return requireCreatedVM(s.resolveName(ctx, name, expectedID, getArrival(ctx).isConnectionNew))
 }
 
 // findVMToErase is findTargetVM for a change that destroys the contents of the disk.
 func (s *Server) findVMToErase(ctx context.Context, name, expectedID string) (catalog.Entry, error) {
-	return s.resolveName(ctx, name, expectedID, true)
+	return requireCreatedVM(s.resolveName(ctx, name, expectedID, true))
 }
 
 func (s *Server) resolveName(ctx context.Context, name, expectedID string, isStrict bool) (catalog.Entry, error) {
 	arrival := getArrival(ctx)
-	entry, err := s.findVM(ctx, name)
+	entry, err := s.findVMOrReplacement(ctx, name)
 	switch {
 	case err != nil:
 		return entry, err

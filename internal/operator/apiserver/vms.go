@@ -77,9 +77,21 @@ func roundUpToBlock(byteCount int64) int64 {
 
 // findVM returns the catalog entry of an acknowledged VM.
 func (s *Server) findVM(ctx context.Context, name string) (catalog.Entry, error) {
+	return requireCreatedVM(s.findVMOrReplacement(ctx, name))
+}
+
+// requireCreatedVM takes the result of a lookup, and refuses a pending replacement.
+func requireCreatedVM(entry catalog.Entry, err error) (catalog.Entry, error) {
+	if err == nil && entry.IsPendingReplacement() {
+		err = newError(connect.CodeFailedPrecondition, "VM %s: %s", entry.Record.Spec.Name, entry.Record.WaitReason)
+	}
+	return entry, err
+}
+
+func (s *Server) findVMOrReplacement(ctx context.Context, name string) (catalog.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	entry, err := s.Catalog.GetEntry(ctx, name)
+	entry, err := s.Catalog.GetEntryOrReplacement(ctx, name)
 	if err == nil && entry.State != catalog.EntryActive {
 		err = fmt.Errorf("VM %q: %w", name, catalog.ErrNotFound)
 	}
@@ -160,9 +172,11 @@ func (s *Server) ValidateVMSpec(ctx context.Context, request *evacv1.ValidateVMS
 
 // GetVM implements the API call of the same name.
 func (s *Server) GetVM(ctx context.Context, request *evacv1.GetVMRequest) (*evacv1.GetVMResponse, error) {
-	entry, err := s.findVM(ctx, request.Name)
+	entry, err := s.findVMOrReplacement(ctx, request.Name)
 	if err != nil {
 		return nil, err
+	} else if entry.IsPendingReplacement() {
+		return &evacv1.GetVMResponse{Vm: s.convertVM(entry.Summary)}, nil
 	}
 	outages, err := s.Cluster.FindOutages(ctx, entry)
 	if err != nil {
@@ -206,7 +220,7 @@ func (s *Server) ListVMs(ctx context.Context, request *evacv1.ListVMsRequest) (*
 		return nil, err
 	}
 	entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool { return !matchesFilter(entry.Summary, request) })
-	outages, err := s.Cluster.FindOutages(ctx, entries...)
+	outages, err := s.Cluster.FindOutages(ctx, slices.DeleteFunc(slices.Clone(entries), catalog.Entry.IsPendingReplacement)...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,11 +239,11 @@ func (s *Server) listEntries(ctx context.Context, request *evacv1.ListVMsRequest
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if request.Name == "" {
-		entries, errs := s.Catalog.ListEntries(ctx)
+		entries, errs := s.Catalog.ListEntriesAndReplacements(ctx)
 		unavailableShards, err = convertShardErrors(errs, request.AllowPartial)
 		return entries, unavailableShards, err
 	}
-	entry, err := s.findVM(ctx, request.Name)
+	entry, err := s.findVMOrReplacement(ctx, request.Name)
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil, nil, nil
 	}
@@ -319,9 +333,11 @@ func hasStartEnded(record vmrecord.Record) bool {
 
 // DeleteVM implements the API call of the same name. It returns when the name is free again.
 func (s *Server) DeleteVM(ctx context.Context, request *evacv1.DeleteVMRequest) (*evacv1.DeleteVMResponse, error) {
-	entry, err := s.findVMToErase(ctx, request.Name, request.VmId)
+	entry, err := s.resolveName(ctx, request.Name, request.VmId, true)
 	if err != nil {
 		return nil, err
+	} else if entry.IsPendingReplacement() {
+		return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteReplacement(ctx, entry, requireRevision(ctx, request.Revision))
 	}
 	return &evacv1.DeleteVMResponse{}, s.Provisioner.DeleteVM(ctx, entry.Record, requireRevision(ctx, request.Revision))
 }

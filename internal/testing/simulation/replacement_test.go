@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/format/version"
+	"evac/internal/operator/apiserver"
 	"evac/internal/testing/knownbug"
 )
 
@@ -24,21 +26,26 @@ func createVMToReplace(c *Cluster) *evacv1.VM {
 	return vm
 }
 
-// crashAfterDeletion calls ReplaceVM on a voter of vm, which crashes when it has applied the deletion.
-func crashAfterDeletion(c *Cluster, vm *evacv1.VM) {
+// interruptReplacement calls ReplaceVM on a voter of vm, and injectFault when that host has applied the deletion.
+func interruptReplacement(c *Cluster, vm *evacv1.VM, injectFault func(*Host)) (*Host, <-chan error) {
 	host := getVMHosts(c, subjectVM).leader
 	groups := host.GetNode().Groups
 	vmID, _ := ids.Parse[ids.VMID](vm.Id)
 	result := make(chan error, 1)
 	go func() { result <- host.ReplaceVM(vm) }()
-	for ; len(result) == 0; time.Sleep(time.Millisecond) {
-		if record, _, _ := vmrecord.Type.GetLocal(groups, vmID); record.Intent == vmrecord.IntentDeleted {
-			host.Crash()
-			<-result
-			return
+	for ; ; time.Sleep(time.Millisecond) {
+		if len(result) > 0 {
+			c.t.Fatalf("ReplaceVM returned %v before the fault", <-result)
+		} else if record, _, _ := vmrecord.Type.GetLocal(groups, vmID); record.Intent == vmrecord.IntentDeleted {
+			injectFault(host)
+			return host, result
 		}
 	}
-	c.t.Fatalf("ReplaceVM returned %v before the crash", <-result)
+}
+
+func crashAfterDeletion(c *Cluster, vm *evacv1.VM) {
+	_, result := interruptReplacement(c, vm, (*Host).Crash)
+	<-result
 }
 
 func checkReplacement(t testing.TB, c *Cluster, replaced *evacv1.VM) {
@@ -108,4 +115,53 @@ func TestInterruptedReplacementWithoutCapacityEndsWithAnEvent(t *testing.T) {
 			t.Errorf("the VM is %v after its refusal, expected none", vm)
 		}
 	})
+}
+
+func TestLateAgentDoesNotRepeatAResumedReplacement(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		replaced := createVMToReplace(c)
+		isolated, result := interruptReplacement(c, replaced, (*Host).Isolate)
+		other := getAPIHost(c, isolated)
+		c.WaitUntil(time.Minute, func() error {
+			if vm, err := other.GetVM(subjectVM); vm.GetAddress() == "" || vm.Id == replaced.Id {
+				return errors.Join(fmt.Errorf("the VM is %v, expected its successor", vm), err)
+			}
+			return nil
+		})
+		c.RequireNoError(other.DeleteVM(subjectVM))
+		c.Heal()
+		replaceErr := <-result
+		c.WaitUntilConverged()
+		if vm, err := other.GetVM(subjectVM); err == nil {
+			t.Errorf("ReplaceVM returned %v, and the VM is %v after its deletion, expected none", replaceErr, vm)
+		}
+	})
+}
+
+func TestPendingReplacementIsListedAndCanBeDeleted(t *testing.T) {
+	for name, injectFault := range map[string]func(*Host){"crash": (*Host).Crash, "isolation": (*Host).Isolate} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+				host, other := c.ListHosts()[0], c.ListHosts()[1]
+				for delay := 10 * time.Millisecond; delay < 70*time.Millisecond; delay += delay / 3 {
+					replaced, result := createVMToReplace(c), make(chan error, 1)
+					c.AllowDeletion(subjectVM)
+					go func() {
+						result <- getError(CallAPI(host, (*apiserver.Server).ReplaceVM, &evacv1.ReplaceVMRequest{Spec: replaced.Spec, VmId: replaced.Id, Revision: replaced.Revision}))
+					}()
+					time.Sleep(delay)
+					injectFault(host)
+					time.Sleep(12 * time.Second)
+					listing, err := CallAPI(other, (*apiserver.Server).ListVMs, &evacv1.ListVMsRequest{})
+					if len(listing.GetVms()) != 1 {
+						t.Fatalf("the list is %v with error %v after a fault at %v, expected one VM", listing, err, delay)
+					}
+					c.RequireNoError(other.DeleteVM(subjectVM))
+					c.Heal()
+					<-result
+					restoreCluster(c) // It fails if the VM exists.
+				}
+			})
+		})
+	}
 }

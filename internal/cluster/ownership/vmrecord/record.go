@@ -52,6 +52,9 @@ type Migration struct {
 type Replacement struct {
 	Spec      Spec `cbor:"1,keyasint,omitzero" since:"3"`
 	IsStopped bool `cbor:"2,keyasint,omitempty" since:"3"`
+	// VM is the ID of the first attempt to create it, and CreateTime the time of the request.
+	VM         ids.VMID  `cbor:"3,keyasint,omitempty" since:"3"`
+	CreateTime time.Time `cbor:"4,keyasint,omitzero" since:"3"`
 }
 
 // UpdateID tells the repetition of an update from another update to the same spec. It is random.
