@@ -153,7 +153,7 @@ func (s *Server) RemoveHost(ctx context.Context, request *evacv1.RemoveHostReque
 	if isInService {
 		return nil, newError(connect.CodeFailedPrecondition, "host %s is running, or has not been silent for long; drain it until it is released, or stop it", request.Host)
 	}
-	if id.String() != request.Host {
+	if id.String() != request.Host && !host.Status.Released {
 		if err := s.validateUniqueHostName(ctx, host.Member); err != nil {
 			return nil, err
 		}

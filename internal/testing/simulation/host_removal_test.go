@@ -49,3 +49,16 @@ func TestRemovalOfGatewayCoversItsLaterIDs(t *testing.T) {
 		}
 	})
 }
+
+func TestReleasedHostIsRemovedByNameWithoutTheCatalog(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 6}, func(_ *testing.T, c *Cluster) {
+		server, released := c.ListHosts()[0], c.ListHosts()[5]
+		c.RequireNoError(getError(CallAPI(server, (*apiserver.Server).DrainHost, &evacv1.DrainHostRequest{Name: released.Name})))
+		waitUntilReleased(c, time.Minute, released)
+		for _, host := range c.ListHosts()[2:5] {
+			host.Crash()
+		}
+		time.Sleep(gossipTimeout + time.Second)
+		c.RequireNoError(getError(CallAPI(server, (*apiserver.Server).RemoveHost, &evacv1.RemoveHostRequest{Host: released.Name})))
+	})
+}
