@@ -171,9 +171,18 @@ func (s *Store) List(ctx context.Context, prefix string) (objects []ObjectInfo, 
 func (s *Store) ListDirectories(ctx context.Context, prefix string) (directories []string, err error) {
 	for startAfter, isTruncated := "", true; isTruncated && err == nil; {
 		err = s.runRequest(ctx, OperationList, prefix, controlPriority, func(r *request) (err error) {
+			// SeaweedFS takes a prefix for a whole directory name if startAfter continues it with a slash.
+			pagePrefix := r.path
+			if startAfter != "" {
+				pagePrefix = r.Key.GetDirectory()
+			}
 			var page []ObjectInfo
-			page, isTruncated, err = r.Bucket.List(r.ctx, r.path, startAfter)
+			page, isTruncated, err = r.Bucket.List(r.ctx, pagePrefix, startAfter)
 			for _, object := range page {
+				if !strings.HasPrefix(object.Name, r.path) {
+					isTruncated = false
+					break
+				}
 				directory, _, isNested := strings.Cut(strings.TrimPrefix(object.Name, r.Key.GetDirectory()), "/")
 				if startAfter = object.Name; isNested {
 					// Every name has only characters that precede the tilde.
