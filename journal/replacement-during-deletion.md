@@ -22,3 +22,4 @@ A replacement continues only if its precondition passed and its own proposal del
 ## Cost
 
 `Successor` needs cluster version 3. Before that, outdated requests are refused, but two current ones within one commit can both succeed.
+`replacement-beside-deletion-at-version-2` marks that.

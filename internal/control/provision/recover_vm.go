@@ -69,11 +69,12 @@ func (p *Provisioner) recoverVMIfNeeded(ctx context.Context, summary catalog.Sum
 }
 
 func (p *Provisioner) requireUnusableDisk(ctx context.Context, vm ids.VMID) error {
-	if disk, err := diskrecord.Type.Read(ctx, p.Groups, vm); err != nil || disk.Lost {
-		return err
-	}
 	for start := time.Now(); time.Since(start) < blockedStartTimeout; {
 		record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
+		// The disk is read last, because its loss is what removes the owner of a blocked start.
+		if disk, err := diskrecord.Type.Read(ctx, p.Groups, vm); err != nil || disk.Lost {
+			return err
+		}
 		if err == nil && (record.Booted || !record.HasOwner()) {
 			return errNoRecoveryNeeded
 		}

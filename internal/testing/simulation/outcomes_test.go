@@ -235,3 +235,19 @@ func TestNeverStartedVMCanBeExportedAfterItsRecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRecoveryStillReportsALostDisk(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 8}, func(t *testing.T, c *Cluster) {
+		createVMs(c, 1)
+		c.AllowRestart(subjectVM)
+		for _, host := range getVMHosts(c, subjectVM).replicas {
+			host.Crash()
+		}
+		time.Sleep(gossipTimeout)
+		for endTime := time.Now().Add(time.Minute); time.Now().Before(endTime); time.Sleep(3 * time.Second) {
+			if response := recoverAll(c); !hasFailure(response, subjectVM) {
+				t.Fatalf("the recovery returned %v, %v before the end, expected a failure for the lost disk", response, time.Until(endTime))
+			}
+		}
+	})
+}

@@ -165,3 +165,23 @@ func TestPendingReplacementIsListedAndCanBeDeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyOneOfConcurrentDeletionAndReplacementSucceedsAtVersion2(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
+		haveBothSucceeded := false
+		for attempt := 0; attempt < 10 && !haveBothSucceeded; attempt++ {
+			createVMs(c, 1)
+			vm, err := getAPIHost(c).GetVM(subjectVM)
+			c.RequireNoError(err)
+			_, result := interruptReplacement(c, vm, func(host *Host) {
+				err = getError(CallAPI(host, (*apiserver.Server).DeleteVM, &evacv1.DeleteVMRequest{Name: subjectVM, VmId: vm.Id, Revision: vm.Revision}))
+			})
+			haveBothSucceeded = errors.Join(err, <-result) == nil
+		}
+		knownbug.ExpectFailure(t, "replacement-beside-deletion-at-version-2", func(t testing.TB) {
+			if haveBothSucceeded {
+				t.Error("ReplaceVM and DeleteVM have succeeded for one revision, expected one failure")
+			}
+		})
+	})
+}
