@@ -5,7 +5,7 @@ notice that was shorter than the merge. Three other members received nothing, an
 
 **Cause.** Only the tail holder could be the target of a merge, because no replica copied from a rebuilding one.
 
-**Fix.** A member without a source asks the other rebuilding ones whether they can merge. From one that can, it copies the blocks that were written after that
+**Fix.** A member without a source asks the other rebuilding ones whether they are current. From one that is, it copies the blocks that were written after that
 one's gap, and then takes over its gap (`blockstore/tail_copy.go`). It then merges by the unchanged rules. This happens at once, not only after a notice.
 A merge can outlast the report of a loss, so members also join a lost disk while a tail holder is alive.
 
@@ -20,4 +20,9 @@ A member with a discarded batch of that period takes over no gap, because its ow
 
 With the fix, the case passed in seven of eight runs. In the other, the merge source had rejoined and got a notice too, which was shorter than one copy.
 
-**Tests.** `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.
+A second independent test (a model) then lost writes in two variants. The first version let only a holder with a reachable merge source supply its tail, although the
+check for a rollback needs no source. And the former holder could not join without a trusted replica, so the tail was lost if no other host had room. It now joins if a tail completes it.
+
+A member that has begun to copy a tail knows later acknowledged batches. If the holder ends before that copy does, `evac vm recover` refuses the former copy as outdated.
+
+**Tests.** `TestTailLeavesItsHolderForAnyOneHost`, `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.

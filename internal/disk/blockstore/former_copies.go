@@ -161,12 +161,13 @@ func (s *Store) hasIntactChanges(ctx context.Context, disk ids.VMID, source, hos
 
 // mayOverwriteCopy reports whether a resync may begin on host, which replaces the blocks that have changed. That
 // needs a trusted source that lacks no block which host could supply, and must not cost a tail holder
-// the blocks with which it would be merged. Only a second copy outranks values that cannot be proven current.
+// the blocks with which it would be merged. Only a second copy outranks values that cannot be proven current. Without a
+// trusted source, it needs a tail that completes the copy.
 func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, host ids.HostID, request prepareRequest) bool {
 	disk := request.Disk
 	result := s.surveyReplicas(ctx, disk, record, diskrecord.Version{})
 	if len(result.trusted) == 0 {
-		return false
+		return s.canCompleteWithTail(ctx, disk, record, host)
 	}
 	// A resync from backed replicas would leave blocks to a checkpoint that may be gone. They fill from host first.
 	if !slices.ContainsFunc(result.trusted, func(source ids.HostID) bool { return !result.statuses[source].IsBackingUnconfirmed }) {

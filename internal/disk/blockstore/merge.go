@@ -121,6 +121,20 @@ func (w *replicaWorker) recordCurrentTail(ctx context.Context, replica *replicas
 	}
 }
 
+func (t replicaTail) hasReceivedNoBatch() bool {
+	return t.preparedProgress != nil && *t.preparedProgress == t.status.Progress
+}
+
+func (t replicaTail) mayBeOutdated() bool {
+	mayBeRolledBack := t.preparedProgress == nil && !t.status.Verified && !t.record.IsAcknowledgedFinal()
+	return mayBeRolledBack || t.status.Progress.IsBefore(t.record.Acknowledged)
+}
+
+// isCurrent reports whether the replica is a member with a gap, and has every acknowledged batch after it.
+func (t replicaTail) isCurrent() bool {
+	return t.member.Host != 0 && !t.status.First.IsZero() && !t.mayBeOutdated() && (!t.hasReceivedNoBatch() || !t.member.TailBase.IsZero())
+}
+
 // canMergeWith takes the status of the replica on host.
 func (t replicaTail) canMergeWith(host ids.HostID, source replicastore.Status) bool {
 	local, acknowledged, progress := t.status, t.record.Acknowledged, source.GetWholeProgress()
@@ -131,12 +145,11 @@ func (t replicaTail) canMergeWith(host ids.HostID, source replicastore.Status) b
 	isVerifiedWhole := host == t.member.Host && local.Verified && local.First.IsZero()
 	// A tail holder that is ahead of the source has the batches that were in flight at the removal, whenever they arrived.
 	hasLaterBatch := !t.member.TailBase.IsZero() && progress.IsBefore(local.Progress)
-	if t.preparedProgress != nil && *t.preparedProgress == local.Progress && !isVerifiedWhole && !hasLaterBatch {
+	if t.hasReceivedNoBatch() && !isVerifiedWhole && !hasLaterBatch {
 		// No batch has arrived, so none has been acknowledged since the writer recorded TailBase.
 		return !t.member.TailBase.IsZero() && source.First.IsZero() && !progress.IsBefore(acknowledged)
 	}
-	mayBeRolledBack := t.preparedProgress == nil && !local.Verified && !t.record.IsAcknowledgedFinal()
-	if mayBeRolledBack || local.Progress.IsBefore(acknowledged) || progress.IsBefore(local.Base) {
+	if t.mayBeOutdated() || progress.IsBefore(local.Base) {
 		return false
 	}
 	// A writer's chain is the local one up to each of its surviving batches. The copy accepts no block of a later batch.

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -106,6 +107,35 @@ func TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack(t *testing.T) {
 				for index, expected := range map[int64]uint64{0: 2, 1: 0, 2: 4, 3: 1, 200: 3, 201: 1, testBlockCount - 1: 1} {
 					c.requireBlock(device, index, expected)
 				}
+			})
+		})
+	}
+}
+
+// During the notice of host 4, either only the former holder 2 runs, or only the empty host 5.
+func TestTailLeavesItsHolderForAnyOneHost(t *testing.T) {
+	for _, hosts := range [][2]hostNumber{{2, 5}, {5, 2}} {
+		t.Run(fmt.Sprint("first=", uint64(hosts[0])), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(_ *testing.T, c *testCluster) {
+				device := c.attachDisk(1, 1)
+				c.fillDisk(device, 1)
+				c.blockRebuilds(4)
+				c.crashHosts(2, 3)
+				for index := range int64(3) {
+					c.writeBlock(device, 100*index, 2)
+				}
+				c.crashHost(1)
+				c.setLeaving(4, true)
+				c.startHost(hosts[0])
+				time.Sleep(15 * time.Second)
+				c.crashHost(4)
+				c.startHost(hosts[1])
+				c.waitUntilReplicasAre(2, 5)
+				device = c.attachDisk(5, 2)
+				for index, expected := range map[int64]uint64{0: 2, 1: 1, 100: 2, 200: 2, testBlockCount - 1: 1} {
+					c.requireBlock(device, index, expected)
+				}
+				c.requireIdenticalReplicas(device)
 			})
 		})
 	}

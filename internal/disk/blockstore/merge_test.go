@@ -193,6 +193,7 @@ func TestForcedRecoveryFailsUntilMergeHasEnded(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
 		loseLastCompleteReplica(c)
 		c.startHost(2)
+		c.setLeaving(2, true) // It would otherwise join, and need only the tail.
 		requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(15*time.Second), testDisk), context.DeadlineExceeded)
 		requireNoError(t, c.getObserver().ForceRecoverDisk(c.newContext(5*time.Minute), testDisk))
 		if record := c.readRecord(); record.Lost || !slices.Contains(record.ListCompleteHosts(), 4) {

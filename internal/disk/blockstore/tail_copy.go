@@ -14,10 +14,10 @@ import (
 	"evac/internal/network/transport"
 )
 
-// A rebuilding replica that has joined too late for a merge copies the earlier batches from a member that can merge. The
+// A rebuilding replica that has joined too late for a merge copies the earlier batches from another member. The
 // disk then no longer depends on that member. See journal/tail-copy.md.
 
-// tailMethod returns the status of a rebuilding replica that has a merge source, and so every acknowledged batch after its gap.
+// tailMethod returns the status of a rebuilding replica that has every acknowledged batch after its gap.
 var tailMethod = transport.Method[ids.VMID, replicastore.Status]{Name: "disk.v3.tail", Class: linksched.ClassControl}
 
 func (s *Store) handleTail(ctx context.Context, _ ids.HostID, disk ids.VMID) (replicastore.Status, error) {
@@ -29,39 +29,50 @@ func (s *Store) handleTail(ctx context.Context, _ ids.HostID, disk ids.VMID) (re
 	if err != nil {
 		return status, err
 	}
-	if _, _, ok := s.findMergeSource(ctx, disk, record, status); !ok {
-		return status, fmt.Errorf("replica of disk %s at %s has no merge source: %w", disk, status.Progress, replicastore.ErrIncomplete)
+	if worker := s.getWorker(disk); worker == nil || !worker.getTail(record, status).isCurrent() {
+		return status, fmt.Errorf("replica of disk %s at %s has no tail that is known to be current: %w", disk, status.Progress, replicastore.ErrIncomplete)
 	}
 	return status, nil
 }
 
-// copyTail takes the tail of the first other rebuilding replica that can supply one.
+// fetchTails returns the results of tailMethod from the rebuilding replicas other than that on target.
+func (s *Store) fetchTails(ctx context.Context, disk ids.VMID, record diskrecord.Record, target ids.HostID) map[ids.HostID]replicastore.Status {
+	if !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+		return nil
+	}
+	hosts := subtractHosts(record.ListHosts(), append(record.ListCompleteHosts(), target)...)
+	return fetchResponses(ctx, s, tailMethod, slices.DeleteFunc(hosts, s.isSuspect), disk)
+}
+
+// canCompleteWithTail reports whether the former copy on host lacks only batches that a rebuilding replica can supply.
+func (s *Store) canCompleteWithTail(ctx context.Context, disk ids.VMID, record diskrecord.Record, host ids.HostID) bool {
+	status := s.fetchStatuses(ctx, disk, []ids.HostID{host})[host]
+	for _, tail := range s.fetchTails(ctx, disk, record, host) {
+		if hasWholeProgress(status) && !status.GetWholeProgress().IsBefore(tail.Base) {
+			return true
+		}
+	}
+	return false
+}
+
+// copyTail takes the tail of any other rebuilding replica that can supply one.
 func (a *rebuildAttempt) copyTail(ctx context.Context) error {
 	s := a.worker.store
 	errs := []error{fmt.Errorf("no trusted replica on hosts %v", a.record.ListCompleteHosts())}
-	for _, replica := range a.record.Replicas {
-		if replica.Complete || replica.Host == s.host || s.isSuspect(replica.Host) || !s.config.Transport.GetVersions().IsEnabled(version.V3) {
-			continue
-		}
-		err := a.copyTailFrom(ctx, replica.Host)
+	for host, tail := range s.fetchTails(ctx, a.worker.disk, a.record, s.host) {
+		err := a.copyTailFrom(ctx, host, tail)
 		if err == nil {
-			s.config.Logger.Info("copied the later batches of a disk for a merge", "disk", a.worker.disk, "source", replica.Host)
+			s.config.Logger.Info("copied the later batches of a disk for a merge", "disk", a.worker.disk, "source", host)
 			return nil
 		}
 		// No class of error is kept, because none is a reason to withdraw the local replica.
-		errs = append(errs, fmt.Errorf("copy the tail from %s: %s", replica.Host, err.Error()))
+		errs = append(errs, fmt.Errorf("copy the tail from %s: %s", host, err.Error()))
 	}
 	return errors.Join(errs...)
 }
 
-func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID) error {
+func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail replicastore.Status) error {
 	s, disk := a.worker.store, a.worker.disk
-	callCtx, cancel := context.WithTimeout(ctx, mergeCallTimeout)
-	defer cancel()
-	tail, err := tailMethod.Call(callCtx, s.config.Transport, host, disk)
-	if err != nil {
-		return err
-	}
 	local, err := a.joinTail(ctx, host, tail)
 	if err != nil {
 		return err
@@ -107,7 +118,7 @@ func (a *rebuildAttempt) joinTail(ctx context.Context, host ids.HostID, tail rep
 		return local, err
 	}
 	// A second gap would discard the batches that the local replica has received.
-	if !tail.First.IsZero() && (local.First.IsZero() || batch.Continues(local.Progress)) && !batch.SpreadsCorruption(local.Progress) {
+	if (local.First.IsZero() || batch.Continues(local.Progress)) && !batch.SpreadsCorruption(local.Progress) {
 		if err := a.replica.CatchUp(ctx, batch); err != nil {
 			return local, err
 		}
@@ -115,7 +126,7 @@ func (a *rebuildAttempt) joinTail(ctx context.Context, host ids.HostID, tail rep
 	if local, err = a.replica.GetStatus(); err != nil {
 		return local, err
 	}
-	if tail.First.IsZero() || !local.HasAncestor(tail.Progress) || !tail.Base.IsBefore(local.Base) || tail.Progress.IsBefore(local.Base) {
+	if !local.HasAncestor(tail.Progress) || !tail.Base.IsBefore(local.Base) || tail.Progress.IsBefore(local.Base) {
 		return local, fmt.Errorf("the batches from %s to %s do not extend those from %s to %s", tail.Base, tail.Progress, local.Base, local.Progress)
 	}
 	a.worker.recordCurrentTail(ctx, a.replica, a.record)
