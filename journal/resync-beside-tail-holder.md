@@ -5,9 +5,12 @@ two healthy hosts, and a notice to the last complete replica then made the disk 
 
 **Cause.** The leader refused to resynchronize the merge source while any staying tail holder answered, and the record refuses to remove that holder.
 
-**Fix.** From cluster version 3 a resync [does not end the use as a merge source](merge-sources.md), so the refusal protects nothing and is dropped. At
-version 2 it no longer applies to a read-only tail holder. That exception alone would have left every other tail holder that cannot finish.
+**Fix.** The refusal no longer applies beside a read-only tail holder.
 
-**Cost.** A resync and a rebuild can share the uplink of the last complete replica.
+The first fix dropped it altogether at cluster version 3, where a resync [does not end the use as a merge source](merge-sources.md). A second independent test
+(a model) showed what else it protects: if both other hosts are lost during the resync, the copy is no image of any batch, and `evac vm recover
+--accept-data-loss` has nothing to adopt. That fix was undone.
 
-**Test.** `TestFormerHolderIsResynchronizedBesideTailHolderThatCannotFinish`.
+**Cost.** That window remains beside a read-only tail holder, where only the resync lets I/O continue.
+
+**Test.** `TestFormerHolderIsResynchronizedBesideReadOnlyTailHolder`.

@@ -14,7 +14,6 @@ import (
 	"evac/internal/base/workqueue"
 	"evac/internal/cluster/membership"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 )
 
 // slowLinkRate makes the rebuild of a filled testDisk take over six seconds.
@@ -331,9 +330,8 @@ func TestReplicaIsFreedOnHostThatMissedItsRemoval(t *testing.T) {
 	})
 }
 
-// From version 3, a replica stays a merge source during its resync.
 func TestMergeSourceIsNotOverwrittenBeforeItsReplacementIsComplete(t *testing.T) {
-	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4, clusterVersion: version.V2}, func(t *testing.T, c *testCluster) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 4}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(1, 1)
 		c.fillDisk(device, 1)
 		c.crashHosts(2, 3)

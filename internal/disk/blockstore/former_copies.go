@@ -13,7 +13,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
@@ -187,10 +186,9 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 			return false
 		}
 	}
-	endsMergeSource := !s.config.Transport.GetVersions().IsEnabled(version.V3) // Version 2 stores no State.GapStart.
 	if !slices.ContainsFunc(record.ListTailHolders(), func(holder ids.HostID) bool {
 		status, hasAnswered := result.statuses[holder]
-		return endsMergeSource && hasAnswered && !status.IsReadOnly && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
+		return hasAnswered && !status.IsReadOnly && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
 	}) {
 		return true
 	}
