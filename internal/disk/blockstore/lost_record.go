@@ -87,7 +87,7 @@ func buildMergeRecord(sizeBytes int64, statuses map[ids.HostID]replicastore.Stat
 	record.Lost, record.Acknowledged = true, getCommittedStamp(statuses)
 	for host, status := range statuses {
 		status.Verified = true
-		tail := replicaTail{record: record, member: diskrecord.Replica{Host: host, JoinVersion: record.SetVersion}, status: status}
+		tail := replicaTail{record: record, member: diskrecord.Replica{Host: host, JoinVersion: record.SetVersion, HoldsTail: true}, status: status}
 		for source, sourceStatus := range statuses {
 			if status.Rebuilding && !status.HasLostRecords && status.Progress.Epoch >= attachedEpoch && tail.canMergeWith(source, sourceStatus) {
 				record.Replicas, record.FormerHosts = append(record.Replicas[:1], tail.member), subtractHosts([]ids.HostID{source}, host)

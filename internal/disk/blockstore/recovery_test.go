@@ -161,3 +161,28 @@ func TestLostDiskReturnsWithRebuildThatIsAheadOfRestartedHolder(t *testing.T) {
 		c.requireBlock(c.attachDisk(4, 2), 0, 2)
 	})
 }
+
+// Host 2 has missed a write, and joins the set again without a source.
+func TestForcedRecoveryTreatsMemberWithoutBatchAsFormerCopy(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+			device := c.attachDisk(1, 1)
+			c.fillDisk(device, 1)
+			c.crashHost(2)
+			c.writeBlock(device, 0, 2)
+			c.crashHosts(1, 3)
+			c.startHost(2)
+			c.prepareResync(2)
+			c.waitUntil("host 2 is in the set", func() bool { return c.readRecord().HasReplica(2) })
+			if isRestarted {
+				c.crashHost(2)
+				c.startHost(2)
+			}
+			c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+			requireError(t, c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk), ErrDiskLost)
+			_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
+			requireNoError(t, err)
+			c.requireValueOnHosts(1, 2)
+		})
+	}
+}
