@@ -9,4 +9,4 @@ to the set again, and the recovery completed it from its own blocks. The guest r
 
 **Cost.** A member that was current without having recorded that needs the option too.
 
-**Test.** `TestForcedRecoveryTreatsMemberWithoutBatchAsFormerCopy`.
+**Test.** `TestForcedRecoveryTreatsMemberWithoutBatchAsFormerCopy`. `TestResyncWithoutGapCompletesWithoutSource` expected the recovery without the option, and now requires it.

@@ -92,7 +92,9 @@ func TestResyncWithoutGapCompletesWithoutSource(t *testing.T) {
 				}
 				if c.crashHosts(1, controlHosts[1]); !hasBatch {
 					c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
-					requireNoError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk))
+					requireError(t, c.getObserver().ForceRecoverDisk(t.Context(), testDisk), ErrDiskLost) // Writes may have bypassed host 2.
+					_, err := c.getObserver().AdoptFormerCopy(t.Context(), testDisk)
+					requireNoError(t, err)
 				}
 				c.startHost(3)
 				c.waitUntilReplicasAre(2, 3)
