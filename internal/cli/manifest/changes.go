@@ -48,6 +48,9 @@ func ListChanges(desired []VM, existing []*evacv1.VM, pruneLabels map[string]str
 		}
 	}
 	for _, vm := range desired {
+		if unmatched[vm.Spec.Name].GetStateReason() == catalog.PendingReplacementReason {
+			delete(unmatched, vm.Spec.Name) // A creation takes its name.
+		}
 		if change := compareVM(vm, unmatched[vm.Spec.Name]); change.Action != "" {
 			changes = append(changes, change)
 		} else {

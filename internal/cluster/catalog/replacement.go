@@ -11,6 +11,9 @@ import (
 	"evac/internal/format/wire"
 )
 
+// PendingReplacementReason is the state reason by which clients recognize a pending replacement.
+const PendingReplacementReason = "it replaces a deleted VM, and is not created yet"
+
 // PendingReplacement exists from the removal of a replaced VM until any VM is activated under its name.
 type PendingReplacement struct {
 	ReplacedVM  ids.VMID             `cbor:"1,keyasint,omitempty" since:"3"`
@@ -20,7 +23,7 @@ type PendingReplacement struct {
 // buildEntry describes the VM that will exist. It has no address and no groups.
 func (p PendingReplacement) buildEntry() Entry {
 	record := vmrecord.Record{
-		ID: p.Replacement.VM, Spec: p.Replacement.Spec, CreateTime: p.Replacement.CreateTime, WaitReason: "it replaces a deleted VM, and is not created yet",
+		ID: p.Replacement.VM, Spec: p.Replacement.Spec, CreateTime: p.Replacement.CreateTime, WaitReason: PendingReplacementReason,
 	}
 	if p.Replacement.IsStopped {
 		record.Intent = vmrecord.IntentStopped

@@ -1,0 +1,18 @@
+package manifest
+
+import (
+	"testing"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/catalog"
+)
+
+func TestPendingReplacementIsCreatedOrPruned(t *testing.T) {
+	spec := &evacv1.VMSpec{Name: "db", Labels: map[string]string{"app": "db"}}
+	existing := []*evacv1.VM{{Spec: spec, State: evacv1.VMState_VM_STATE_PENDING, StateReason: catalog.PendingReplacementReason}}
+	for expected, desired := range map[Action][]VM{ActionCreate: {{Spec: spec}}, ActionDelete: nil} {
+		if changes, _ := ListChanges(desired, existing, spec.Labels); len(changes) != 1 || changes[0].Action != expected {
+			t.Errorf("the changes are %v, expected the action %s", changes, expected)
+		}
+	}
+}
