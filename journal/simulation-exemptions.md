@@ -27,6 +27,11 @@ No seed was dropped or run twice. Neither failure depends on a narrowed check.
 | 7773186 | 13010000 | 341 | |
 | 0fc6caf, with the changes of 0ddc37e and c31bb9a | 13020000 | 418 | [13020150](uncommitted-voter-removal.md), open |
 | c31bb9a | 13030000 | 454 | |
+| a820c71 | 13040000 | 657 | |
+| 898458b | 13050000 | 591 | |
+| 9db4ae7 | 13060000 | 374 | |
+
+That is 3,934 seeds of a goal of 10,000, on four to eight shared cores. At 8520900, seeds 1 to 200 passed, and so did 200 from 13070000 with only the aimed crashes.
 
 ## Remaining
 
