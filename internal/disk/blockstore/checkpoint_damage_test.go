@@ -223,31 +223,52 @@ func TestBackedReplicasFillFromFormerCopyBesideDamagedFullReplica(t *testing.T) 
 	})
 }
 
-// An unacknowledged batch has overwritten block 7 on every full replica, and the store has lost its previous value.
-// From version 3, the undo log has that value, and either head is right.
+// takeOverBesideSilentFullReplicas returns the device of epoch 3. An unacknowledged batch has overwritten block 7
+// with value 3 on every full replica, and the store has lost its previous value.
+func takeOverBesideSilentFullReplicas(c *testCluster) *Device {
+	device := c.attachDisk(1, 2)
+	c.backNewReplicas()
+	backedHosts := subtractHosts(c.readRecord().ListHosts(), 1, 2, 3)
+	for _, host := range backedHosts {
+		c.setBlocked(1, host, true)
+	}
+	requireError(c.t, device.WriteAt(c.newContext(20*time.Millisecond), makeBlock(3), 7*blockSize), context.DeadlineExceeded)
+	c.crashHosts(1, 2, 3)
+	c.deleteBlockObjects()
+	c.options.bucket.SetFaults(objectstoretest.Faults{})
+	c.waitUntil("the record reports the lost objects", func() bool { return c.readRecord().Checkpoints.NeedsRewrite })
+	device = c.hosts[backedHosts[0]].store.Attach(testDisk, testSizeBytes, 3)
+	time.Sleep(3 * time.Second)
+	for _, host := range backedHosts {
+		c.setBlocked(1, host, false)
+	}
+	for host := range hostNumber(3) {
+		c.startHost(host + 1)
+	}
+	requireNoError(c.t, device.WaitUntilReady(c.newContext(time.Minute)))
+	c.requireBlock(device, 8, 1)
+	return device
+}
+
 func TestTakeoverKeepsBatchOfSilentFullReplicasIfCheckpointHasLostObjects(t *testing.T) {
-	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(t *testing.T, c *testCluster, _ *Device) {
-		device := c.attachDisk(1, 2)
-		c.backNewReplicas()
-		backedHosts := subtractHosts(c.readRecord().ListHosts(), 1, 2, 3)
-		for _, host := range backedHosts {
-			c.setBlocked(1, host, true)
+	runCheckpointClusterWithOptions(t, clusterOptions{clusterVersion: version.V2}, func(_ *testing.T, c *testCluster, _ *Device) {
+		c.requireBlock(takeOverBesideSilentFullReplicas(c), 7, 3)
+	})
+}
+
+// From version 3, the undo log has the previous value. Either head is right, but the choice must be final.
+func TestTakeoverBesideSilentFullReplicasChoosesOneValueAtVersion3(t *testing.T) {
+	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {
+		device, data, expected := takeOverBesideSilentFullReplicas(c), makeBlock(0), uint64(3)
+		if requireNoError(t, device.ReadAt(c.newContext(time.Minute), data, 7*blockSize)); slices.Equal(data, makeBlock(1)) {
+			expected = 1
 		}
-		requireError(t, device.WriteAt(c.newContext(20*time.Millisecond), makeBlock(3), 7*blockSize), context.DeadlineExceeded)
-		c.crashHosts(1, 2, 3)
-		c.deleteBlockObjects()
-		c.options.bucket.SetFaults(objectstoretest.Faults{})
-		c.waitUntil("the record reports the lost objects", func() bool { return c.readRecord().Checkpoints.NeedsRewrite })
-		device = c.hosts[backedHosts[0]].store.Attach(testDisk, testSizeBytes, 3)
-		time.Sleep(3 * time.Second)
-		for _, host := range backedHosts {
-			c.setBlocked(1, host, false)
-		}
-		for host := range hostNumber(3) {
-			c.startHost(host + 1)
-		}
-		requireNoError(t, device.WaitUntilReady(c.newContext(time.Minute)))
-		c.requireBlock(device, 8, 1)
-		c.requireBlock(device, 7, 3)
+		c.requireBlock(device, 7, expected)
+		c.waitUntil("three replicas are full", func() bool {
+			record := c.readRecord()
+			return len(record.Replicas) == 3 && len(record.ListFullHosts()) == 3
+		})
+		c.requireIdenticalReplicas(device)
+		c.requireBlock(c.attachDisk(1, 4), 7, expected)
 	})
 }

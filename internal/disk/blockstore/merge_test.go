@@ -378,6 +378,19 @@ func TestDiscardedWriteIsRepeatedIfEarlierValueIsLostAndUnobserved(t *testing.T)
 	})
 }
 
+// The faults are those of the previous test. From version 3, no discarded value appears and no read waits.
+func TestUndoLogSuppliesEarlierValueThatStoreHasLost(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+		device, _ := discardWriteOfFullReplicas(c)
+		c.writeBlock(device, 8, 4)
+		device.accessed.addRead(9, 1, 0)
+		loseBlockObjects(c)
+		for offset, expected := range []uint64{1, 1, 4, 1} {
+			c.requireBlock(device, int64(6+offset), expected)
+		}
+	})
+}
+
 // The read makes one backed replica store the extent.
 func TestBlockThatWasReadSinceTakeoverOutlastsItsObject(t *testing.T) {
 	runCheckpointCluster(t, func(t *testing.T, c *testCluster, _ *Device) {

@@ -60,6 +60,13 @@ func TestRolledBackTailHolderDoesNotMergeBesideRunningWriter(t *testing.T) {
 	})
 }
 
+func TestReadDoesNotVerifyRolledBackTailHolder(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := attachBesideRolledBackTailHolder(c)
+		requireError(t, device.ReadAt(c.newContext(2*time.Minute), makeBlock(0), blockSize), ErrDiskLost)
+	})
+}
+
 // The full volume keeps host 4 from storing the batch that would record its gap.
 func TestWriterDoesNotVerifyTailHolderThatLacksItsLastBatch(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
