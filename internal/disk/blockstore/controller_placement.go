@@ -45,7 +45,8 @@ func (b backoff) isActive() bool { return time.Now().Before(b.until) }
 func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, info multiraft.GroupInfo) bool {
 	s := c.store
 	kept := filterHosts(record.ListHosts(), s.isStable)
-	hasNoSource := record.Lost && !slices.ContainsFunc(record.ListTailHolders(), s.isAlive)
+	// Any rebuilding member may have copied the tail, which the record does not show.
+	hasNoSource := record.Lost && !slices.ContainsFunc(subtractHosts(record.ListHosts(), record.ListCompleteHosts()...), s.isAlive)
 	if hasNoSource || len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= diskrecord.TargetReplicaCount {
 		return false
 	}

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -139,4 +140,75 @@ func TestTailLeavesItsHolderForAnyOneHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only host 2 stores a write to blocks 1 and 2, which a takeover discards. The tail of host 4 has block 1 but not block 2.
+func TestFormerHolderWithDiscardedWriteCopiesTail(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(2, 1)
+		c.fillDisk(device, 1)
+		c.writeBlock(device, 0, 2)
+		c.blockRebuilds(4)
+		c.crashHost(3)
+		c.waitUntil("host 4 has a batch", func() bool {
+			c.writeBlock(device, 0, 2)
+			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
+		})
+		c.writeBlock(device, 1, 3)
+		c.isolateHosts(2)
+		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), slices.Repeat(makeBlock(4), 2), blockSize), context.DeadlineExceeded)
+		c.crashHost(2)
+		c.network.Heal()
+		device = c.attachDisk(1, 2)
+		for range 3 {
+			c.writeBlock(device, 200, 5)
+		}
+		c.crashHost(1)
+		c.setLeaving(4, true)
+		c.startHost(2)
+		time.Sleep(15 * time.Second)
+		c.crashHost(4)
+		c.startHost(5)
+		c.waitUntilReplicasAre(2, 5)
+		device = c.attachDisk(5, 3)
+		for index, expected := range map[int64]uint64{0: 2, 1: 3, 2: 1, 3: 1, 200: 5, testBlockCount - 1: 1} {
+			c.requireBlock(device, index, expected)
+		}
+		c.requireIdenticalReplicas(device)
+	})
+}
+
+// loseSourceOfTailHolder leaves only host 4 running, whose tail has value 2 in the first blockCount blocks. Host 2 has the older blocks.
+func loseSourceOfTailHolder(c *testCluster, blockCount int64) {
+	device := c.attachDisk(1, 1)
+	c.fillDisk(device, 1)
+	c.blockRebuilds(4)
+	c.crashHosts(2, 3)
+	for index := range blockCount {
+		c.writeBlock(device, index, 2)
+	}
+	c.crashHost(1)
+}
+
+// Host 5 has copied the tail of host 4, and the record does not name it as a tail holder.
+func TestCopiedTailLeavesItsHostAfterDiskIsReportedLost(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(_ *testing.T, c *testCluster) {
+		loseSourceOfTailHolder(c, 3)
+		c.setLeaving(4, true)
+		c.startHost(5)
+		time.Sleep(15 * time.Second)
+		c.crashHost(4)
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		c.setLeaving(5, true)
+		c.startHost(2)
+		time.Sleep(15 * time.Second)
+		c.crashHost(5)
+		c.startHost(6)
+		c.waitUntilReplicasAre(2, 6)
+		device := c.attachDisk(6, 2)
+		for index, expected := range []uint64{2, 2, 2, 1} {
+			c.requireBlock(device, int64(index), expected)
+		}
+		c.requireIdenticalReplicas(device)
+	})
 }

@@ -44,7 +44,7 @@ type Inventory struct {
 }
 
 // RestrictToBatchesFrom makes the copy take only the blocks that were written from the batch first on, as from a source
-// whose gap precedes that batch. The extent then does not count as rebuilt. The zero stamp restricts nothing.
+// whose gap ends at i.Checkpoint. The extent then does not count as rebuilt. The zero stamp restricts nothing.
 func (i *Inventory) RestrictToBatchesFrom(first diskrecord.Stamp) { i.firstStamp = first }
 
 // LacksBlocks reports whether a block is known not to have its value.
@@ -144,6 +144,18 @@ func (r *Replica) ReadDifference(inventory *Inventory, visit func(Difference) er
 		return bound, inventory.getOmittedBound()
 	})
 	return visit(Difference{Blocks: blocks, Status: view.status, buffer: buffer})
+}
+
+// readBlockAsOf returns the value that the replica would supply to a target whose gap ends at limit. ok is false if a
+// later batch has replaced it and the undo log lacks it.
+func (r *Replica) readBlockAsOf(index int64, limit diskrecord.Stamp) (block Block, ok bool) {
+	err := r.ReadDifference(&Inventory{Extent: index / ExtentBlockCount, Limit: limit}, func(difference Difference) error {
+		blocks := indexBlocks(difference.Blocks)
+		block, _ = blocks.getBlock(index)
+		block.Data = slices.Clone(block.Data)
+		return nil
+	})
+	return block, err == nil && block.IsIntact() && !limit.IsBefore(block.Stamp)
 }
 
 // ListMismatches returns the extents whose digests differ from a complete peer's although neither

@@ -74,7 +74,11 @@ func (r *Replica) StageExtent(inventory *Inventory, offered []Block, sourceProgr
 		case staged.isRestricted && block.Stamp.IsBefore(inventory.firstStamp):
 			// A later local block that the source lacks is from a discarded batch, which only the local gap exposes.
 			if isOffered && !inventory.isAbsent(local) && !inventory.stamps[index].IsBefore(inventory.firstStamp) {
-				staged.Missing = append(staged.Missing, Block{Index: index, Stamp: bound})
+				if earlier, ok := r.readBlockAsOf(index, inventory.Checkpoint); ok {
+					accepted, dataBlockCount = append(accepted, earlier), dataBlockCount+len(earlier.Data)/BlockSize
+				} else {
+					staged.Missing = append(staged.Missing, Block{Index: index, Stamp: bound})
+				}
 			}
 		case isInGap && isUnsupplied && inventory.isUnchanged(local, block, isOffered):
 		case isInGap && isUnsupplied && inventory.isCovered(block.Stamp):

@@ -180,13 +180,22 @@ func TestRepairLowersBoundWithoutUndoingConcurrentRepair(t *testing.T) {
 
 // The tail holder and the target may begin with old blocks, and with those of batches that a takeover has discarded.
 func TestCopiedTailAndOlderCopyYieldTheDisk(t *testing.T) {
+	t.Run("with undo log", func(t *testing.T) { checkTailCopy(t, true) })
+	t.Run("without undo log", func(t *testing.T) { checkTailCopy(t, false) })
+}
+
+func checkTailCopy(t *testing.T, hasUndoLog bool) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		var batches []Batch
 		for sequence := range uint64(12) {
 			batches = append(batches, drawBatch(random, diskrecord.Stamp{Epoch: ids.Epoch(sequence + 1), Sequence: 1}, diskrecord.Stamp{Epoch: ids.Epoch(sequence), Sequence: min(sequence, 1)}))
 		}
 		join := func(index int) (replica *Replica, hasDiscardedBatch bool) {
-			replica = createTestReplica(t, State{Rebuilding: true})
+			if hasUndoLog {
+				replica = openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
+			} else {
+				replica = createTestReplica(t, State{Rebuilding: true})
+			}
 			writeBatches(t, replica, batches[:random.IntN(index)]...)
 			if head := getStatus(t, replica).Progress; !head.IsZero() && random.IntN(2) == 0 {
 				writeBatches(t, replica, drawBatch(random, GetNextStamp(head), head))
@@ -212,7 +221,7 @@ func TestCopiedTailAndOlderCopyYieldTheDisk(t *testing.T) {
 				return err
 			}))
 			if requireNoError(t, target.CommitExtents(t.Context(), staged)); len(staged[0].Missing) > 0 {
-				if !hasDiscardedBatch {
+				if hasUndoLog || !hasDiscardedBatch {
 					t.Fatalf("blocks %v are missing", staged[0].Missing)
 				}
 				return
