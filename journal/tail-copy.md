@@ -7,14 +7,14 @@ notice that was shorter than the merge. Three other members received nothing, an
 
 **Fix.** A member without a source asks the other rebuilding ones whether they are current. From one that is, it copies the blocks that were written after that
 one's gap, and then takes over its gap (`blockstore/tail_copy.go`). It then merges by the unchanged rules. This happens at once, not only after a notice.
-A merge can outlast the report of a loss, so members also join a lost disk while a tail holder is alive.
+A merge can outlast the report of a loss, so members also join a lost disk while [a rebuilding member](second-tail-copy.md) is alive.
 
 | Rejected | Why |
 |---|---|
 | One copy from two partial sources | The tail would leave only as fast as the whole disk. |
 | Copy from any member that is ahead | A holder that was rolled back would pass on old data to a member that counts as current. |
 
-A member with a discarded batch of that period takes over no gap, because its own gap is what marks those blocks.
+A member with a discarded batch of that period first [reverts its blocks](tail-copy-over-discarded-write.md), because only its own gap marks them.
 
 **Cost.** One request, from cluster version 3. Several merges can share the source's uplink, in the order of their ranks.
 
@@ -23,6 +23,6 @@ With the fix, the case passed in seven of eight runs. In the other, the merge so
 A second independent test (a model) then lost writes in two variants. The first version let only a holder with a reachable merge source supply its tail, although the
 check for a rollback needs no source. And the former holder could not join without a trusted replica, so the tail was lost if no other host had room. It now joins if a tail completes it.
 
-A member that has begun to copy a tail knows later acknowledged batches. If the holder ends before that copy does, `evac vm recover` refuses the former copy as outdated.
+A member that has begun to copy a tail knows later acknowledged batches. If the holder ends before that copy does, `evac vm recover` [refuses the former copy](unfinished-tail-copy.md).
 
 **Tests.** `TestTailLeavesItsHolderForAnyOneHost`, `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.

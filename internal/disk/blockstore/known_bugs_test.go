@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/disk/replicastore"
 	"evac/internal/testing/knownbug"
 )
 
@@ -66,5 +67,87 @@ func TestFullReplicaSuppliesValueBeforeDiscardedWriteAfterSecondAttachment(t *te
 		loseBlockObjects(c)
 		c.requireBlock(device, 6, 1)
 		c.requireBlock(device, 7, 1)
+	})
+}
+
+func TestOperatorRestoresFormerCopyAfterUnfinishedTailCopy(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(t *testing.T, c *testCluster) {
+		loseSourceOfTailHolder(c, testBlockCount/2)
+		c.startHost(2)
+		c.waitUntil("host 2 has a gap", func() bool { return !c.getStatus(2).First.IsZero() })
+		c.crashHost(4)
+		c.waitUntil("the disk is lost", func() bool { return c.readRecord().Lost })
+		_, err := c.getObserver().AdoptFormerCopy(c.newContext(time.Minute), testDisk)
+		knownbug.ExpectFailure(t, "recovery-after-unfinished-tail-copy", func(t testing.TB) { requireNoError(t, err) })
+	})
+}
+
+// Host 4 stores every batch, but its rebuild never starts.
+func TestFormerHolderIsResynchronizedBesideStalledTailHolder(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.blockRebuilds(4)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 2)
+		c.startHost(2)
+		time.Sleep(5 * time.Minute)
+		c.writeBlock(device, 0, 4)
+		c.requireIdenticalReplicas(device)
+		hosts := c.readRecord().ListCompleteHosts()
+		knownbug.ExpectFailure(t, "resync-beside-stalled-tail-holder", func(t testing.TB) {
+			if !slices.Contains(hosts, 2) {
+				t.Errorf("complete replicas are on %v, expected one on host 2", hosts)
+			}
+		})
+	})
+}
+
+// Host 3 has copied every block that it lacked, and cannot read the record to end its resync before its sources crash.
+func TestResyncThatHasEveryBlockCompletesWithoutSource(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 3, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		c.crashHost(3)
+		c.fillDisk(device, 2)
+		for range 3 {
+			c.writeBlock(device, 0, 2)
+		}
+		c.startHost(3)
+		c.waitUntil("host 3 copies its gap", func() bool {
+			worker := c.hosts[3].store.getWorker(testDisk)
+			return worker != nil && worker.copiedBytes.Load() > 0 && !c.getStatus(3).First.IsZero()
+		})
+		for _, host := range controlHosts {
+			c.setBlocked(3, host, true)
+		}
+		c.waitUntil("host 3 has every block", func() bool {
+			return !slices.ContainsFunc(c.readLocalBlocks(3), func(block replicastore.Block) bool { return !bytes.Equal(block.Data, makeBlock(2)) })
+		})
+		c.crashHosts(1, 2)
+		c.network.Heal()
+		time.Sleep(time.Minute)
+		err := c.getObserver().ForceRecoverDisk(c.newContext(time.Minute), testDisk)
+		knownbug.ExpectFailure(t, "resync-without-gap-source", func(t testing.TB) { requireNoError(t, err) })
+	})
+}
+
+// The faults are those of TestResyncDoesNotOverwriteMergeSourceWithUndetectedDamage, but host 4 is cut off beyond lossTimeout.
+func TestFormerCopyRepairsBlocksAfterLongAbsenceOfTailHolder(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.fillDisk(device, 1)
+		release := c.blockRebuilds(4)
+		c.crashHosts(2, 3)
+		c.writeBlock(device, 0, 1)
+		c.evictPages(device)
+		c.isolateHosts(4)
+		c.zeroSlots(1)
+		c.startHost(2)
+		time.Sleep(4 * lossTimeout)
+		c.network.Heal()
+		release()
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(t, "absent-tail-holder-beside-damage", func(t testing.TB) { c.checkBlock(t, device, 1, 1) })
 	})
 }
