@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"evac/internal/base/ids"
 	"evac/internal/disk/replicastore"
 )
 
@@ -214,9 +215,10 @@ func TestRolledBackReplicaIsNotTrustedAlone(t *testing.T) {
 		c.startHost(1)
 		device = c.hosts[1].store.Attach(testDisk, testSizeBytes, 2)
 		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
+		c.requireDiskStaysLost(1, 4)
 		c.startHost(2)
 		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
-		device = c.attachDisk(1, 4)
+		device = c.attachDisk(1, 5)
 		c.requireBlock(device, 0, 2)
 		c.waitUntilReplicasAre(1, 2)
 		c.requireIdenticalReplicas(device)
@@ -312,9 +314,10 @@ func TestSupersededWriterCannotVerifyRolledBackReplica(t *testing.T) {
 
 		device := c.hosts[1].store.Attach(testDisk, testSizeBytes, 3)
 		requireError(t, device.WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
+		c.requireDiskStaysLost(1, 4)
 		c.startHost(2)
 		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
-		device = c.attachDisk(1, 4)
+		device = c.attachDisk(1, 5)
 		c.requireBlock(device, 0, 2)
 	})
 }
@@ -383,4 +386,9 @@ func TestWindowLimitFollowsOnlySlowLinks(t *testing.T) {
 			t.Errorf("limit at %d bytes per second is %d blocks, expected %d", linkRate, blockCount, expected)
 		}
 	}
+}
+
+func (c *testCluster) requireDiskStaysLost(host hostNumber, epoch ids.Epoch) {
+	time.Sleep(2 * time.Minute)
+	requireError(c.t, c.hosts[host].store.Attach(testDisk, testSizeBytes, epoch).WaitUntilReady(c.newContext(time.Minute)), ErrDiskLost)
 }

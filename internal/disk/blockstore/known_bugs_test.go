@@ -151,3 +151,16 @@ func TestFormerCopyRepairsBlocksAfterLongAbsenceOfTailHolder(t *testing.T) {
 		knownbug.ExpectFailure(t, "absent-tail-holder-beside-damage", func(t testing.TB) { c.checkBlock(t, device, 1, 1) })
 	})
 }
+
+func TestFullReplicaSuppliesReadBlockAndKeepsOverwrittenOneAfterDiscardedWrite(t *testing.T) {
+	runCheckpointCluster(t, func(_ *testing.T, c *testCluster, _ *Device) {
+		device, _ := discardWriteOfFullReplicas(c)
+		c.writeBlock(device, 8, 4)
+		device.accessed.addRead(9, 1, 0) // As if the store had served it through a replica that is gone.
+		loseBlockObjects(c)
+		c.requireBlock(device, 6, 1)
+		c.requireBlock(device, 7, 1)
+		c.requireBlock(device, 8, 4)
+		c.requireBlock(device, 9, 1)
+	})
+}

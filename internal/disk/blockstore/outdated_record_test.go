@@ -31,9 +31,10 @@ func TestOutdatedControllerCannotVerifyRolledBackReplica(t *testing.T) {
 		}
 		device = c.hosts[1].store.Attach(testDisk, testSizeBytes, 2)
 		requireError(t, device.ReadAt(c.newContext(time.Minute), makeBlock(0), 0), ErrDiskLost)
+		c.requireDiskStaysLost(1, 4)
 		c.startHost(2)
 		c.waitUntil("the disk is not lost", func() bool { return !c.readRecord().Lost })
-		device = c.attachDisk(1, 4)
+		device = c.attachDisk(1, 5)
 		c.requireBlock(device, 0, 3)
 	})
 }

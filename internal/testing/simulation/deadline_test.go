@@ -47,7 +47,10 @@ func TestEveryVMStaysLiveIfItsBytesFitFourFifthsOfTheNotice(t *testing.T) {
 func TestEveryVMStaysLiveInHardestFleetsOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	var restarted []string
-	for _, seed := range []uint64{2015, 2021, 2056, 2057, 2060} {
+	for _, seed := range slices.Repeat([]uint64{2015, 2021, 2056, 2057, 2060}, 4) {
+		if len(restarted) > 0 {
+			break
+		}
 		runRandomFleet(t, seed, slowLinkRate, func(t *testing.T, c *Cluster, random *rand.Rand, linkRates map[string]float64) {
 			for _, name := range runRandomDeadline(t, c, random, linkRates, (*Host).AllowRestarts) {
 				if c.GetVMStats(name).BootCount > 1 {
