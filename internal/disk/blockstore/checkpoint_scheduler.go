@@ -37,8 +37,8 @@ const (
 	maxObjectBackoff = 15 * time.Second
 
 	// Among repairs, uploads follow second copies, and fetches are last.
-	uploadOrder = minStableReplicaCount << (orderBits + 1)
-	fetchOrder  = (diskrecord.TargetReplicaCount + 1) << (orderBits + 1)
+	uploadOrder = minStableReplicaCount << rankShift
+	fetchOrder  = (diskrecord.TargetReplicaCount + 1) << rankShift
 )
 
 // checkpointScheduler is the state that the checkpoints of a host's replicas share.

@@ -46,7 +46,7 @@ func (c *controller) addReplicas(ctx context.Context, record diskrecord.Record, 
 	s := c.store
 	kept := filterHosts(record.ListHosts(), s.isStable)
 	// Any rebuilding member may have copied the tail, which the record does not show.
-	hasNoSource := record.Lost && !slices.ContainsFunc(subtractHosts(record.ListHosts(), record.ListCompleteHosts()...), s.isAlive)
+	hasNoSource := record.Lost && !slices.ContainsFunc(listRebuildingHosts(record), s.isAlive)
 	if hasNoSource || len(filterHosts(record.ListCompleteHosts(), s.isStable)) >= diskrecord.TargetReplicaCount {
 		return false
 	}

@@ -88,7 +88,7 @@ func (c *extentCopy) copyExtents(ctx context.Context, extents []replicastore.Pen
 	}
 	// The extents in flight are lost if the copy ends, so one that only waits for a link stays open.
 	c.starvation = c.worker.store.newStarvationTimer(ctx, func() bool {
-		return c.admittedStreamCount.Load() > 0 && !c.worker.store.isSlotNeeded(c.worker.disk)
+		return c.admittedStreamCount.Load() > 0 && (c.rank == tailRank || !c.worker.store.isSlotNeeded(c.worker.disk))
 	})
 	defer c.starvation.stop()
 	streamCtx, cancel := context.WithCancel(c.starvation.expired)

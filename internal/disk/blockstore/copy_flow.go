@@ -7,6 +7,7 @@ import (
 
 	"evac/internal/base/workqueue"
 	"evac/internal/disk/replicastore"
+	"evac/internal/network/linksched"
 )
 
 const (
@@ -61,6 +62,7 @@ func (f *copyFlow) runStream(ctx context.Context, onAdmission func()) error {
 		return err
 	}
 	stream.SetRank(priority.order)
+	stream.PrioritizeRequests(linksched.Egress)
 	monitor.Go(func() {
 		defer stream.Close()
 		for workqueue.Sleep(ctx, suspicionCheckInterval) == nil {

@@ -17,10 +17,22 @@ const (
 	urgencyMargin = 5 * time.Second
 	// estimateErrorDivisor adds an eighth to that time, because the guest traffic on the link varies.
 	estimateErrorDivisor = 8
-	// orderBits of a stream's rank order the copies of one rank. They hold a start time in
-	// milliseconds, which wraps after 37 hours, or a count of extents.
-	orderBits = 27
+	// A stream's rank consists of the copy's rank, a tier of two bits, and orderBits that order the copies of one
+	// tier. Those hold a start time in milliseconds, which wraps after 18 hours, or a size.
+	orderBits = 26
 	orderMask = 1<<orderBits - 1
+	rankShift = orderBits + 2
+	// tailRank marks the copy of a tail, which needs no slot on either host.
+	tailRank = -1
+)
+
+// The tiers of rank 0. What only leaving hosts hold goes first.
+const (
+	// tierLeavingTail is the first lasting copy of a tail, which saves a whole disk with a part of its bytes.
+	tierLeavingTail = iota << orderBits
+	tierLeavingSource
+	tierOtherTail
+	tierStayingSource
 )
 
 // rebuildPlan holds the inputs of a copy's priority and source. A copy restarts if they change.
@@ -29,7 +41,7 @@ type rebuildPlan struct {
 	// rank is the number of copies that precede this one.
 	rank            int
 	hasStableSource bool
-	// needsMerge reports that no complete replica is left. The earlier a replica joined, the more copies it can merge with.
+	// needsMerge reports that no complete replica is usable. The earlier a replica joined, the more copies it can merge with.
 	needsMerge bool
 }
 
@@ -42,21 +54,25 @@ func (p rebuildPlan) isDeferred() bool {
 // planRebuild returns the zero plan unless record has a rebuilding replica on the local host.
 // A copy that has begun keeps its turn after a notice if it delays the others by less than the time that it gains them.
 func (w *replicaWorker) planRebuild(record diskrecord.Record) rebuildPlan {
-	s := w.store
-	keepsTurn := w.copiedBytes.Load() > 0 && s.estimateLinkTime(max(w.remainingBytes.Load(), 0)) < s.getExtraLifetime(record, s.host)
+	s, sources, merge := w.store, record.ListCompleteHosts(), w.getMerge()
+	if merge.source != 0 {
+		// The leader reports an unusable replica on a live host only after lossTimeout.
+		sources, record.Lost = []ids.HostID{merge.source}, true
+	}
+	keepsTurn := merge.keepsTurn || w.copiedBytes.Load() > 0 && s.estimateLinkTime(max(w.remainingBytes.Load(), 0)) < s.getExtraLifetime(sources, s.host)
 	return s.planRebuildOn(record, s.host, keepsTurn)
 }
 
-// getExtraLifetime returns the time by which host outlasts every complete replica. It is zero if one of those has no deadline.
-func (s *Store) getExtraLifetime(record diskrecord.Record, host ids.HostID) time.Duration {
+// getExtraLifetime returns the time by which host outlasts all sources. It is zero if one of those has no deadline.
+func (s *Store) getExtraLifetime(sources []ids.HostID, host ids.HostID) time.Duration {
 	getDeadline := func(host ids.HostID) time.Time { return s.config.Liveness.GetStatus(host).Deadline }
-	if s.isFailed(host) || slices.ContainsFunc(record.ListCompleteHosts(), func(source ids.HostID) bool { return getDeadline(source).IsZero() && !s.isFailed(source) }) {
+	if s.isFailed(host) || slices.ContainsFunc(sources, func(source ids.HostID) bool { return getDeadline(source).IsZero() && !s.isFailed(source) }) {
 		return 0
 	}
 	if getDeadline(host).IsZero() {
 		return math.MaxInt64
 	}
-	return time.Until(getDeadline(host)) - s.getTimeToDeadline(record)
+	return time.Until(getDeadline(host)) - s.getTimeToLastDeadline(sources)
 }
 
 // planRebuildOn puts a leaving host behind all staying ones, unless keepsTurn is set.
@@ -68,9 +84,10 @@ func (s *Store) planRebuildOn(record diskrecord.Record, host ids.HostID, keepsTu
 	plan := rebuildPlan{joinVersion: local.JoinVersion}
 	plan.needsMerge = record.Lost || !slices.ContainsFunc(record.ListCompleteHosts(), func(source ids.HostID) bool { return !s.isFailed(source) })
 	localIndex := slices.Index(record.Replicas, local)
-	goesLast := s.isLeaving(host) && !plan.needsMerge && !keepsTurn
+	goesLast := s.isLeaving(host) && !keepsTurn
 	for index, replica := range record.Replicas {
-		if (replica.Complete || index < localIndex || goesLast) && s.isStable(replica.Host) {
+		isUsable := s.isStable(replica.Host) && (!replica.Complete || !plan.needsMerge)
+		if isUsable && (replica.Complete || index < localIndex || goesLast) {
 			plan.rank++
 			plan.hasStableSource = plan.hasStableSource || replica.Complete
 		}
@@ -96,7 +113,7 @@ func selectCopyPriority(rank int, start time.Time, remainingBytes int64, neededT
 	if rank == 1 && maxIncomingCopies*neededTime+urgencyMargin < timeToDeadline {
 		order = 1<<orderBits | (orderMask - int(remainingBytes/extentBytes))
 	}
-	return copyPriority{class: class, order: rank<<(orderBits+1) | order}
+	return copyPriority{class: class, order: rank<<rankShift | order}
 }
 
 // selectCopyClass decides whether a copy outranks guest memory. A disk's only lasting copy always
@@ -118,11 +135,29 @@ func addSafetyMargin(neededTime time.Duration) time.Duration {
 // a last copy outranks memory: its guests have no other path, but a second copy can also be made from
 // the first.
 func (w *replicaWorker) getCopyPriority(rank int, source ids.HostID) copyPriority {
+	if rank == tailRank {
+		return w.getTailPriority(source)
+	}
 	priority := w.getReceiverPriority(rank)
-	if rank > 0 && w.store.isLeaving(source) {
+	switch isLeaving := w.store.isLeaving(source); {
+	case rank > 0 && isLeaving:
 		priority.class = linksched.ClassRepair
+	case rank == 0 && isLeaving:
+		priority.order |= tierLeavingSource
+	case rank == 0:
+		priority.order |= tierStayingSource
 	}
 	return priority
+}
+
+// getTailPriority lets every tail on a leaving source reach one staying member, smallest first, before any reaches a second.
+func (w *replicaWorker) getTailPriority(source ids.HostID) copyPriority {
+	s, tier := w.store, tierOtherTail
+	receivers := filterHosts(listRebuildingHosts(w.getRecord()), func(host ids.HostID) bool { return s.isStable(host) && !s.isSuspect(host) })
+	if s.isLeaving(source) && slices.Index(receivers, s.host) == 0 {
+		tier = tierLeavingTail
+	}
+	return copyPriority{class: linksched.ClassUrgentRepair, order: tier | int(min(max(w.remainingBytes.Load(), 0)/blockSize, orderMask))}
 }
 
 func (w *replicaWorker) getReceiverPriority(rank int) copyPriority {
@@ -140,7 +175,9 @@ func (s *Store) listLeases() (leases []linksched.Lease) {
 			continue
 		}
 		lease := linksched.Lease{VM: worker.disk, Class: linksched.ClassRepair, Rank: plan.rank, Bytes: int64(linksched.EstimateWireBytes(int(worker.remainingBytes.Load())))}
-		if !record.Lost && (plan.rank == 0 || plan.hasStableSource) {
+		if worker.isCopyingTail.Load() {
+			lease.Class, lease.Rank = linksched.ClassUrgentRepair, 0
+		} else if (!record.Lost || worker.getMerge().source != 0) && (plan.rank == 0 || plan.hasStableSource) {
 			lease.Class = worker.getReceiverPriority(plan.rank).class
 		}
 		leases = append(leases, lease)
@@ -151,8 +188,12 @@ func (s *Store) listLeases() (leases []linksched.Lease) {
 // getTimeToDeadline returns the time until the last deadline of a complete replica's host. It is
 // negative if there is none.
 func (s *Store) getTimeToDeadline(record diskrecord.Record) time.Duration {
+	return s.getTimeToLastDeadline(record.ListCompleteHosts())
+}
+
+func (s *Store) getTimeToLastDeadline(hosts []ids.HostID) time.Duration {
 	timeToDeadline := time.Duration(-1)
-	for _, host := range record.ListCompleteHosts() {
+	for _, host := range hosts {
 		if deadline := s.config.Liveness.GetStatus(host).Deadline; !deadline.IsZero() {
 			timeToDeadline = max(timeToDeadline, time.Until(deadline))
 		}

@@ -89,3 +89,7 @@ func filterHosts(hosts []ids.HostID, isIncluded func(ids.HostID) bool) []ids.Hos
 func subtractHosts(hosts []ids.HostID, excluded ...ids.HostID) []ids.HostID {
 	return filterHosts(hosts, func(host ids.HostID) bool { return !slices.Contains(excluded, host) })
 }
+
+func listRebuildingHosts(record diskrecord.Record) []ids.HostID {
+	return subtractHosts(record.ListHosts(), record.ListCompleteHosts()...)
+}

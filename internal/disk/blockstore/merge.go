@@ -39,10 +39,32 @@ func (s *Store) findMergeSource(ctx context.Context, disk ids.VMID, record diskr
 			host, status, ok = candidate, candidateStatus, true
 		}
 	}
-	if ok {
-		s.config.Logger.Warn("merging a removed disk replica with the later batches", "disk", disk, "source", host, "source_progress", status.GetWholeProgress())
-	}
 	return host, status, ok
+}
+
+// selectedMerge is the result of the last selection of sources. It is zero unless that was a merge.
+type selectedMerge struct {
+	source ids.HostID
+	// keepsTurn reports that the merge needs no link, or that no other member can take it over by copying the tail.
+	keepsTurn bool
+}
+
+func (w *replicaWorker) getMerge() selectedMerge {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.merge
+}
+
+func (w *replicaWorker) setMerge(merge selectedMerge) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if merge == w.merge {
+		return
+	}
+	if w.merge = merge; merge.source != 0 {
+		w.store.config.Logger.Warn("merging a removed disk replica with the later batches", "disk", w.disk, "source", merge.source)
+	}
+	w.wake.Notify()
 }
 
 // listMergeCandidates returns the other hosts that may have a replica which record does not name as complete.
@@ -57,7 +79,8 @@ func (w *replicaWorker) listMergeCandidates(ctx context.Context, record diskreco
 		search.endTime = time.Now()
 		w.mergeSearch.Store(search)
 	}
-	hosts := slices.Concat(record.FormerHosts, record.ListHosts(), search.hosts)
+	// No copy reads from a suspect host, and the wait for its answer would delay the copy of a tail.
+	hosts := append(slices.DeleteFunc(slices.Concat(record.FormerHosts, search.hosts), s.isSuspect), record.ListHosts()...)
 	return subtractHosts(slices.Compact(slices.Sorted(slices.Values(hosts))), append(record.ListCompleteHosts(), s.host)...)
 }
 
@@ -222,7 +245,7 @@ func (r *round) verifyTailHolders(record diskrecord.Record) {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, confirmationTimeout)
 	defer cancel()
-	hosts := filterHosts(subtractHosts(record.ListHosts(), record.ListCompleteHosts()...), func(host ids.HostID) bool { return !d.store.isSuspect(host) })
+	hosts := filterHosts(listRebuildingHosts(record), func(host ids.HostID) bool { return !d.store.isSuspect(host) })
 	for host, status := range d.store.fetchStatuses(ctx, d.disk, hosts) {
 		if !status.Verified && status.Rebuilding && status.Progress == r.sent {
 			// The next read of the record repeats a call that fails.

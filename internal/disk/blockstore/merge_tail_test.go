@@ -212,3 +212,52 @@ func TestCopiedTailLeavesItsHostAfterDiskIsReportedLost(t *testing.T) {
 		c.requireIdenticalReplicas(device)
 	})
 }
+
+// Host 4 merges more disks than a host has slots, and its notice suffices only for one copy of each tail.
+func TestTailsLeaveBeforeMergesOntoTheirLeavingHolder(t *testing.T) {
+	for _, receivers := range [][]hostNumber{{2}, {2, 5, 6}} {
+		t.Run(fmt.Sprint("receivers=", len(receivers)), func(t *testing.T) {
+			runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate}, func(t *testing.T, c *testCluster) {
+				const diskCount, tailBlockCount = 4, 32
+				tail := slices.Repeat(makeBlock(2), tailBlockCount)
+				var devices []*Device
+				for disk := testDisk; disk < testDisk+diskCount; disk++ {
+					if disk != testDisk {
+						c.createDisk(disk, 1, 2, 3)
+					}
+					devices = append(devices, c.hosts[1].store.Attach(disk, testSizeBytes, 1))
+					c.fillDisk(devices[len(devices)-1], 1)
+				}
+				release := c.blockRebuilds(4)
+				c.crashHosts(2, 3)
+				for _, device := range devices {
+					for offset := int64(0); offset < testSizeBytes; offset += extentBytes {
+						requireNoError(t, device.WriteAt(c.newContext(time.Minute), tail, offset))
+					}
+					c.writeBlock(device, 0, 2)
+					c.writeBlock(device, 0, 2)
+				}
+				c.crashHost(1)
+				release()
+				c.setLeaving(4, true)
+				for _, host := range receivers {
+					c.startHost(host)
+				}
+				time.Sleep(urgencyMargin + 2*c.getObserver().estimateLinkTime(diskCount*testSizeBytes/extentBytes*int64(len(tail))))
+				c.crashHost(4)
+				c.startHost(7)
+				for disk := testDisk; disk < testDisk+diskCount; disk++ {
+					c.waitUntil("a merge has ended", func() bool {
+						record, err := c.getObserver().readRecord(t.Context(), disk)
+						return err == nil && !record.Lost && len(subtractHosts(record.ListCompleteHosts(), c.getIDs(1, 4)...)) > 0
+					})
+					device := c.hosts[2].store.Attach(disk, testSizeBytes, 2)
+					for first := int64(0); first < testBlockCount; first += extentBytes / blockSize {
+						c.requireBlock(device, first+tailBlockCount-1, 2)
+						c.requireBlock(device, first+tailBlockCount, 1)
+					}
+				}
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"evac/internal/base/ids"
@@ -35,9 +36,11 @@ func (s *Store) handleTail(ctx context.Context, _ ids.HostID, disk ids.VMID) (re
 	return status, nil
 }
 
+func (s *Store) canCopyTails() bool { return s.config.Transport.GetVersions().IsEnabled(version.V3) }
+
 // fetchTails returns the results of tailMethod from the rebuilding replicas other than that on target.
 func (s *Store) fetchTails(ctx context.Context, disk ids.VMID, record diskrecord.Record, target ids.HostID) map[ids.HostID]replicastore.Status {
-	if !s.config.Transport.GetVersions().IsEnabled(version.V3) {
+	if !s.canCopyTails() {
 		return nil
 	}
 	hosts := subtractHosts(record.ListHosts(), append(record.ListCompleteHosts(), target)...)
@@ -55,20 +58,24 @@ func (s *Store) canCompleteWithTail(ctx context.Context, disk ids.VMID, record d
 	return false
 }
 
-// copyTail takes the tail of any other rebuilding replica that can supply one.
-func (a *rebuildAttempt) copyTail(ctx context.Context) error {
-	s := a.worker.store
-	errs := []error{fmt.Errorf("no trusted replica on hosts %v", a.record.ListCompleteHosts())}
-	for host, tail := range s.fetchTails(ctx, a.worker.disk, a.record, s.host) {
-		err := a.copyTailFrom(ctx, host, tail)
-		if err == nil {
-			s.config.Logger.Info("copied the later batches of a disk for a merge", "disk", a.worker.disk, "source", host)
-			return nil
+// copyTail takes the tail of any other rebuilding replica that can supply one. The next attempt can then merge.
+func (a *rebuildAttempt) copyTail(ctx context.Context) {
+	w, s := a.worker, a.worker.store
+	ctx, stopMonitor := w.cancelOnPlanChange(ctx, func(current rebuildPlan) bool {
+		return current.joinVersion != a.plan.joinVersion || a.plan.needsMerge && !current.needsMerge
+	})
+	tails := s.fetchTails(ctx, w.disk, a.record, s.host)
+	hasCopied := slices.ContainsFunc(s.orderSources(slices.Collect(maps.Keys(tails))), func(host ids.HostID) bool {
+		err := a.copyTailFrom(ctx, host, tails[host])
+		if err != nil {
+			s.config.Logger.Debug("copy of a disk's tail ended", "disk", w.disk, "source", host, "error", err)
 		}
-		// No class of error is kept, because none is a reason to withdraw the local replica.
-		errs = append(errs, fmt.Errorf("copy the tail from %s: %s", host, err.Error()))
+		return err == nil
+	})
+	if stopMonitor(); hasCopied {
+		s.config.Logger.Info("copied the later batches of a disk for a merge", "disk", w.disk)
+		w.wake.Notify()
 	}
-	return errors.Join(errs...)
 }
 
 func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail replicastore.Status) error {
@@ -78,7 +85,7 @@ func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail
 		return err
 	}
 	// A local block of that period which the source lacks is from a discarded batch.
-	var extents []int64
+	byteCounts := make(map[int64]int64)
 	for summarized, generation := range map[ids.HostID]uint64{host: tail.Generation, s.host: local.Generation} {
 		for summary, err := range s.fetchSummaries(ctx, summarized, disk, 0, a.replica.GetExtentCount(), diskrecord.Stamp{}) {
 			if err := errors.Join(err, summary.Status.ValidateGeneration(generation)); err != nil {
@@ -86,18 +93,20 @@ func (a *rebuildAttempt) copyTailFrom(ctx context.Context, host ids.HostID, tail
 			}
 			for _, listed := range summary.Extents {
 				if !listed.Stamp.IsBefore(tail.First) {
-					extents = append(extents, listed.Extent)
+					byteCounts[listed.Extent] = max(byteCounts[listed.Extent], int64(listed.DataBlockCount)*blockSize, blockSize)
 				}
 			}
 		}
 	}
-	slices.Sort(extents)
 	var pending []replicastore.PendingExtent
-	for _, extent := range slices.Compact(extents) {
-		pending = append(pending, replicastore.PendingExtent{Extent: extent, ByteCount: blockSize})
+	for _, extent := range slices.Sorted(maps.Keys(byteCounts)) {
+		pending = append(pending, replicastore.PendingExtent{Extent: extent, ByteCount: byteCounts[extent]})
 	}
+	a.worker.remainingBytes.Store(sumPendingBytes(pending))
+	a.worker.isCopyingTail.Store(true)
+	defer a.worker.isCopyingTail.Store(false)
 	copier := &extentCopy{
-		worker: a.worker, replica: a.replica, sources: []copySource{{host, tail.Generation}}, generation: local.Generation,
+		worker: a.worker, replica: a.replica, sources: []copySource{{host, tail.Generation}}, generation: local.Generation, rank: tailRank,
 		checkpoint: tail.Base, firstStamp: tail.First, progressLimits: map[ids.HostID]diskrecord.Stamp{host: tail.Progress},
 	}
 	if err := copier.copyExtents(ctx, pending); err != nil {

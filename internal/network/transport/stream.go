@@ -65,6 +65,7 @@ type Stream struct {
 	isLimitedByShare            bool   // a Read may make credit due
 	class                       linksched.Class
 	rank                        int32
+	requestFlow                 *linksched.Flow // set by PrioritizeRequests
 	isPriorityUnsent            bool
 	isInSocketWrite             bool
 	isClosed                    bool
@@ -160,6 +161,17 @@ func (s *Stream) SetRank(rank int) {
 	s.changePriorityLocked(s.class, int32(min(max(rank, math.MinInt32), math.MaxInt32)))
 }
 
+// PrioritizeRequests puts one direction before every rank of its class, on this host only. That direction must carry
+// only the requests for the data of the other, which would otherwise idle behind a transfer in the opposite direction.
+func (s *Stream) PrioritizeRequests(direction linksched.Direction) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.requestFlow = s.sendFlow; direction == linksched.Ingress {
+		s.requestFlow = s.receiveFlow
+	}
+	s.applyPriorityLocked(s.class, s.rank)
+}
+
 func (s *Stream) changePriorityLocked(class linksched.Class, rank int32) {
 	if class != s.class || rank != s.rank {
 		s.isPriorityUnsent = true
@@ -169,8 +181,13 @@ func (s *Stream) changePriorityLocked(class linksched.Class, rank int32) {
 
 func (s *Stream) applyPriorityLocked(class linksched.Class, rank int32) {
 	s.class, s.rank = class, rank
-	s.sendFlow.SetPriority(class, int(rank))
-	s.receiveFlow.SetPriority(class, int(rank))
+	for _, flow := range [...]*linksched.Flow{s.sendFlow, s.receiveFlow} {
+		if flow == s.requestFlow {
+			flow.SetPriority(class, math.MinInt32)
+		} else {
+			flow.SetPriority(class, int(rank))
+		}
+	}
 	s.controlChanged.Notify()
 }
 

@@ -167,6 +167,23 @@ func TestReceiverServesClassesAndIgnoresRanksOfDifferentSenders(t *testing.T) {
 	})
 }
 
+func TestPrioritizedRequestsPassTransferOfLowerRank(t *testing.T) {
+	runCluster(t, 2, testLinkRate, func(t *testing.T, c cluster) {
+		const requestBytes = 100 << 10
+		startTransfer(t, c.hosts[1], c.hosts[2], linksched.ClassUrgentRepair, 0)
+		dialer, acceptor := openStreamPair(t, c.hosts[1], c.hosts[2], linksched.ClassUrgentRepair)
+		dialer.PrioritizeRequests(linksched.Egress)
+		acceptor.PrioritizeRequests(linksched.Ingress)
+		dialer.SetRank(1)
+		time.Sleep(time.Second)
+		start := time.Now()
+		go func() { _, _ = dialer.Write(make([]byte, requestBytes)) }()
+		if _, err := io.ReadFull(acceptor, make([]byte, requestBytes)); err != nil || time.Since(start) > 200*time.Millisecond {
+			t.Errorf("%d bytes of requests took %v with error %v, expected at most 200 ms", requestBytes, time.Since(start), err)
+		}
+	})
+}
+
 func TestDeadPeerLeavesLinkToOtherStreams(t *testing.T) {
 	runCluster(t, 3, testLinkRate, func(t *testing.T, c cluster) {
 		startTransfer(t, c.hosts[1], c.hosts[2], linksched.ClassMigration, 0)
