@@ -9,4 +9,6 @@ If a recovery revives the VM, the read-back stores the spec again. Writing the m
 
 **Cost.** A listing and a put per replica. A put of the spec that is in flight at the deletion can still undo it until the next collection, and a host that runs the last release records nothing.
 
+That limit [showed under store faults](deletion-under-store-faults.md), and the marker has replaced this fix.
+
 **Tests.** `TestClusterRestoreOmitsADeletedVM`, at both versions.

@@ -7,7 +7,10 @@ has none. If the store then lost both manifests of the latest checkpoint, the re
 
 **Fix.** Block objects count too. One of version N proves that N - 1 was committed, unless a forced recovery lies between them.
 
-One case remains, and cannot be decided: the lost checkpoint directly follows the snapshot, and the document lags or is of version 2. That bucket equals the one of a cluster that was lost
+That left the direct successor of a snapshot undetected at version 2, whose release rejects a document with the bound. There the bound is now an object of its own, `min-versions/VM`, which that
+release never reads. It costs a get per 30 s for each VM with snapshots, until version 3.
+
+One case cannot be decided: the lost checkpoint directly follows the snapshot, and the bound lags or the previous release wrote the bucket. That bucket equals the one of a cluster that was lost
 during that upload, where the snapshot is the latest checkpoint. The restored disk is whole, and its time is printed correctly.
 
-**Tests.** `TestClusterRestoreInfersALostCheckpointFromLaterBlocks`, at both versions. `lost-checkpoint-at-version-2` marks the remaining case.
+**Tests.** `TestClusterRestoreInfersALostCheckpointFromLaterBlocks`, at both versions, and `TestClusterRestoreReportsTheLostSuccessorOfASnapshotAtVersion2`.

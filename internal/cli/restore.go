@@ -22,6 +22,7 @@ type restoreReport struct {
 	// Result is "planned", "restored", "exists" or "failed".
 	Result         string `json:"result"`
 	CheckpointTime string `json:"checkpoint_time,omitempty"`
+	UploadTime     string `json:"upload_time,omitempty"`
 	FormerAddress  string `json:"former_address,omitempty"`
 	Address        string `json:"address,omitempty"`
 	Error          string `json:"error,omitempty"`
@@ -34,6 +35,13 @@ type restoreReport struct {
 	request *evacv1.RestoreBackupRequest
 	// vm is nil unless the restore of a VM has succeeded.
 	vm *evacv1.VM
+}
+
+func (r *restoreReport) formatDiskTime() string {
+	if r.UploadTime != "" {
+		return "before " + r.UploadTime
+	}
+	return r.CheckpointTime
 }
 
 func newClusterRestoreCommand() *cobra.Command {
@@ -77,7 +85,7 @@ The other cluster's objects are only read. Repeating the command does what is le
 		return cmp.Or(s.printResult(map[string]any{"restores": reports}, func(table io.Writer) {
 			printRow(table, "KIND", "NAME", "RESULT", "DISK AS OF", "FORMER ADDRESS", "ADDRESS", "ERROR")
 			for _, report := range reports {
-				printRow(table, report.Kind, report.Name, report.Result, report.CheckpointTime, report.FormerAddress, report.Address, cmp.Or(report.Error, report.Warning))
+				printRow(table, report.Kind, report.Name, report.Result, report.formatDiskTime(), report.FormerAddress, report.Address, cmp.Or(report.Error, report.Warning))
 			}
 		}), outcome)
 	})
@@ -139,6 +147,8 @@ func (s *session) restoreBackup(ctx context.Context, report *restoreReport, stay
 	}
 	if response.CheckpointTime != nil {
 		report.CheckpointTime = response.CheckpointTime.AsTime().Format(time.RFC3339)
+	} else if response.UploadTime != nil {
+		report.UploadTime = response.UploadTime.AsTime().Format(time.RFC3339)
 	}
 	return nil
 }

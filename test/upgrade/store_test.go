@@ -82,9 +82,11 @@ func TestBucketOfVersion2RestoresIntoANewCluster(t *testing.T) {
 		c.startAgent(2)
 		c.waitUntilEvacSucceeds("vm", "create", "probe", "--disk", "4MiB", "--stopped")
 		for range 2 {
-			_, err := c.tryProgram(nil, "evac", "cluster", "restore", "--object-store", storeURL, "--object-store-key", "key")
+			output, err := c.tryProgram(nil, "evac", "cluster", "restore", "--object-store", storeURL, "--object-store-key", "key")
 			if err == nil || !strings.Contains(err.Error(), "1 of 5 restores failed") || !strings.Contains(err.Error(), "vm interrupted") {
 				t.Fatalf("the restore returned %v, expected a failure of only the interrupted import", err)
+			} else if !strings.Contains(string(output), "  before 20") {
+				t.Errorf("the output is %q, expected only upper bounds for checkpoints that have no time", output)
 			}
 		}
 		for name, letter := range map[string]string{"clone": "c", "db": "d", "interrupted": "b"} {

@@ -7586,8 +7586,10 @@ type RestoreBackupResponse struct {
 	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The disk has every write that was acknowledged before this time. Unset if it is unknown.
 	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead for a checkpoint of a release that stored no time. The disk is older by the duration of one put.
+	UploadTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=upload_time,json=uploadTime,proto3" json:"upload_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreBackupResponse) Reset() {
@@ -7637,6 +7639,13 @@ func (x *RestoreBackupResponse) GetRestored() bool {
 func (x *RestoreBackupResponse) GetCheckpointTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.CheckpointTime
+	}
+	return nil
+}
+
+func (x *RestoreBackupResponse) GetUploadTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UploadTime
 	}
 	return nil
 }
@@ -8424,11 +8433,13 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\fsource_vm_id\x18\x02 \x01(\tR\n" +
 	"sourceVmId\x12&\n" +
 	"\x0fsource_image_id\x18\x03 \x01(\tR\rsourceImageId\x12\x18\n" +
-	"\astopped\x18\x04 \x01(\bR\astopped\"\x95\x01\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"\xd2\x01\n" +
 	"\x15RestoreBackupResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12C\n" +
-	"\x0fcheckpoint_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTime\"\x11\n" +
+	"\x0fcheckpoint_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTime\x12;\n" +
+	"\vupload_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"uploadTime\"\x11\n" +
 	"\x0fGetUsageRequest\"\x82\x04\n" +
 	"\x10GetUsageResponse\x12\x1d\n" +
 	"\n" +
@@ -8779,104 +8790,105 @@ var file_evac_v1_evac_proto_depIdxs = []int32{
 	80,  // 94: evac.v1.RestoreBackupRequest.source:type_name -> evac.v1.ObjectStoreAccess
 	6,   // 95: evac.v1.RestoreBackupResponse.vm:type_name -> evac.v1.VM
 	129, // 96: evac.v1.RestoreBackupResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	128, // 97: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
-	116, // 98: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
-	127, // 99: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
-	32,  // 100: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
-	34,  // 101: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
-	36,  // 102: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
-	38,  // 103: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
-	40,  // 104: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
-	42,  // 105: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
-	44,  // 106: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
-	46,  // 107: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
-	48,  // 108: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
-	50,  // 109: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
-	52,  // 110: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
-	54,  // 111: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
-	56,  // 112: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
-	58,  // 113: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
-	60,  // 114: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
-	62,  // 115: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
-	64,  // 116: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
-	95,  // 117: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
-	97,  // 118: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
-	99,  // 119: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
-	101, // 120: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
-	104, // 121: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
-	106, // 122: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
-	108, // 123: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
-	110, // 124: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
-	112, // 125: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
-	66,  // 126: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
-	68,  // 127: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
-	70,  // 128: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
-	72,  // 129: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
-	74,  // 130: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
-	76,  // 131: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
-	85,  // 132: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
-	114, // 133: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
-	81,  // 134: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
-	83,  // 135: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
-	89,  // 136: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
-	17,  // 137: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
-	19,  // 138: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
-	21,  // 139: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
-	24,  // 140: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
-	26,  // 141: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
-	28,  // 142: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
-	30,  // 143: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
-	91,  // 144: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
-	33,  // 145: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
-	35,  // 146: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
-	37,  // 147: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
-	39,  // 148: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
-	41,  // 149: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
-	43,  // 150: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
-	45,  // 151: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
-	47,  // 152: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
-	49,  // 153: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
-	51,  // 154: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
-	53,  // 155: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
-	55,  // 156: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
-	57,  // 157: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
-	59,  // 158: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
-	61,  // 159: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
-	63,  // 160: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
-	65,  // 161: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
-	96,  // 162: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
-	98,  // 163: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
-	100, // 164: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
-	102, // 165: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
-	105, // 166: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
-	107, // 167: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
-	109, // 168: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
-	111, // 169: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
-	113, // 170: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
-	67,  // 171: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
-	69,  // 172: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
-	71,  // 173: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
-	73,  // 174: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
-	75,  // 175: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
-	77,  // 176: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
-	86,  // 177: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
-	115, // 178: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
-	82,  // 179: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
-	84,  // 180: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
-	90,  // 181: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
-	18,  // 182: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
-	20,  // 183: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
-	22,  // 184: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
-	25,  // 185: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
-	27,  // 186: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
-	29,  // 187: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
-	31,  // 188: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
-	92,  // 189: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
-	145, // [145:190] is the sub-list for method output_type
-	100, // [100:145] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	129, // 97: evac.v1.RestoreBackupResponse.upload_time:type_name -> google.protobuf.Timestamp
+	128, // 98: evac.v1.GetUsageResponse.mean_uptime:type_name -> google.protobuf.Duration
+	116, // 99: evac.v1.GetUsageResponse.traffic:type_name -> evac.v1.Traffic
+	127, // 100: evac.v1.GetUsageResponse.object_store_request_counts:type_name -> evac.v1.GetUsageResponse.ObjectStoreRequestCountsEntry
+	32,  // 101: evac.v1.EvacService.CreateVM:input_type -> evac.v1.CreateVMRequest
+	34,  // 102: evac.v1.EvacService.GetVM:input_type -> evac.v1.GetVMRequest
+	36,  // 103: evac.v1.EvacService.ListVMs:input_type -> evac.v1.ListVMsRequest
+	38,  // 104: evac.v1.EvacService.UpdateVM:input_type -> evac.v1.UpdateVMRequest
+	40,  // 105: evac.v1.EvacService.ReplaceVM:input_type -> evac.v1.ReplaceVMRequest
+	42,  // 106: evac.v1.EvacService.ValidateVMSpec:input_type -> evac.v1.ValidateVMSpecRequest
+	44,  // 107: evac.v1.EvacService.DeleteVM:input_type -> evac.v1.DeleteVMRequest
+	46,  // 108: evac.v1.EvacService.StartVM:input_type -> evac.v1.StartVMRequest
+	48,  // 109: evac.v1.EvacService.StopVM:input_type -> evac.v1.StopVMRequest
+	50,  // 110: evac.v1.EvacService.RestartVM:input_type -> evac.v1.RestartVMRequest
+	52,  // 111: evac.v1.EvacService.MigrateVM:input_type -> evac.v1.MigrateVMRequest
+	54,  // 112: evac.v1.EvacService.CancelMigration:input_type -> evac.v1.CancelMigrationRequest
+	56,  // 113: evac.v1.EvacService.RecoverGroups:input_type -> evac.v1.RecoverGroupsRequest
+	58,  // 114: evac.v1.EvacService.ImportDisk:input_type -> evac.v1.ImportDiskRequest
+	60,  // 115: evac.v1.EvacService.ExportDisk:input_type -> evac.v1.ExportDiskRequest
+	62,  // 116: evac.v1.EvacService.ReadConsole:input_type -> evac.v1.ReadConsoleRequest
+	64,  // 117: evac.v1.EvacService.WriteConsole:input_type -> evac.v1.WriteConsoleRequest
+	95,  // 118: evac.v1.EvacService.CreateSnapshot:input_type -> evac.v1.CreateSnapshotRequest
+	97,  // 119: evac.v1.EvacService.ListSnapshots:input_type -> evac.v1.ListSnapshotsRequest
+	99,  // 120: evac.v1.EvacService.RestoreSnapshot:input_type -> evac.v1.RestoreSnapshotRequest
+	101, // 121: evac.v1.EvacService.DeleteSnapshot:input_type -> evac.v1.DeleteSnapshotRequest
+	104, // 122: evac.v1.EvacService.ImportImage:input_type -> evac.v1.ImportImageRequest
+	106, // 123: evac.v1.EvacService.ListImages:input_type -> evac.v1.ListImagesRequest
+	108, // 124: evac.v1.EvacService.DeleteImage:input_type -> evac.v1.DeleteImageRequest
+	110, // 125: evac.v1.EvacService.ListBackups:input_type -> evac.v1.ListBackupsRequest
+	112, // 126: evac.v1.EvacService.RestoreBackup:input_type -> evac.v1.RestoreBackupRequest
+	66,  // 127: evac.v1.EvacService.ListHosts:input_type -> evac.v1.ListHostsRequest
+	68,  // 128: evac.v1.EvacService.GetHost:input_type -> evac.v1.GetHostRequest
+	70,  // 129: evac.v1.EvacService.RevokeHost:input_type -> evac.v1.RevokeHostRequest
+	72,  // 130: evac.v1.EvacService.DrainHost:input_type -> evac.v1.DrainHostRequest
+	74,  // 131: evac.v1.EvacService.CordonHost:input_type -> evac.v1.CordonHostRequest
+	76,  // 132: evac.v1.EvacService.PlanEvacuation:input_type -> evac.v1.PlanEvacuationRequest
+	85,  // 133: evac.v1.EvacService.GetStatus:input_type -> evac.v1.GetStatusRequest
+	114, // 134: evac.v1.EvacService.GetUsage:input_type -> evac.v1.GetUsageRequest
+	81,  // 135: evac.v1.EvacService.GetSettings:input_type -> evac.v1.GetSettingsRequest
+	83,  // 136: evac.v1.EvacService.UpdateSettings:input_type -> evac.v1.UpdateSettingsRequest
+	89,  // 137: evac.v1.EvacService.ListEvents:input_type -> evac.v1.ListEventsRequest
+	17,  // 138: evac.v1.EvacService.CreateToken:input_type -> evac.v1.CreateTokenRequest
+	19,  // 139: evac.v1.EvacService.ListTokens:input_type -> evac.v1.ListTokensRequest
+	21,  // 140: evac.v1.EvacService.RevokeToken:input_type -> evac.v1.RevokeTokenRequest
+	24,  // 141: evac.v1.EvacService.ListKeys:input_type -> evac.v1.ListKeysRequest
+	26,  // 142: evac.v1.EvacService.RotateKeys:input_type -> evac.v1.RotateKeysRequest
+	28,  // 143: evac.v1.EvacService.RetireKeys:input_type -> evac.v1.RetireKeysRequest
+	30,  // 144: evac.v1.EvacService.RemoveHost:input_type -> evac.v1.RemoveHostRequest
+	91,  // 145: evac.v1.EvacService.SetFailpoint:input_type -> evac.v1.SetFailpointRequest
+	33,  // 146: evac.v1.EvacService.CreateVM:output_type -> evac.v1.CreateVMResponse
+	35,  // 147: evac.v1.EvacService.GetVM:output_type -> evac.v1.GetVMResponse
+	37,  // 148: evac.v1.EvacService.ListVMs:output_type -> evac.v1.ListVMsResponse
+	39,  // 149: evac.v1.EvacService.UpdateVM:output_type -> evac.v1.UpdateVMResponse
+	41,  // 150: evac.v1.EvacService.ReplaceVM:output_type -> evac.v1.ReplaceVMResponse
+	43,  // 151: evac.v1.EvacService.ValidateVMSpec:output_type -> evac.v1.ValidateVMSpecResponse
+	45,  // 152: evac.v1.EvacService.DeleteVM:output_type -> evac.v1.DeleteVMResponse
+	47,  // 153: evac.v1.EvacService.StartVM:output_type -> evac.v1.StartVMResponse
+	49,  // 154: evac.v1.EvacService.StopVM:output_type -> evac.v1.StopVMResponse
+	51,  // 155: evac.v1.EvacService.RestartVM:output_type -> evac.v1.RestartVMResponse
+	53,  // 156: evac.v1.EvacService.MigrateVM:output_type -> evac.v1.MigrateVMResponse
+	55,  // 157: evac.v1.EvacService.CancelMigration:output_type -> evac.v1.CancelMigrationResponse
+	57,  // 158: evac.v1.EvacService.RecoverGroups:output_type -> evac.v1.RecoverGroupsResponse
+	59,  // 159: evac.v1.EvacService.ImportDisk:output_type -> evac.v1.ImportDiskResponse
+	61,  // 160: evac.v1.EvacService.ExportDisk:output_type -> evac.v1.ExportDiskResponse
+	63,  // 161: evac.v1.EvacService.ReadConsole:output_type -> evac.v1.ReadConsoleResponse
+	65,  // 162: evac.v1.EvacService.WriteConsole:output_type -> evac.v1.WriteConsoleResponse
+	96,  // 163: evac.v1.EvacService.CreateSnapshot:output_type -> evac.v1.CreateSnapshotResponse
+	98,  // 164: evac.v1.EvacService.ListSnapshots:output_type -> evac.v1.ListSnapshotsResponse
+	100, // 165: evac.v1.EvacService.RestoreSnapshot:output_type -> evac.v1.RestoreSnapshotResponse
+	102, // 166: evac.v1.EvacService.DeleteSnapshot:output_type -> evac.v1.DeleteSnapshotResponse
+	105, // 167: evac.v1.EvacService.ImportImage:output_type -> evac.v1.ImportImageResponse
+	107, // 168: evac.v1.EvacService.ListImages:output_type -> evac.v1.ListImagesResponse
+	109, // 169: evac.v1.EvacService.DeleteImage:output_type -> evac.v1.DeleteImageResponse
+	111, // 170: evac.v1.EvacService.ListBackups:output_type -> evac.v1.ListBackupsResponse
+	113, // 171: evac.v1.EvacService.RestoreBackup:output_type -> evac.v1.RestoreBackupResponse
+	67,  // 172: evac.v1.EvacService.ListHosts:output_type -> evac.v1.ListHostsResponse
+	69,  // 173: evac.v1.EvacService.GetHost:output_type -> evac.v1.GetHostResponse
+	71,  // 174: evac.v1.EvacService.RevokeHost:output_type -> evac.v1.RevokeHostResponse
+	73,  // 175: evac.v1.EvacService.DrainHost:output_type -> evac.v1.DrainHostResponse
+	75,  // 176: evac.v1.EvacService.CordonHost:output_type -> evac.v1.CordonHostResponse
+	77,  // 177: evac.v1.EvacService.PlanEvacuation:output_type -> evac.v1.PlanEvacuationResponse
+	86,  // 178: evac.v1.EvacService.GetStatus:output_type -> evac.v1.GetStatusResponse
+	115, // 179: evac.v1.EvacService.GetUsage:output_type -> evac.v1.GetUsageResponse
+	82,  // 180: evac.v1.EvacService.GetSettings:output_type -> evac.v1.GetSettingsResponse
+	84,  // 181: evac.v1.EvacService.UpdateSettings:output_type -> evac.v1.UpdateSettingsResponse
+	90,  // 182: evac.v1.EvacService.ListEvents:output_type -> evac.v1.ListEventsResponse
+	18,  // 183: evac.v1.EvacService.CreateToken:output_type -> evac.v1.CreateTokenResponse
+	20,  // 184: evac.v1.EvacService.ListTokens:output_type -> evac.v1.ListTokensResponse
+	22,  // 185: evac.v1.EvacService.RevokeToken:output_type -> evac.v1.RevokeTokenResponse
+	25,  // 186: evac.v1.EvacService.ListKeys:output_type -> evac.v1.ListKeysResponse
+	27,  // 187: evac.v1.EvacService.RotateKeys:output_type -> evac.v1.RotateKeysResponse
+	29,  // 188: evac.v1.EvacService.RetireKeys:output_type -> evac.v1.RetireKeysResponse
+	31,  // 189: evac.v1.EvacService.RemoveHost:output_type -> evac.v1.RemoveHostResponse
+	92,  // 190: evac.v1.EvacService.SetFailpoint:output_type -> evac.v1.SetFailpointResponse
+	146, // [146:191] is the sub-list for method output_type
+	101, // [101:146] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_evac_v1_evac_proto_init() }

@@ -9,8 +9,9 @@
 // idempotent, so two hosts that both believe that they lead do no harm. Both read back what a restore needs, and
 // GetFailure reports what they cannot repair.
 //
-//	vms/VM-IMAGE   CBOR of a Document, with both IDs in hexadecimal
-//	images/index   CBOR of an imageIndex
+//	vms/VM-IMAGE      CBOR of a Document, with both IDs in hexadecimal
+//	min-versions/VM   CBOR of Document.MinVersion, at cluster version 2
+//	images/index      CBOR of an imageIndex
 package backup
 
 import (
@@ -71,11 +72,15 @@ type Service struct {
 	// metadata belongs to publishMetadata, and imageScrub to scrubImages.
 	metadata   publication
 	imageScrub scrubState
+	// These belong to collectGarbage. collectionTime is the start of the collectionInterval of its last call.
+	collectionTime time.Time
+	deletionResult taskResult
 }
 
 // leaderState holds what is known to be done. Each field is accessed only by the handler of one queue.
 type leaderState struct {
 	document       publication
+	minVersion     publication
 	scrub          scrubState
 	scheduleResult taskResult
 	snapshotTime   time.Time
@@ -85,7 +90,7 @@ type leaderState struct {
 // Start returns a running service.
 func Start(config Config) *Service {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{Config: config, cancel: cancel, scrubSlot: make(chan struct{}, 1)}
+	s := &Service{Config: config, cancel: cancel, scrubSlot: make(chan struct{}, 1), collectionTime: time.Now().Truncate(collectionInterval)}
 	s.publishQueue, s.scheduleQueue = s.newQueue("documents", s.publishChangedDocument), s.newQueue("snapshots", s.applySchedule)
 	s.scrubQueue = s.newQueue("scrubs", s.maintainSnapshots)
 	copyMethod.Handle(s.Transport, s.handleCopy)
@@ -93,7 +98,7 @@ func Start(config Config) *Service {
 	s.startLoop(ctx, pollInterval, s.enqueueLedVMs)
 	s.startLoop(ctx, pollInterval, func() { s.publishMetadata(ctx) })
 	s.startLoop(ctx, collectionInterval, func() { s.scrubImages(ctx) })
-	s.startLoop(ctx, collectionInterval, func() {
+	s.startLoop(ctx, pollInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		if err := s.collectGarbage(ctx); err != nil {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -16,11 +17,14 @@ import (
 	"evac/internal/memory/standby"
 )
 
-// collectGarbage deletes what no VM needs any more, if this host leads the settings.
+// collectGarbage deletes what no VM needs any more, if this host leads the settings. It first records all deletions
+// in the store. While that fails, a restore would bring those VMs back, so it is reported and repeated at each call.
 func (s *Service) collectGarbage(ctx context.Context) error {
 	store, catalogClient := s.Objects.GetStore(), s.Provisioner.Catalog
-	if !catalogClient.IsSettingsLeader() {
-		return nil
+	intervalStart := time.Now().Truncate(collectionInterval)
+	isDue := !intervalStart.Equal(s.collectionTime) || s.deletionResult.failure.Load() != nil
+	if s.collectionTime = intervalStart; !catalogClient.IsSettingsLeader() || !isDue {
+		return s.deletionResult.recordResult(nil)
 	}
 	// The entries must be listed after the images: see provision.Provisioner.createDisk.
 	images, err := s.Provisioner.Images.ListImages(ctx)
@@ -29,22 +33,31 @@ func (s *Service) collectGarbage(ctx context.Context) error {
 	}
 	entries, shardErrors := catalogClient.ListEntriesInAnyState(ctx)
 	documents, err := listDocuments(ctx, store, documentPrefix)
-	if err := errors.Join(err, shardErrors.ToError()); err != nil {
+	if err != nil {
+		return s.deletionResult.recordResult(fmt.Errorf("list the specs of deleted VMs: %w", err))
+	} else if err := shardErrors.ToError(); err != nil {
 		return err
 	}
 	listedVMs, usedImages := map[ids.VMID]bool{}, map[vmrecord.ImageID]bool{}
 	for _, entry := range entries {
 		listedVMs[entry.Record.ID], usedImages[entry.Record.ImageID] = true, true
 	}
+	var deleted []Document
 	for _, document := range documents {
 		// Only a tombstone proves a deletion. A recovered catalog can lack a VM whose hosts are down.
 		if listedVMs[document.ID] || !catalog.LocateVM(ctx, s.Transport, catalogClient.Members, document.ID).IsRemoved {
 			usedImages[document.ImageID] = true
+		} else if err := checkpoint.RecordDeletion(ctx, store, document.ID); err != nil {
+			return s.deletionResult.recordResult(fmt.Errorf("store the deletion of VM %v: %w", document.ID, err))
 		} else {
-			err = errors.Join(err, s.collectVM(ctx, store, document))
+			deleted = append(deleted, document)
 		}
 	}
-	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, documents))
+	err = s.deletionResult.recordResult(nil)
+	for _, document := range deleted {
+		err = errors.Join(err, collectVM(ctx, store, document))
+	}
+	err = errors.Join(err, collectPacks(ctx, store), collectMarkers(ctx, store, checkpoint.DeletionPrefix, documents), collectMarkers(ctx, store, minVersionPrefix, documents))
 	for _, candidate := range images {
 		if candidate.IsDeleted() && !usedImages[candidate.ID] {
 			err = errors.Join(err, s.collectImage(ctx, store, candidate))
@@ -65,18 +78,16 @@ func collectPacks(ctx context.Context, store *objectstore.Store) error {
 }
 
 // collectVM deletes the document last, because the next pass finds the remaining objects through it.
-func (s *Service) collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
-	if err := s.Provisioner.Disks.RecordDeletion(ctx, document.ID); err != nil {
-		return err
-	} else if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
+func collectVM(ctx context.Context, store *objectstore.Store, document Document) error {
+	if err := checkpoint.DeleteAll(ctx, store, checkpoint.GetDiskPrefix(document.ID)); err != nil {
 		return err
 	}
 	return store.Delete(ctx, document.getName())
 }
 
-// collectMarkers deletes those of VMs without a document.
-func collectMarkers(ctx context.Context, store *objectstore.Store, documents []Document) error {
-	markers, err := checkpoint.ListDeletions(ctx, store, checkpoint.DeletionPrefix)
+// collectMarkers deletes the objects under prefix of VMs without a document.
+func collectMarkers(ctx context.Context, store *objectstore.Store, prefix string, documents []Document) error {
+	markers, err := checkpoint.ListMarkers(ctx, store, prefix)
 	for _, vm := range slices.Sorted(maps.Keys(markers)) {
 		age, hasDocument := time.Since(markers[vm].ModifiedTime), slices.ContainsFunc(documents, func(document Document) bool { return document.ID == vm })
 		if err == nil && !hasDocument && age > collectionInterval {

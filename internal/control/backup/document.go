@@ -21,6 +21,7 @@ const (
 	formatVersion      = 1
 	documentPrefix     = "vms/"
 	documentNameFormat = documentPrefix + "%016x-%016x"
+	minVersionPrefix   = "min-versions/"
 	imageIndexName     = image.Prefix + "index"
 )
 
@@ -54,20 +55,6 @@ type imageIndex struct {
 
 func (d Document) getName() string {
 	return fmt.Sprintf(documentNameFormat, uint64(d.ID), uint64(d.ImageID))
-}
-
-// isDeleted reports a document of ClearDocument.
-func (d Document) isDeleted() bool { return d.Version != 0 && d.Spec.Name == "" }
-
-// ClearDocument precedes the removal of the objects of a deleted VM at cluster version 2, which has no deletion
-// markers. The document stays for the collection, but has no spec and no whole disk, so no release restores it.
-func ClearDocument(ctx context.Context, store *objectstore.Store, vm ids.VMID) error {
-	documents, err := listDocuments(ctx, store, getDocumentPrefix(vm))
-	for _, document := range documents {
-		document.Version, document.IsImporting = formatVersion, true
-		err = errors.Join(err, store.Put(ctx, document.getName(), wire.Encode(document), metadataPriority))
-	}
-	return err
 }
 
 // ValidateImportPublished returns nil if the stored document of record reports its unfinished import. At cluster
@@ -136,7 +123,7 @@ func computeMinVersion(record vmrecord.Record, isImporting bool, checkpoints dis
 
 func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Record, state *leaderState) error {
 	document := s.buildDocument(ctx, record)
-	return state.document.publishIfDue(wire.Encode(document), func() error {
+	err := state.document.publishIfDue(wire.Encode(document), func() error {
 		err := s.publishDocument(ctx, document)
 		if _, info, _ := vmrecord.Type.GetLocal(s.Provisioner.Groups, record.ID); info.Generation > 0 {
 			err = errors.Join(err, s.removeOutdatedMarker(ctx, record.ID))
@@ -145,6 +132,28 @@ func (s *Service) publishChangedDocument(ctx context.Context, record vmrecord.Re
 			return fmt.Errorf("store the spec of VM %s: %w", record.Spec.Name, err)
 		}
 		return nil
+	})
+	return errors.Join(err, s.publishMinVersion(ctx, record, &state.minVersion))
+}
+
+func getMinVersionName(vm ids.VMID) string {
+	return fmt.Sprintf("%s%016x", minVersionPrefix, uint64(vm))
+}
+
+// publishMinVersion stores the bound of a disk with pins at cluster version 2. A release of that version rejects
+// Document.MinVersion, but never reads this object.
+func (s *Service) publishMinVersion(ctx context.Context, record vmrecord.Record, state *publication) error {
+	disk, _, _ := diskrecord.Type.GetLocal(s.Provisioner.Groups, record.ID)
+	if s.isVersion3Enabled() || len(disk.Checkpoints.Pins) == 0 {
+		return state.result.recordResult(nil)
+	}
+	store, name, content := s.Objects.GetStore(), getMinVersionName(record.ID), wire.Encode(computeMinVersion(record, false, disk.Checkpoints))
+	return state.publishIfDue(content, func() error {
+		stored, err := readBack(ctx, store, name)
+		if err != nil || bytes.Equal(stored, content) {
+			return err
+		}
+		return store.PutVerified(ctx, name, content, metadataPriority)
 	})
 }
 

@@ -31,11 +31,11 @@ func (t *taskResult) recordResult(err error) error {
 // GetFailure returns the oldest failure that keeps something which this host is responsible for from being restored.
 // Its Err is nil if there is none.
 func (s *Service) GetFailure() (oldest Failure) {
-	results := []*taskResult{&s.metadata.result, &s.imageScrub.result}
+	results := []*taskResult{&s.metadata.result, &s.imageScrub.result, &s.deletionResult}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, state := range s.leaderStates {
-		results = append(results, &state.document.result, &state.scheduleResult, &state.scrub.result)
+		results = append(results, &state.document.result, &state.minVersion.result, &state.scheduleResult, &state.scrub.result)
 	}
 	for _, result := range results {
 		if failure := result.failure.Load(); failure != nil && (oldest.Err == nil || failure.Since.Before(oldest.Since)) {

@@ -81,7 +81,7 @@ type RestoredVM struct {
 	Entry catalog.Entry
 	// IsRestored is false if the VM's disk was not written, because an earlier call or import has done that.
 	IsRestored     bool
-	CheckpointTime time.Time
+	CheckpointTime ContentTime
 }
 
 // restoration is one call of RestoreVM. Entry has the committed record.
@@ -241,8 +241,10 @@ func (r *restoration) finishRestore(ctx context.Context, mustRun bool) (err erro
 		return fmt.Errorf("VM %s stays stopped, because the source of its disk is unknown; evac vm start %[1]s accepts that: %w", name, vmrecord.ErrConflict)
 	case r.copiedName != "" && r.stored.isOutdated(r.copiedName):
 		description := "an earlier disk"
-		if !r.CheckpointTime.IsZero() {
-			description = "its disk as of " + r.CheckpointTime.UTC().Format(time.RFC3339)
+		if text := r.CheckpointTime.UTC().Format(time.RFC3339); r.CheckpointTime.IsUploadTime {
+			description = "its disk from before " + text
+		} else if !r.CheckpointTime.IsZero() {
+			description = "its disk as of " + text
 		}
 		if r.stored.unprovenNames[r.copiedName] {
 			description += ", which a bucket of version 2 cannot prove to be without a part of an import"

@@ -55,7 +55,7 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 			return listing, err
 		}
 	}
-	deletions, err := checkpoint.ListDeletions(ctx, store, checkpoint.DeletionPrefix)
+	deletions, err := checkpoint.ListMarkers(ctx, store, checkpoint.DeletionPrefix)
 	if err != nil {
 		return listing, err
 	}
@@ -80,7 +80,6 @@ func (s *Service) ListBackups(ctx context.Context, source Source) (Listing, erro
 			listing.DocumentErrors[documents[index].ID] = err
 		}
 	}
-	documents = slices.DeleteFunc(documents, Document.isDeleted)
 	slices.SortFunc(documents, func(a, b Document) int {
 		return cmp.Or(cmp.Compare(a.Spec.Name, b.Spec.Name), b.CreateTime.Compare(a.CreateTime))
 	})
@@ -151,14 +150,20 @@ type storedVM struct {
 	defect error
 }
 
+// ContentTime precedes every write that a checkpoint lacks, unless IsUploadTime.
+type ContentTime struct {
+	time.Time
+	// IsUploadTime reports a checkpoint that has no time. Time is then that at which the store received its first object.
+	IsUploadTime bool
+}
+
 // storedDisk is a whole disk of a storedVM. The zero value is none.
 type storedDisk struct {
 	// name is that of the manifest, or the disk's prefix if it is blank.
 	name      string
 	reader    *checkpoint.Reader
 	sizeBytes int64
-	// time precedes every write that the disk lacks. It is a guess for a checkpoint of cluster version 2.
-	time time.Time
+	time      ContentTime
 	// isLastResort reports that nothing suggests a snapshot, so that the disk must not replace another.
 	isLastResort bool
 }
@@ -176,16 +181,17 @@ func (s *Service) loadStoredVM(ctx context.Context, source Source, vm ids.VMID) 
 	if v.document, err = loadObject[Document](ctx, store, listed[0].getName()); err != nil {
 		return nil, err
 	}
-	if v.document.isDeleted() {
-		return nil, fmt.Errorf("VM %v was deleted: %w", vm, ErrNotFound)
+	minVersion, err := loadObject[uint64](ctx, store, getMinVersionName(vm))
+	if err != nil && !objectstore.IsObjectLost(err) {
+		return nil, err
 	} else if v.objects, err = store.List(ctx, checkpoint.GetDiskPrefix(vm)); err != nil {
 		return nil, err
 	}
 	// A marker precedes the removal of objects, so it is listed after them.
-	if deletions, err := checkpoint.ListDeletions(ctx, store, checkpoint.GetDeletionName(vm)); err != nil || len(deletions) > 0 {
+	if deletions, err := checkpoint.ListMarkers(ctx, store, checkpoint.GetDeletionName(vm)); err != nil || len(deletions) > 0 {
 		return nil, cmp.Or(err, fmt.Errorf("VM %s was deleted: %w", v.document.Spec.Name, ErrNotFound))
 	}
-	v.manifestNames, v.latestVersion = checkpoint.ListManifests(checkpoint.SelectNames(v.objects)), v.document.MinVersion
+	v.manifestNames, v.latestVersion = checkpoint.ListManifests(checkpoint.SelectNames(v.objects)), max(v.document.MinVersion, minVersion)
 	v.isBlank = v.document.IsEmpty && len(v.objects) == 0
 	if err := v.sortManifests(ctx); err != nil {
 		return nil, err
@@ -246,7 +252,7 @@ func (v *storedVM) isOutdated(name string) bool {
 func (v *storedVM) findNextDisk(ctx context.Context) (storedDisk, error) {
 	if v.isBlank {
 		v.isBlank = false
-		return storedDisk{name: checkpoint.GetDiskPrefix(v.document.ID), time: v.document.CreateTime}, nil
+		return storedDisk{name: checkpoint.GetDiskPrefix(v.document.ID), time: ContentTime{Time: v.document.CreateTime}}, nil
 	}
 	for len(v.manifestNames) > 0 {
 		name := v.manifestNames[0]
@@ -277,7 +283,7 @@ func (v *storedVM) validateCheckpoint(ctx context.Context, reader *checkpoint.Re
 	// Nothing in a bucket of version 2 says which checkpoints precede an import. Those after its document do not.
 	isUnproven := !reader.Manifest.IsSelfDescribing() && v.document.IsImporting
 	switch {
-	case reader.Manifest.IsImporting, isUnproven && v.getContentTime(reader).After(v.documentTime):
+	case reader.Manifest.IsImporting, isUnproven && v.getUploadTime(reader).After(v.documentTime):
 		return errImportUnfinished
 	case isUnproven:
 		v.unprovenNames[reader.Name], v.defect = true, cmp.Or(v.defect, errImportUnfinished)
@@ -297,15 +303,21 @@ func (v *storedVM) recordDefect(err error) bool {
 	return isDefect
 }
 
-// getContentTime falls back on the time at which the store received the first object of the checkpoint's version.
-func (v *storedVM) getContentTime(reader *checkpoint.Reader) (contentTime time.Time) {
+func (v *storedVM) getContentTime(reader *checkpoint.Reader) ContentTime {
 	if reader.Manifest.IsSelfDescribing() {
-		return reader.Manifest.Time
+		return ContentTime{Time: reader.Manifest.Time}
+	} else if contentTime, hasTime := checkpoint.ParseContentTime(reader.Name); hasTime {
+		return ContentTime{Time: contentTime}
 	}
+	return ContentTime{Time: v.getUploadTime(reader), IsUploadTime: true}
+}
+
+// getUploadTime returns when the store received the first object of the checkpoint's version.
+func (v *storedVM) getUploadTime(reader *checkpoint.Reader) (uploadTime time.Time) {
 	for _, object := range v.objects {
-		if checkpoint.GetVersion(object.Name) == checkpoint.GetVersion(reader.Name) && (contentTime.IsZero() || object.ModifiedTime.Before(contentTime)) {
-			contentTime = object.ModifiedTime
+		if checkpoint.GetVersion(object.Name) == checkpoint.GetVersion(reader.Name) && (uploadTime.IsZero() || object.ModifiedTime.Before(uploadTime)) {
+			uploadTime = object.ModifiedTime
 		}
 	}
-	return contentTime
+	return uploadTime
 }

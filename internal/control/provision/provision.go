@@ -289,6 +289,10 @@ func (p *Provisioner) DestroyVM(ctx context.Context, record vmrecord.Record) err
 	var group errgroup.Group
 	group.Go(func() error { return ignoreMissingGroup(p.Disks.DeleteDisk(destroyCtx, vm)) })
 	group.Go(func() error {
+		_ = p.Disks.RecordDeletion(destroyCtx, vm) // The collection of package backup repeats it, and reports its failure.
+		return nil
+	})
+	group.Go(func() error {
 		return ignoreMissingGroup(p.Groups.DestroyGroup(destroyCtx, vm.GetGroup(ids.KindAddress)))
 	})
 	if group.Wait() != nil {

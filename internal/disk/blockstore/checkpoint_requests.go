@@ -15,7 +15,6 @@ import (
 	"evac/internal/disk/checkpoint"
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/replicastore"
-	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -180,7 +179,7 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 	if s.hasSelfDescribingManifests() {
 		manifest.Time = time.Now()
 	}
-	name, err := writer.PutManifest(manifest)
+	name, err := writer.PutManifestWithTime(manifest, time.Now())
 	if err != nil {
 		return fmt.Errorf("store the first manifest of disk %s: %w", disk, err)
 	}
@@ -191,10 +190,8 @@ func (s *Store) CloneDisk(ctx context.Context, disk ids.VMID, sizeBytes int64, o
 
 // RecordDeletion precedes the removal of the objects of a deleted disk, so that no restore takes what remains for the disk.
 func (s *Store) RecordDeletion(ctx context.Context, disk ids.VMID) error {
-	if s.config.Transport.GetVersions().IsEnabled(version.V3) {
-		return checkpoint.RecordDeletion(ctx, s.getObjectStore(), disk)
-	} else if s.config.ClearDocument != nil {
-		return s.config.ClearDocument(ctx, s.getObjectStore(), disk)
+	if store := s.getObjectStore(); store != nil {
+		return checkpoint.RecordDeletion(ctx, store, disk)
 	}
 	return nil
 }

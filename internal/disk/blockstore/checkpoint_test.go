@@ -343,7 +343,7 @@ func TestPinnedCheckpointIsTheDiskAtOneWriteAndOutlastsCompaction(t *testing.T) 
 		requireNoError(t, errors.Join(c.getObserver().UnpinCheckpoint(t.Context(), testDisk, "dropped"), c.getObserver().DeleteDisk(t.Context(), testDisk)))
 		time.Sleep(time.Minute)
 		reader := c.openCheckpoint(pinned)
-		markers, err := checkpoint.ListDeletions(t.Context(), c.getObserver().getObjectStore(), checkpoint.GetDeletionName(testDisk))
+		markers, err := checkpoint.ListMarkers(t.Context(), c.getObserver().getObjectStore(), checkpoint.GetDeletionName(testDisk))
 		if requireNoError(t, errors.Join(err, reader.Verify(t.Context()))); len(markers) != 1 || len(c.options.bucket.ListObjects()) != 3+len(reader.Manifest.Objects) {
 			t.Fatalf("the deleted disk has left %v, expected only its marker and the objects of its pin", c.options.bucket.ListObjects())
 		}

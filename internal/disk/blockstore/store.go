@@ -77,8 +77,7 @@ type Config struct {
 	GetObjectStore func() *objectstore.Store
 	// ReadVM returns the committed record of a disk's VM. If it is nil, no disk has imports.
 	ReadVM func(context.Context, ids.VMID) (vmrecord.Record, error)
-	// ClearDocument and ValidateImportPublished, if set, are the functions of package backup. Only cluster version 2 needs them.
-	ClearDocument           func(context.Context, *objectstore.Store, ids.VMID) error
+	// ValidateImportPublished, if set, is the function of package backup. Only cluster version 2 needs it.
 	ValidateImportPublished func(context.Context, *objectstore.Store, vmrecord.Record) error
 	// CheckpointInterval is the time after which even a short tail is uploaded. Zero selects a minute.
 	CheckpointInterval time.Duration

@@ -3,7 +3,7 @@ package checkpoint
 import (
 	"context"
 	"fmt"
-	"strings"
+	"path"
 
 	"evac/internal/base/ids"
 	"evac/internal/disk/objectstore"
@@ -19,17 +19,17 @@ func GetDeletionName(disk ids.VMID) string {
 }
 
 // RecordDeletion precedes the removal of the latest checkpoint of a deleted disk, so that the restore of a cluster does
-// not take what remains for the disk. It requires cluster version 3.
+// not take what remains for the disk. A release of cluster version 2 ignores the marker.
 func RecordDeletion(ctx context.Context, store *objectstore.Store, disk ids.VMID) error {
 	return store.Put(ctx, GetDeletionName(disk), nil, objectstore.FixedPriority(linksched.ClassControl))
 }
 
-// ListDeletions returns the markers whose names start with prefix, which starts with DeletionPrefix.
-func ListDeletions(ctx context.Context, store *objectstore.Store, prefix string) (map[ids.VMID]objectstore.ObjectInfo, error) {
+// ListMarkers returns the objects whose names start with prefix, and end with a slash and the ID of a disk.
+func ListMarkers(ctx context.Context, store *objectstore.Store, prefix string) (map[ids.VMID]objectstore.ObjectInfo, error) {
 	objects, err := store.List(ctx, prefix)
 	markers := map[ids.VMID]objectstore.ObjectInfo{}
 	for _, object := range objects {
-		if disk, err := ids.Parse[ids.VMID](strings.TrimPrefix(object.Name, DeletionPrefix)); err == nil {
+		if disk, err := ids.Parse[ids.VMID](path.Base(object.Name)); err == nil {
 			markers[disk] = object
 		}
 	}

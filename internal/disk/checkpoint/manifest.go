@@ -120,6 +120,13 @@ func GetVersion(name string) uint64 {
 	return version
 }
 
+// ParseContentTime returns the time in the name of a manifest, which stands for Manifest.Time at cluster version 2.
+func ParseContentTime(manifestName string) (_ time.Time, hasTime bool) {
+	parts := strings.Split(strings.TrimSuffix(path.Base(manifestName), manifestSuffix), "-")
+	milliseconds, err := strconv.ParseInt(parts[len(parts)-1], 10, 64)
+	return time.UnixMilli(milliseconds), err == nil && len(parts) == 3
+}
+
 // FollowsRecovery reports whether laterVersion is so far beyond version that a forced recovery lies between them.
 func FollowsRecovery(laterVersion, version uint64) bool {
 	return laterVersion > version+maxGenerationLength

@@ -62,5 +62,11 @@ func (s *Server) RestoreBackup(ctx context.Context, request *evacv1.RestoreBacku
 	if err != nil {
 		return nil, err
 	}
-	return &evacv1.RestoreBackupResponse{Vm: s.convertAndPublish(ctx, result.Entry), Restored: result.IsRestored, CheckpointTime: convertOptionalTime(result.CheckpointTime)}, nil
+	response := &evacv1.RestoreBackupResponse{Vm: s.convertAndPublish(ctx, result.Entry), Restored: result.IsRestored}
+	if timestamp := convertOptionalTime(result.CheckpointTime.Time); result.CheckpointTime.IsUploadTime {
+		response.UploadTime = timestamp
+	} else {
+		response.CheckpointTime = timestamp
+	}
+	return response, nil
 }

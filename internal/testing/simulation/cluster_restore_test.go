@@ -14,7 +14,6 @@ import (
 	"evac/internal/disk/objectstore"
 	"evac/internal/disk/objectstore/objectstoretest"
 	"evac/internal/format/version"
-	"evac/internal/testing/knownbug"
 )
 
 func TestClusterRestoreReportsADiskWhoseFirstUploadWasUnfinished(t *testing.T) {
@@ -101,12 +100,21 @@ func TestClusterRestoreOmitsADeletedVM(t *testing.T) { runAtEachVersion(t, runDe
 func runDeletedVMTest(t *testing.T, number version.Number) {
 	source := runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
 		b.createBusyVM()
-		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + time.Second))) // A collection has just run.
+		waitForCollection()
 		b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
 		if time.Sleep(publicationTime); len(listObjectNames(b.Cluster, "vms/")) != 1 {
 			b.t.Fatal("the document was collected before the loss of the cluster")
 		}
 	})
+	requireNoBackups(t, source)
+}
+
+// waitForCollection returns just after a collection of the objects of deleted VMs.
+func waitForCollection() {
+	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + time.Second)))
+}
+
+func requireNoBackups(t *testing.T, source *objectstoretest.Bucket) {
 	runBackupCluster(t, source, func(b *backupCluster) {
 		if vms := b.listBackups().Vms; len(vms) > 0 {
 			b.t.Errorf("the bucket has the VMs %v, expected none", vms)
@@ -210,8 +218,7 @@ func TestClusterRestoreReturnsTheTimeOfTheContent(t *testing.T) {
 }
 
 func TestClusterRestoreReturnsTheTimeOfTheContentAtVersion2(t *testing.T) {
-	times := restoreAfterSlowPuts(t, version.V2)
-	knownbug.ExpectFailure(t, "late-checkpoint-time-at-version-2", func(t testing.TB) { checkContentTime(t, times) })
+	checkContentTime(t, restoreAfterSlowPuts(t, version.V2))
 }
 
 // contentTimes has the time that a restore has returned, and an upper bound on that of its disk.
@@ -352,14 +359,8 @@ func TestClusterRestoreReportsTheLostSuccessorOfASnapshotAtVersion2(t *testing.T
 		time.Sleep(publicationTime)
 	})
 	editObjects(source, ".manifest", oldestManifests, removeContent)
-	var restoreErr error
 	runBackupCluster(t, source, func(b *backupCluster) {
-		restoreErr = getError(b.restoreBackup())
+		b.requireReportedLoss()
 		b.requireDisk(1)
-	})
-	knownbug.ExpectFailure(t, "lost-checkpoint-at-version-2", func(t testing.TB) {
-		if connect.CodeOf(restoreErr) != connect.CodeDataLoss {
-			t.Errorf("the restore of the snapshot returned %v, expected the code %v", restoreErr, connect.CodeDataLoss)
-		}
 	})
 }

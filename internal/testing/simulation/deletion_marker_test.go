@@ -7,6 +7,9 @@ import (
 
 	evacv1 "evac/api/evac/v1"
 	"evac/internal/disk/checkpoint"
+	"evac/internal/disk/objectstore"
+	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -38,4 +41,43 @@ func validateObjectCount(c *Cluster, part string, expectedCount int) error {
 		return fmt.Errorf("the objects with %q are %v, expected %d", part, names, expectedCount)
 	}
 	return nil
+}
+
+func TestClusterRestoreOmitsAVMThatWasDeletedUnderStoreFaults(t *testing.T) {
+	for name, deleteVM := range map[string]func(*backupCluster){
+		"late put of the spec": func(b *backupCluster) {
+			b.bucket.SetFaults(objectstoretest.Faults{LateEffectDelay: 15 * time.Second})
+			b.RequireNoError(getAPIHost(b.Cluster).IncrementLabel(readSubjectVM(b.Cluster, b.api)))
+			time.Sleep(3 * time.Second)
+			b.bucket.SetFaults(objectstoretest.Faults{})
+			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+			time.Sleep(20 * time.Second)
+		},
+		"slow store": func(b *backupCluster) {
+			b.bucket.SetFaults(objectstoretest.Faults{Latency: time.Second})
+			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+		},
+		"outage that outlasts the agents": func(b *backupCluster) {
+			b.failRequests(objectstore.OperationPut, "", objectstore.ErrUnavailable)
+			b.RequireNoError(getAPIHost(b.Cluster).DeleteVM(subjectVM))
+			for _, host := range b.ListHosts() {
+				host.Crash()
+			}
+			restoreCluster(b.Cluster)
+			time.Sleep(time.Minute)
+			b.waitUntilBackupsFail(true)
+			b.clearHook()
+			b.waitUntilBackupsFail(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachVersion(t, func(t *testing.T, number version.Number) {
+				requireNoBackups(t, runBackupClusterWithOptions(t, Options{ClusterVersion: number}, nil, func(b *backupCluster) {
+					b.createFilledVM(1)
+					waitForCollection()
+					deleteVM(b)
+				}))
+			})
+		})
+	}
 }
