@@ -19,8 +19,8 @@ A downlink that an urgent disk copy takes first ranked as worse than colocation.
 host, and 24 VMs needed 29 to 36 moves in the simulation. A busy link now outranks colocation only if waiting would endanger the deadline.
 
 Reserving in order of priority fixes one host at one instant. It does not help a VM whose notice comes later than another host's,
-or whose target fails. So a ledger also lets a higher priority take reservations, and a source cancels its own lower migrations. One
-case is left: memory that another source's migration has already acquired is not taken back.
+or whose target fails. So a ledger also lets a higher priority take reservations, and a source cancels its own lower migrations. Memory
+that another source's migration had acquired was [taken back](priority-across-sources.md) only later.
 
 Reservations outlast a missed deadline, and a search prefers the host that holds the VM's own. Otherwise the restarts would race for
 the room regardless of priority.

@@ -81,12 +81,14 @@ func Start(config Config) *Evacuator {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.reservations = &reservations{
 		evacuator: e, wake: make(chan struct{}, 1),
-		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{}, preemptions: map[ids.VMID]preemption{},
+		held: map[ids.VMID]reservation{}, failures: targetFailures{}, startFailures: map[ids.VMID]targetFailures{},
 	}
 	e.reports = workqueue.New(e.Logger, e.commitShortage)
 	e.warnings, e.warningEvents = map[migration.Key]guestWarning{}, workqueue.New(e.Logger, e.storeWarningEvent)
 	leaseMethod.Handle(e.Transport, e.handleLease)
 	placement.MakeRoomMethod.Handle(e.Transport, e.handleMakeRoom)
+	placement.PreemptionMethod.Handle(e.Transport, e.handlePreemption)
+	yieldMemoryMethod.Handle(e.Transport, e.handleYieldMemory)
 	e.instancesChanged = workqueue.NewSignal()
 	e.group.Go(e.run)
 	e.group.Go(e.watchTargets)
@@ -143,13 +145,16 @@ func (e *Evacuator) Wake() { workqueue.Notify(e.WakeSignal) }
 // GetUnplacedBytes returns the memory of the VMs that have to leave and have no reservation yet. It is zero
 // without a deadline: such a VM keeps running here, and would hold up every new VM for an unlimited time.
 func (e *Evacuator) GetUnplacedBytes() int64 {
-	e.mu.Lock()
-	hasDeadline := !e.deadline.IsZero()
-	e.mu.Unlock()
-	if !hasDeadline {
+	if !e.hasDeadline() {
 		return 0
 	}
 	return e.reservations.getUnplacedBytes()
+}
+
+func (e *Evacuator) hasDeadline() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return !e.deadline.IsZero()
 }
 
 func getTransferDeadline(deadline time.Time) time.Time {

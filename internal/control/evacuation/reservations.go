@@ -40,8 +40,6 @@ type reservations struct {
 	failures targetFailures
 	// startFailures holds, for each VM, the targets that could not start its guest.
 	startFailures map[ids.VMID]targetFailures
-	// preemptions holds the latest preemption for each VM that has found no room since.
-	preemptions map[ids.VMID]preemption
 }
 
 // setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
@@ -227,16 +225,8 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 func (r *reservations) listExcluded(record vmrecord.Record, isSelective bool) []ids.HostID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	excluded := slices.Concat(r.failures.listHosts(time.Now(), isSelective), r.startFailures[record.ID].listHosts(time.Now(), isSelective),
+	return slices.Concat(r.failures.listHosts(time.Now(), isSelective), r.startFailures[record.ID].listHosts(time.Now(), isSelective),
 		r.evacuator.listUnacceptableHosts(), []ids.HostID{record.Owner.Host})
-	for vm, preempted := range r.preemptions {
-		if time.Now().After(preempted.expiry) {
-			delete(r.preemptions, vm)
-		} else if preempted.priority > record.Spec.Priority {
-			excluded = append(excluded, preempted.host)
-		}
-	}
-	return excluded
 }
 
 func (r *reservations) needsReservation(vm ids.VMID) bool {
@@ -252,7 +242,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 	demand, avoided := r.evacuator.getSearchDemand(record), r.listExcluded(record, true)
 	excluded := r.listExcluded(record, false)
-	demand.AllowsRelocation = len(excluded) == len(avoided)
+	demand.AllowsRelocation, demand.PreemptibleSources = len(excluded) == len(avoided), r.evacuator.listPreemptibleSources()
 	target, err := r.evacuator.Placer.ReserveMemory(ctx, demand, avoided...)
 	if err != nil && !demand.AllowsRelocation {
 		demand.AllowsRelocation = true
@@ -260,7 +250,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 	if err == nil {
 		r.addReservation(record.ID, target)
-	} else if !errors.Is(err, placement.ErrMakingRoom) && !r.preemptMigrations(ctx, record) {
+	} else if !errors.Is(err, placement.ErrMakingRoom) {
 		r.evacuator.reportShortage(record, err)
 	}
 }
@@ -268,7 +258,6 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 func (r *reservations) addReservation(vm ids.VMID, target vmrecord.Owner) {
 	r.mu.Lock()
 	r.held[vm] = reservation{target: target, renewTime: time.Now()}
-	delete(r.preemptions, vm)
 	r.mu.Unlock()
 	r.evacuator.Wake()
 }

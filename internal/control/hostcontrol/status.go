@@ -24,6 +24,8 @@ type StatusRequest struct {
 	WithDetail bool
 	// Notice, if positive, asks for a projection of a notice that is given now.
 	Notice time.Duration
+	// RevokedHosts holds all hosts that get that notice.
+	RevokedHosts []ids.HostID `cbor:"1,keyasint,omitempty" since:"3"`
 }
 
 // Status is a host's report about itself. It has durations instead of times, because clocks differ.
@@ -143,10 +145,13 @@ func (c *Controller) buildStatus(request StatusRequest) Status {
 	if request.Notice > 0 && (!status.Revoked || request.Notice < notice) {
 		notice = request.Notice
 	}
-	copyTime := c.Disks.EstimateLastCopyTime()
+	copyTime, copyCompletionTime := c.Disks.EstimateLastCopyTime(request.RevokedHosts)
 	forecast := c.Evacuator.ForecastEvacuation(instances, notice-copyTime)
 	if forecast.Bytes > 0 {
 		forecast.Duration += copyTime
+	}
+	if request.Notice > 0 {
+		forecast.Duration = max(forecast.Duration, copyCompletionTime)
 	}
 	status.TransferBytes, status.ProjectedTime, status.Slack = forecast.Bytes, forecast.Duration, notice-forecast.Duration
 	status.AnnouncedMoves = c.Evacuator.ListAnnouncedMoves()

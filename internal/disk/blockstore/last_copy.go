@@ -35,18 +35,19 @@ type copyLoad struct {
 var copyLoadMethod = transport.Method[ids.VMID, copyLoad]{Name: "disk.v2.copy_load", Class: linksched.ClassControl}
 
 func (s *Store) handleCopyLoad(_ context.Context, _ ids.HostID, disk ids.VMID) (load copyLoad, err error) {
-	holderCounts := s.countLastCopyHolders()
+	holderCounts := s.countLastCopyHolders(nil)
 	holderCounts[disk] = 1
 	load = copyLoad{IngressRate: s.getUrgentCopyRate(linksched.Ingress), EgressRate: s.getUrgentCopyRate(linksched.Egress) / int64(len(holderCounts))}
 	load.StoredBytes, err = s.getCopyBytes(disk)
 	return load, err
 }
 
-// countLastCopyHolders returns the number of complete replicas of each disk that has one here and none on a stable host.
-func (s *Store) countLastCopyHolders() map[ids.VMID]int64 {
+// countLastCopyHolders returns the number of complete replicas of each disk that has one here and none on a stable host outside revokedHosts.
+func (s *Store) countLastCopyHolders(revokedHosts []ids.HostID) map[ids.VMID]int64 {
+	isStaying := func(host ids.HostID) bool { return s.isStable(host) && !slices.Contains(revokedHosts, host) }
 	holderCounts := map[ids.VMID]int64{}
 	for _, worker := range s.listWorkers() {
-		if hosts := worker.getRecord().ListCompleteHosts(); slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, s.isStable) {
+		if hosts := worker.getRecord().ListCompleteHosts(); slices.Contains(hosts, s.host) && !slices.ContainsFunc(hosts, isStaying) {
 			holderCounts[worker.disk] = int64(len(hosts))
 		}
 	}
@@ -65,14 +66,16 @@ func (s *Store) getCopyBytes(disk ids.VMID) (byteCount int64, err error) {
 }
 
 // EstimateLastCopyTime returns for how long last copies will take the uplink ahead of guest memory, if
-// their holders send equal parts. A copy counts in full until it is complete.
-func (s *Store) EstimateLastCopyTime() time.Duration {
-	var totalBytes int64
-	for disk, holderCount := range s.countLastCopyHolders() {
+// their holders send equal parts, and when the last will be complete on a receiver with this host's downlink.
+// A copy counts in full until it is complete. revokedHosts count as if they had a notice.
+func (s *Store) EstimateLastCopyTime(revokedHosts []ids.HostID) (uplinkTime, completionTime time.Duration) {
+	var totalBytes, largestBytes int64
+	for disk, holderCount := range s.countLastCopyHolders(revokedHosts) {
 		byteCount, _ := s.getCopyBytes(disk) // A replica that cannot be read is not sent.
-		totalBytes += byteCount / holderCount
+		totalBytes, largestBytes = totalBytes+byteCount/holderCount, max(largestBytes, byteCount)
 	}
-	return computeTransferTime(totalBytes, s.getUrgentCopyRate(linksched.Egress))
+	uplinkTime = computeTransferTime(totalBytes, s.getUrgentCopyRate(linksched.Egress))
+	return uplinkTime, max(uplinkTime, computeTransferTime(largestBytes, s.getUrgentCopyRate(linksched.Ingress)))
 }
 
 func (s *Store) fetchCopyLoads(ctx context.Context, disk ids.VMID, hosts []ids.HostID) map[ids.HostID]copyLoad {

@@ -15,6 +15,7 @@ import (
 	"evac/internal/cluster/placement"
 	"evac/internal/control/hostcontrol"
 	"evac/internal/control/supervisor"
+	"evac/internal/format/version"
 	"evac/internal/operator/clusterstate"
 )
 
@@ -36,7 +37,13 @@ func (s *Server) PlanEvacuation(ctx context.Context, request *evacv1.PlanEvacuat
 		return nil, err
 	}
 	response := &evacv1.PlanEvacuationResponse{}
-	for _, report := range s.Cluster.FetchHosts(ctx, selected, hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}) {
+	statusRequest := hostcontrol.StatusRequest{Notice: request.Notice.AsDuration()}
+	if s.Transport.GetVersions().IsEnabled(version.V3) {
+		for _, member := range selected {
+			statusRequest.RevokedHosts = append(statusRequest.RevokedHosts, member.ID)
+		}
+	}
+	for _, report := range s.Cluster.FetchHosts(ctx, selected, statusRequest) {
 		if !report.IsReachable {
 			return nil, newError(connect.CodeUnavailable, "host %s does not answer", report.Member.Name)
 		}

@@ -166,11 +166,12 @@ func TestPlanIncludesTheTimeOfALastCopy(t *testing.T) {
 		if b.RequireNoError(err); !slices.Equal(plan.DisksAtRisk, []string{subjectVM}) {
 			b.t.Errorf("the disks at risk are %v, expected %s", plan.DisksAtRisk, subjectVM)
 		}
-		knownbug.ExpectFailure(t, "plan-without-last-copy", func(t testing.TB) {
-			if !slices.ContainsFunc(plan.Hosts, func(host *evacv1.HostPlan) bool { return host.ProjectedEvacuationTime.AsDuration() > 0 }) {
-				t.Errorf("the hosts' plans are %v, expected time for the copy of %d bytes", plan.Hosts, filledDiskBytes)
+		for _, host := range plan.Hosts {
+			// The copy has one receiver.
+			if actual, minimum := host.ProjectedEvacuationTime.AsDuration(), filledDiskBytes*time.Second/time.Duration(b.options.LinkBytesPerSecond); actual < minimum || actual > 2*minimum {
+				b.t.Errorf("the plan of host %s takes %v, expected %v to twice that for the copy of %d bytes", host.Host, actual, minimum, filledDiskBytes)
 			}
-		})
+		}
 	})
 }
 

@@ -158,3 +158,45 @@ func TestAntiAffinityViolationIsReportedAndRepairedWhenAHostOpens(t *testing.T) 
 		requireReportedGroups()
 	})
 }
+
+func TestMigrationOfAnotherHostYieldsLastCapacityToHigherPriority(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 8, MemoryBytes: 4 * DefaultMemoryBytes, DiskBytes: 8 << 20}, func(_ *testing.T, c *Cluster) {
+		earlier, waiting, later, target := c.ListHosts()[0], c.ListHosts()[1], c.ListHosts()[2], c.ListHosts()[3]
+		createVMsOn(c, target, &evacv1.VMSpec{Name: "resident", MemoryBytes: 2 * DefaultMemoryBytes})
+		createVMsOn(c, earlier, &evacv1.VMSpec{Name: "batch", MemoryBytes: 2 * DefaultMemoryBytes})
+		// This VM competes for the memory that the canceled migration frees.
+		createVMsOn(c, waiting, &evacv1.VMSpec{Name: "competitor", MemoryBytes: 2 * DefaultMemoryBytes})
+		createVMsOn(c, later, &evacv1.VMSpec{Name: "important", Priority: 100})
+		setCordoned(c, true, later)
+		setCordoned(c, false, target)
+		earlier.SetFailpoint(failpoint.Precopy, &failpoint.Rule{VM: "batch"})
+		c.RequireNoError(earlier.Revoke(time.Minute))
+		waitUntilOutgoing(c, earlier, func(status *supervisor.MigrationStatus) bool { return status.Held })
+		c.RequireNoError(waiting.Revoke(time.Minute))
+		time.Sleep(time.Second)
+		c.RequireNoError(later.Revoke(time.Minute))
+		waitUntilOnlyGuestIsOn(c, "important", 3*time.Second, target)
+		requireBootCount(c, "important", 1)
+	})
+}
+
+func TestEachHigherPriorityCancelsAMigrationOfItsOwn(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, HostCount: 8, MemoryBytes: 4 * DefaultMemoryBytes, DiskBytes: 8 << 20}, func(_ *testing.T, c *Cluster) {
+		earlier, later, target := c.ListHosts()[:2], c.ListHosts()[2], c.ListHosts()[3]
+		createVMsOn(c, target, &evacv1.VMSpec{Name: "resident", MemoryBytes: 2 * DefaultMemoryBytes})
+		for _, host := range earlier {
+			createVMsOn(c, host, &evacv1.VMSpec{Name: "batch-" + host.Name})
+		}
+		createVMsOn(c, later, &evacv1.VMSpec{Name: "important-0", Priority: 100}, &evacv1.VMSpec{Name: "important-1", Priority: 100})
+		setCordoned(c, true, later)
+		setCordoned(c, false, target)
+		for _, host := range earlier {
+			host.SetFailpoint(failpoint.Precopy, &failpoint.Rule{VM: "batch-" + host.Name})
+			c.RequireNoError(host.Revoke(time.Minute))
+			waitUntilOutgoing(c, host, func(status *supervisor.MigrationStatus) bool { return status.Held })
+		}
+		c.RequireNoError(later.Revoke(time.Minute))
+		waitUntilOnlyGuestIsOn(c, "important-0", 3*time.Second, target)
+		waitUntilOnlyGuestIsOn(c, "important-1", 3*time.Second, target)
+	})
+}

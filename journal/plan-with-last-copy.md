@@ -1,0 +1,13 @@
+# A plan that omitted the copy of a disk
+
+**Found by** the drill `last-copy`, whose evacuation took 4 s against a plan of 0.5 s.
+
+**Cause.** Each host made its projection as if it alone had the notice. It counted a last copy only once every holder was really leaving.
+
+**Fix.** The request names all selected hosts, which needs cluster version 3. A host counts the disks that have no complete replica elsewhere, and its VMs get the time that
+their copies leave. The plan also lasts until the largest copy has crossed one link, because a copy has one receiver however many hosts send it.
+That receiver is not known yet, so the host assumes its own link rate.
+
+An earlier attempt stopped at the agent of the call, which does not know how much of a disk is allocated. The holders do.
+
+**Test.** `TestPlanIncludesTheTimeOfALastCopy`.
