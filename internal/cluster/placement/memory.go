@@ -127,6 +127,17 @@ func (p *Placer) searchHosts(ctx context.Context, demand Demand, allowed concess
 	return vmrecord.Owner{}, search.explainRefusal()
 }
 
+// HasRoom reports whether a host other than the excluded ones shows room for a displaced VM, with any concession.
+func (p *Placer) HasRoom(ctx context.Context, demand Demand, excluded ...ids.HostID) bool {
+	demand.AllowsColocation, demand.AllowsPreemption = true, true
+	hasRoom := func(candidate Candidate) bool {
+		return candidate.Load.CanRun(demand) && candidate.Load.Memory.checkDemand(demand) == nil
+	}
+	return slices.ContainsFunc(splitSamples(p.listShuffledHosts(demand.VM, excluded)), func(sample []membership.Member) bool {
+		return slices.ContainsFunc(p.FetchLoads(ctx, sample, hasRoom), hasRoom)
+	})
+}
+
 // ReserveMemoryOn creates or renews a reservation on host.
 func (p *Placer) ReserveMemoryOn(ctx context.Context, host ids.HostID, demand Demand) (vmrecord.Owner, error) {
 	response, err := p.requestReservation(ctx, host, reserveRequest{Demand: demand})

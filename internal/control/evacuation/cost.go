@@ -76,8 +76,8 @@ func (s *Snapshot) buildPlan() Plan {
 		transfer := Transfer{
 			VM: vm.Key.VM, Priority: vm.Record.Spec.Priority, Bytes: vm.estimateWireBytes(s.LinkRate), Started: vm.isTransferring() && !vm.IsEarly, state: vm,
 		}
-		if vm.IsShuttingDown {
-			// Its memory is probably lost anyway, so it must not displace another VM.
+		if vm.IsShuttingDown || vm.IsUnplaced {
+			// The link would probably not save its memory, so it must not displace another VM.
 			transfer.Priority = math.MinInt32
 		}
 		if vm.Outgoing != nil && vm.Outgoing.Phase >= supervisor.PhaseCutover && !vm.IsEarly {

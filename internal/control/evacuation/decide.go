@@ -23,6 +23,8 @@ const (
 	// ActionCancel aborts a pre-copy. ActionRetarget does so only if a better target has room.
 	ActionCancel   ActionKind = "cancel"
 	ActionRetarget ActionKind = "retarget"
+	// ActionCheckOnwardRoom aborts a pre-copy if no host but its leaving target has room.
+	ActionCheckOnwardRoom ActionKind = "check"
 )
 
 // Action is one step of a Decision.
@@ -76,6 +78,7 @@ func Decide(snapshot *Snapshot) Decision {
 	d.orderTransfers()
 	for index, transfer := range d.order {
 		d.reviewTransfer(transfer, index >= len(d.Plan.Saved))
+		d.reviewOnwardMove(transfer.state)
 	}
 	d.startLoad(d.startTransfer())
 	d.assignLink()

@@ -131,6 +131,7 @@ func TestDecideActions(t *testing.T) {
 		"at risk and in the way":            {[]*VM{running, newVM(2, 1)}, setNotice(3), "cancel 1, start 2"},
 		"at risk but only queued":           {[]*VM{newVM(1, 5, setQueued), newVM(2, 1)}, setNotice(3), "start 2"},
 		"at risk behind a load":             {[]*VM{newVM(1, 5), newVM(2, 1, addCopy(2, 0.1))}, setNotice(3), "load 2"},
+		"behind a VM without room":          {[]*VM{newVM(3, 3, setTarget(0, 0), setImportant, func(vm *VM) { vm.IsUnplaced = true }), running, newVM(2, 1)}, setNotice(8), ""},
 		"at risk and alone":                 {[]*VM{running}, setNotice(3), ""},
 		"past the cutover":                  {[]*VM{newVM(1, 5, setStarted, setDelayed, func(vm *VM) { vm.Outgoing.Phase = supervisor.PhasePostcopy })}, nil, ""},
 		"a leaving target":                  {[]*VM{newVM(1, 5, setStarted, func(vm *VM) { vm.Target.IsLeaving = true })}, nil, "cancel 1"},

@@ -77,6 +77,13 @@ func (e *Evacuator) executeAction(action Action, assigned Assignment, deadline t
 			m.retargetTime = time.Now()
 			e.group.Go(func() { e.replaceTarget(vm, action.Reason) })
 		}
+	case ActionCheckOnwardRoom:
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if m := e.migrations[vm.Key]; m != nil && time.Since(m.onwardCheckTime) > linksched.LeaseLifetime {
+			m.onwardCheckTime = time.Now()
+			e.group.Go(func() { e.checkOnwardRoom(vm, action.Reason) })
+		}
 	}
 }
 
@@ -179,7 +186,8 @@ func (e *Evacuator) recordOutcome(vm ids.VMID, target ids.HostID, err error) {
 	case err == nil:
 		e.reservations.clearFailures(target)
 	case errors.Is(err, errPreempted), errors.Is(err, errMemoryPreempted), errors.Is(err, errNoticeEnded), errors.Is(err, supervisor.ErrShuttingDown), errors.Is(err, placement.ErrNoCapacity):
-	case errors.Is(err, supervisor.ErrStartFailed):
+	case !errors.Is(err, supervisor.ErrAborted): // The guest has ended, for example by a stop, or the migration did not begin.
+	case errors.Is(err, supervisor.ErrStartFailed), errors.Is(err, supervisor.ErrCanceled):
 		// The cause may be the VM's alone. A target that fails to start two VMs reports its driver as unusable.
 		e.reservations.avoidTargetFor(vm, target)
 	default:
@@ -212,12 +220,24 @@ func (e *Evacuator) replaceTarget(vm *VM, reason error) {
 	if !errors.Is(reason, errUrgentCopy) && !errors.Is(reason, errTargetLeaving) {
 		e.updateAttempts(vm, func(a *Attempts) { a.RetargetCount, a.AbandonedRate = a.RetargetCount+1, vm.Target.Rate })
 	}
+	e.cancelObservedMigration(vm, reason)
+}
+
+// checkOnwardRoom reserves nothing, because a reservation could preempt that of another VM.
+func (e *Evacuator) checkOnwardRoom(vm *VM, reason error) {
+	if !e.Placer.HasRoom(e.ctx, supervisor.GetDemand(vm.Record, true), vm.Record.Owner.Host, vm.Target.Host) {
+		e.cancelObservedMigration(vm, reason)
+	}
+}
+
+// cancelObservedMigration spares a migration that began after the snapshot of vm.
+func (e *Evacuator) cancelObservedMigration(vm *VM, reason error) {
 	if status, err := e.Supervisor.GetInstanceStatus(vm.Key); err == nil && status.Outgoing != nil && status.Outgoing.Epoch == vm.Outgoing.Epoch {
 		_ = e.Supervisor.CancelMigration(vm.Key, reason)
 	}
 }
 
-// cancelQueued follows the end of a notice. It reports whether any migration is still running.
+// cancelQueued follows the end of a notice. The other migrations continue as in a drain. It reports whether any migration is still running.
 func (e *Evacuator) cancelQueued() bool {
 	e.mu.Lock()
 	migrationCount := len(e.migrations)
@@ -229,6 +249,7 @@ func (e *Evacuator) cancelQueued() bool {
 		if instance.Outgoing != nil && instance.Outgoing.Queued {
 			_ = e.Supervisor.CancelMigration(instance.Key, errNoticeEnded) // It fails if the migration has ended.
 		}
+		e.Supervisor.SetStrategy(instance.Key, migration.StrategyThrottle)
 	}
 	return true
 }

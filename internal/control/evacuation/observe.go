@@ -22,9 +22,9 @@ type managedMigration struct {
 	roundTrip time.Duration
 	transferMeasure
 	// peakLoadBytes is the highest Offer.LoadBytes since starvedCount was zero.
-	peakLoadBytes int64
-	retargetTime  time.Time
-	load          loadMeter
+	peakLoadBytes                 int64
+	retargetTime, onwardCheckTime time.Time
+	load                          loadMeter
 }
 
 func (m *managedMigration) addReply(reply leaseReply, roundTrip time.Duration) {

@@ -11,6 +11,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/base/workqueue"
+	"evac/internal/cluster/liveness"
 	"evac/internal/cluster/ownership/vmrecord"
 	"evac/internal/cluster/placement"
 	"evac/internal/control/supervisor"
@@ -40,6 +41,8 @@ type reservations struct {
 	failures targetFailures
 	// startFailures holds, for each VM, the targets that could not start its guest.
 	startFailures map[ids.VMID]targetFailures
+	// targetLossTime is when a target with room last began to fail.
+	targetLossTime time.Time
 }
 
 // setWaiting takes the VMs that fit before the deadline and the others, each in plan order.
@@ -88,7 +91,7 @@ func (r *reservations) returnReservation(record vmrecord.Record, target vmrecord
 func (r *reservations) avoidTarget(host ids.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failures.addFailure(host, time.Now())
+	r.addFailureLocked(r.failures, host)
 	maps.DeleteFunc(r.held, func(_ ids.VMID, held reservation) bool { return held.target.Host == host })
 	workqueue.Notify(r.wake)
 }
@@ -102,7 +105,21 @@ func (r *reservations) avoidTargetFor(vm ids.VMID, host ids.HostID) {
 	if r.startFailures[vm] == nil {
 		r.startFailures[vm] = targetFailures{}
 	}
-	r.startFailures[vm].addFailure(host, now)
+	r.addFailureLocked(r.startFailures[vm], host)
+}
+
+func (r *reservations) addFailureLocked(failures targetFailures, host ids.HostID) {
+	if failures[host].count == 0 && !r.evacuator.Liveness.GetStatus(host).Leaving {
+		r.targetLossTime = time.Now()
+	}
+	failures.addFailure(host, time.Now())
+}
+
+// mayRegainTarget reports whether a failed search is no shortage yet: a target may be in its first backoff, or its agent may be restarting.
+func (r *reservations) mayRegainTarget() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.targetLossTime) < liveness.FailureTimeout
 }
 
 // getFailureCount returns how many migrations to host have failed in a row, without the failed starts of other VMs than vm.
@@ -213,6 +230,9 @@ func (r *reservations) renewReservation(ctx context.Context, record vmrecord.Rec
 		return
 	}
 	if err != nil {
+		if !errors.Is(err, placement.ErrNoCapacity) && !errors.Is(err, errTargetDegraded) {
+			r.targetLossTime = time.Now()
+		}
 		delete(r.held, record.ID)
 		workqueue.Notify(r.wake)
 		return
@@ -250,7 +270,7 @@ func (r *reservations) reserveCapacity(ctx context.Context, record vmrecord.Reco
 	}
 	if err == nil {
 		r.addReservation(record.ID, target)
-	} else if !errors.Is(err, placement.ErrMakingRoom) {
+	} else if !errors.Is(err, placement.ErrMakingRoom) && !r.mayRegainTarget() {
 		r.evacuator.reportShortage(record, err)
 	}
 }

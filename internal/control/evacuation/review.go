@@ -3,6 +3,7 @@ package evacuation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"evac/internal/control/supervisor"
@@ -68,9 +69,20 @@ func (d *decider) reviewTransfer(transfer Transfer, isAtRisk bool) {
 	d.Actions = append(d.Actions, action)
 }
 
+// reviewOnwardMove follows reviewTransfer. A VM that could not move on from its target is better off on the host that lasts longer.
+func (d *decider) reviewOnwardMove(vm *VM) {
+	isCanceled := slices.ContainsFunc(d.Actions, func(action Action) bool { return action.VM == vm && action.Kind == ActionCancel })
+	if !isCanceled && vm.Outgoing != nil && vm.Outgoing.Phase <= supervisor.PhasePrecopy && vm.Target.IsLeaving && vm.Target.TimeToDeadline < d.TimeToDeadline {
+		d.Actions = append(d.Actions, Action{Kind: ActionCheckOnwardRoom, VM: vm, Reason: fmt.Errorf("host %s %w", vm.Target.Name, errTargetLeaving)})
+	}
+}
+
 // shouldAbandonLeavingTarget takes the time that the target needs to move the VM on.
 func (d *decider) shouldAbandonLeavingTarget(transfer Transfer, onwardTime time.Duration) bool {
 	target, sentBytes, rate := transfer.state.Target, getSentWireBytes(transfer.state.Outgoing), d.getBestRate()
+	if d.TimeToDeadline == noDeadline && target.TimeToDeadline != noDeadline {
+		return true
+	}
 	restartBytes := sentBytes + transfer.Bytes
 	for _, saved := range d.Plan.Saved {
 		if saved.state != transfer.state {

@@ -30,8 +30,6 @@ var (
 	CancelMigrationMethod = transport.Method[migration.Key, struct{}]{Name: "host.cancel-migration", Class: linksched.ClassControl}
 )
 
-var errCanceled = errors.New("canceled by the operator")
-
 // handleMigrate lets the migration outlive its caller; only CancelMigrationMethod ends it early.
 func (c *Controller) handleMigrate(ctx context.Context, _ ids.HostID, request MigrateRequest) (supervisor.MigrationResult, error) {
 	record, err := c.waitUntilMovable(ctx, request.Key)
@@ -75,5 +73,5 @@ func (c *Controller) waitUntilMovable(ctx context.Context, key migration.Key) (v
 }
 
 func (c *Controller) handleCancelMigration(_ context.Context, _ ids.HostID, key migration.Key) (struct{}, error) {
-	return struct{}{}, c.Supervisor.CancelMigration(key, errCanceled)
+	return struct{}{}, c.Supervisor.CancelMigration(key, supervisor.ErrCanceled)
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"evac/internal/control/lifecycle"
 	"evac/internal/memory/migration"
 )
+
+// ErrCanceled is the reason of an operator's CancelMigration.
+var ErrCanceled = errors.New("canceled by the operator")
 
 // MigrationRequest asks for the migration of a movable instance.
 type MigrationRequest struct {

@@ -12,6 +12,7 @@ import (
 	"evac/internal/agent"
 	"evac/internal/cluster/membership"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
 	"evac/internal/vm/driver"
 )
 
@@ -117,5 +118,16 @@ func TestButtonIsPressedAgainBesideSlowTargets(t *testing.T) {
 		if pressCount.Load() != 1 {
 			t.Errorf("the button was pressed %d times, expected %d", pressCount.Load()+ignoredCount, ignoredCount+1)
 		}
+	})
+}
+
+func TestMoveOfALateGuestEndsAfterItsNoticeIsCanceled(t *testing.T) {
+	runWithSlowHosts(t, []string{"host-0", "host-1", "host-2"}, func(_ *testing.T, c *Cluster, source *Host, _ *atomic.Int64) {
+		setWorkload(c, subjectVM, HotWorkload)
+		c.RequireNoError(source.Revoke(20 * time.Second))
+		time.Sleep(2 * time.Second)
+		source.GetNode().Controller.ApplyChange(hostcontrol.Change{WithdrawNotice: true})
+		waitUntilEmpty(c, 5*time.Minute, source)
+		requireBootCount(c, subjectVM, 1)
 	})
 }

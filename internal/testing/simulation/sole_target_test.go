@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	evacv1 "evac/api/evac/v1"
+	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/control/hostcontrol"
+	"evac/internal/control/supervisor"
+	"evac/internal/operator/apiserver"
+)
+
+// createVMsWithSoleTarget cordons every host but source and target.
+func createVMsWithSoleTarget(c *Cluster, specs ...*evacv1.VMSpec) (source, target *Host) {
+	source, target = c.ListHosts()[3], c.ListHosts()[4]
+	createVMsOn(c, source, specs...)
+	setCordoned(c, false, target)
+	c.WaitUntilConverged()
+	return source, target
+}
+
+func TestVMStaysIfItsSoleTargetLeavesFirst(t *testing.T) {
+	for name, change := range map[string]hostcontrol.Change{"drain": {Drain: true}, "notice": {Revoke: true, Notice: 10 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, slowMoveOptions, func(_ *testing.T, c *Cluster) {
+				source, target := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: subjectVM, MemoryBytes: 8 * DefaultMemoryBytes})
+				source.GetNode().Controller.ApplyChange(change)
+				waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.SentBytes > 3*DefaultMemoryBytes })
+				c.RequireNoError(target.Revoke(2 * time.Minute))
+				time.Sleep(15 * time.Second)
+				waitUntilOnlyGuestIsOn(c, subjectVM, time.Second, source)
+			})
+		})
+	}
+}
+
+func TestEndOfOneMoveWarnsNoOtherGuest(t *testing.T) {
+	for name, endMove := range map[string]func(c *Cluster, source, target *Host){
+		"stop": func(c *Cluster, source, _ *Host) { c.RequireNoError(source.StopVM("first")) },
+		"cancel": func(c *Cluster, source, _ *Host) {
+			_, err := CallAPI(source, (*apiserver.Server).CancelMigration, &evacv1.CancelMigrationRequest{Name: "first"})
+			c.RequireNoError(err)
+		},
+		"agent restart": func(_ *Cluster, _, target *Host) {
+			target.KillAgent()
+			time.Sleep(2 * time.Second)
+			target.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runParallelCluster(t, slowMoveOptions, func(t *testing.T, c *Cluster) {
+				source, target := createVMsWithSoleTarget(c, &evacv1.VMSpec{Name: "first", MemoryBytes: 6 * DefaultMemoryBytes, Priority: 1}, &evacv1.VMSpec{Name: subjectVM})
+				c.RequireNoError(source.Revoke(2 * time.Minute))
+				waitUntilOutgoing(c, source, func(status *supervisor.MigrationStatus) bool { return status.SentBytes > 0 })
+				endMove(c, source, target)
+				waitUntilOnlyGuestIsOn(c, subjectVM, time.Minute, target)
+				if hasEvent(c, subjectVM, vmrecord.EventRestartExpected) || hasEvent(c, subjectVM, vmrecord.EventCapacityNeeded) {
+					t.Errorf("VM %s has a warning or a shortage, expected neither beside a target with room", subjectVM)
+				}
+			})
+		})
+	}
+}
