@@ -26,6 +26,15 @@ type membershipTarget struct {
 	// callTime orders competing calls. adoptionTime is when the leader learned of hosts.
 	callTime, adoptionTime time.Time
 	expiryTime             time.Time
+	barrier                writeBarrier
+}
+
+// writeBarrier is an empty entry whose acknowledgements show which members can write their logs.
+type writeBarrier struct {
+	// index is zero until the entry is proposed.
+	index        uint64
+	proposalTime time.Time
+	isRepeated   bool
 }
 
 func (t membershipTarget) isActive() bool { return time.Now().Before(t.expiryTime) }
@@ -41,7 +50,7 @@ func (r *replica) processSetMembers(q *request) bool {
 		*target = membershipTarget{hosts: q.Hosts}
 	}
 	if !target.isActive() {
-		target.adoptionTime = now
+		target.adoptionTime, target.barrier = now, writeBarrier{}
 		clear(r.leadership.answered)
 		// Only a member has had the time since the previous target to catch up.
 		members := r.storage.Config.listAllHosts()
@@ -151,9 +160,14 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 	}
 	// A target that trades a working voter for a suspect one was chosen before their roles were reversed.
 	isOutdated := slices.ContainsFunc(next.Members, func(m member) bool { return m.isNewVoter() && r.isNewlySuspect(m.Host) }) &&
-		slices.ContainsFunc(next.Members, func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.getHostStatus(m.Host).Leaving })
+		len(next.listHosts(func(m member) bool { return m.isOutgoing() && isCurrent(m) && !r.node.getHostStatus(m.Host).Leaving })) >
+			len(next.listHosts(func(m member) bool { return m.Role == roleIncoming }))
+	isShrinking := len(next.listHosts(member.isNewVoter)) < len(next.listHosts(member.isOldVoter))
 	switch l := r.leadership; {
 	case isOutdated || !next.hasQuorum(isCurrent):
+		l.target.barrier = writeBarrier{}
+	case isShrinking && !r.confirmWritableQuorum(next):
+		// Fewer voters tolerate fewer losses. An entry that cannot commit now might do so after those losses.
 	case next.hasQuorum(func(m member) bool { return m.ID == r.id || l.answered[m.ID] }):
 		r.proposeConfiguration(next)
 	case !l.voterProbeSent:
@@ -167,6 +181,26 @@ func (r *replica) enterJoint(selected map[uint64]bool) {
 		}
 		r.wakeReplica()
 	}
+}
+
+// confirmWritableQuorum reports whether a quorum of next has just stored a writeBarrier, and proposes one if necessary.
+// A heartbeat cannot show that, because a member with a stalled log answers it.
+func (r *replica) confirmWritableQuorum(next configuration) bool {
+	barrier, matchIndexes := &r.leadership.target.barrier, r.getMatchIndexes()
+	if barrier.index != 0 {
+		if !next.hasQuorum(func(m member) bool { return r.isResponsive(m) && matchIndexes[m.ID] >= barrier.index }) {
+			return false
+		}
+		// The first acknowledgements of a slow barrier are outdated. More than one repetition would starve slow volumes.
+		if barrier.isRepeated || time.Since(barrier.proposalTime) < liveness.SuspectTimeout+3*r.node.getWriteLatency() {
+			return true
+		}
+	}
+	// r.storage lacks the entries of a pending Ready, after which advanceState calls again.
+	if r.wakeReplica(); !r.raw.HasReady() && r.raw.Propose(nil) == nil {
+		*barrier = writeBarrier{index: r.storage.getLastPosition().Index + 1, proposalTime: time.Now(), isRepeated: barrier.index != 0}
+	}
+	return false
 }
 
 // isNewlySuspect reports whether host is suspect, and the caller of SetMembers may not have known that.

@@ -6,7 +6,6 @@ import (
 
 	"evac/internal/cluster/catalog"
 	"evac/internal/cluster/liveness"
-	"evac/internal/testing/knownbug"
 )
 
 // The stalled log keeps the removal of the isolated voters from committing until they return.
@@ -31,13 +30,11 @@ func TestGroupsSurviveTwoLossesDuringUncommittedRemoval(t *testing.T) {
 		}
 		c.Heal()
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "removal-commits-after-two-losses", func(t testing.TB) {
-			for _, group := range catalog.ListGroups() {
-				if current, _ := c.takeSnapshot().getLeader(group); current == nil {
-					info, _ := leader.node.Groups.GetLocalInfo(group)
-					t.Fatalf("a group has no leader, although three of its five voters run: %+v", info)
-				}
+		for _, group := range catalog.ListGroups() {
+			if current, _ := c.takeSnapshot().getLeader(group); current == nil {
+				info, _ := leader.node.Groups.GetLocalInfo(group)
+				t.Fatalf("a group has no leader, although three of its five voters run: %+v", info)
 			}
-		})
+		}
 	})
 }
