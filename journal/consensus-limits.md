@@ -22,7 +22,6 @@ A model went through these leads and limits. "Not reproduced" means that the nam
 | Raft tombstones and the watermarks of former peers never expire. | A member of any age may return, and only they stop it from acting on a state that it has lost. Any expiry trades that safety for 75 MB per 100,000 VMs. |
 | Copies of damaged journals, and objects from before a recovery, are kept. | They may be the last trace of a disk's writes, and no committed record can show that they are not. Each arises only from damage or from an operator's command. |
 | A machine vanished 11 s after its host's release. | A released host has nothing that the cluster needs, and the run's checks of data and restarts held. Its logs are gone, so the cause cannot be traced. |
-| With three voters, a notice left two in one zone, and a later cut between two zones restarted a healthy VM (one of five runs of an independent check, by a model). | Voters follow the disk replicas, which can be in two zones for a while. A majority had lost the owner, so the eviction is the documented one, and no write was lost. Choosing voters apart from the replicas would avoid this case, and was not attempted (`zone-majority-in-partition`). |
 | An agent that cannot write its Raft store exits, and ends its guests. | That is a crash of one host: its VMs restart with every acknowledged write. After a failed sync the store's content is unknown, so the agent must not vote. docs/guarantees.md excepts it from adoption. |
 | Writes took 16 to 23 s after a zone was cut off. | None was lost, and the zone's replicas were removed within the promised time. The rest was [a queue in the client](fault-matrix.md#disk-writes-after-a-zone-is-cut-off) on a saturated machine. |
 | The tests on real processes allow pauses of 5 or 30 s, or ignore them. | This is a gap of the tests: they share processors, so a limit of 200 ms would measure the other tests. The drills check the limit, and `TestCutLinkBetweenTargetAndLeaderDoesNotProlongPause` does in virtual time. In `agent-restarts` a pause contains the agent's restart, and does exceed 200 ms; the alternative is to lose the guest's memory. |

@@ -35,7 +35,8 @@ type VoterRequest struct {
 	// Key spreads the choices of different groups over the fleet.
 	Key   uint64
 	Count int
-	// Required hosts are taken first, in order, unless they are unfit.
+	// Required hosts are taken first, in order, unless they are unfit. One that would give its zone a majority yields
+	// to a host that would not.
 	Required []ids.HostID
 	// Current holds the healthy voters. They stay eligible whatever gossip says about them.
 	Current []ids.HostID
@@ -87,18 +88,49 @@ func (p *Placer) IsUnfitVoter(host ids.HostID) bool {
 	return member.IsUnfitVoter
 }
 
+// GetZone returns "" for an unknown host.
+func (p *Placer) GetZone(host ids.HostID) string {
+	member, _ := p.Members.GetMember(host)
+	return member.Zone
+}
+
+// FindMajorityZone returns the zone that has more than half of voters, if there is one.
+func (p *Placer) FindMajorityZone(voters []ids.HostID) (zone string, found bool) {
+	zoneCounts := map[string]int{}
+	for _, voter := range voters {
+		zone = p.GetZone(voter)
+		if zoneCounts[zone]++; 2*zoneCounts[zone] > len(voters) {
+			return zone, true
+		}
+	}
+	return "", false
+}
+
 func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
-	voters := slices.DeleteFunc(slices.Clone(request.Required), p.IsUnfitVoter)
-	voters = voters[:min(len(voters), request.Count)]
+	required := slices.DeleteFunc(slices.Clone(request.Required), p.IsUnfitVoter)
+	// An owner that is cut from the only zone of its disk cannot run, so that zone must be able to evict it.
+	isSingleZone := len(required) >= DiskReplicaCount &&
+		!slices.ContainsFunc(required, func(host ids.HostID) bool { return p.GetZone(host) != p.GetZone(required[0]) })
+	zoneCounts := map[string]int{}
+	staysMinority := func(zone string) bool { return zoneCounts[zone] < request.Count/2 }
+	var voters []ids.HostID
+	for _, host := range required {
+		if zone := p.GetZone(host); len(voters) < request.Count && (isSingleZone || staysMinority(zone)) {
+			voters = append(voters, host)
+			zoneCounts[zone]++
+		}
+	}
 	if len(voters) == request.Count {
 		return voters
 	}
-	zoneCounts := map[string]int{}
-	for _, voter := range voters {
-		member, _ := p.Members.GetMember(voter)
-		zoneCounts[member.Zone]++
+	known := slices.Concat(required, request.Current)
+	getRequiredRank := func(member membership.Member) int {
+		if index := slices.Index(required, member.ID); index >= 0 {
+			return index
+		}
+		return len(required)
 	}
-	isCurrent := func(member membership.Member) bool { return slices.Contains(request.Current, member.ID) }
+	isCurrent := func(member membership.Member) bool { return slices.Contains(known, member.ID) }
 	isEligible := func(member membership.Member) bool {
 		return !slices.Contains(voters, member.ID) && !slices.Contains(request.Excluded, member.ID)
 	}
@@ -107,7 +139,7 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 		isAvailable := !member.Leaving || request.IsNew
 		return member.Role != membership.RoleAgent || !member.Alive || !isAvailable || !isEligible(member) || isCurrent(member)
 	})
-	for _, host := range request.Current {
+	for _, host := range known {
 		member, _ := p.Members.GetMember(host)
 		if member.ID = host; isEligible(member) {
 			candidates = append(candidates, member)
@@ -128,6 +160,8 @@ func (p *Placer) selectVoters(request VoterRequest) []ids.HostID {
 				preferTrue(isOpen(a) || !a.Leaving || a.CatalogShards != 0, isOpen(b) || !b.Leaving || b.CatalogShards != 0),
 				preferTrue(!a.IsUnfitVoter, !b.IsUnfitVoter),
 				preferTrue(!a.IsUnfitVoter || isCurrent(a), !b.IsUnfitVoter || isCurrent(b)),
+				preferTrue(staysMinority(a.Zone), staysMinority(b.Zone)),
+				cmp.Compare(getRequiredRank(a), getRequiredRank(b)),
 				cmp.Compare(zoneCounts[a.Zone], zoneCounts[b.Zone]),
 				preferTrue(request.Sticky && isCurrent(a), request.Sticky && isCurrent(b)),
 				preferTrue(!a.LastResort, !b.LastResort),

@@ -12,9 +12,13 @@ import (
 	"evac/internal/cluster/multiraft"
 	"evac/internal/cluster/ownership/quorumcheck"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/cluster/placement"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
 )
+
+// maxWitnessCount bounds the hosts that one call of isCutFromMajorityZone asks.
+const maxWitnessCount = 3
 
 // syncOwnerMethod makes a voter send its record of a VM to the owner, on behalf of a leader that cannot.
 var syncOwnerMethod = transport.Method[ids.VMID, struct{}]{Name: "reconciler.sync-owner", Class: linksched.ClassControl}
@@ -45,7 +49,9 @@ func (r *Reconciler) reconcileContacts(ctx context.Context, group ids.GroupID) (
 		return nil
 	}
 	contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, hosts)
-	if slices.ContainsFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 }) {
+	// Only a leader that reaches the owner's zone can end a zone's majority by adding a voter there.
+	needsVoterNearOwner := slices.Contains(failed, record.Owner.Host) && r.isCutFromMajorityZone(ctx, info, record.Owner.Host)
+	if needsVoterNearOwner || slices.ContainsFunc(r.listFailedHosts(info.Voters...), func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 }) {
 		r.transferToBestConnectedVoter(info, contacts)
 	}
 	if witnesses := contacts.ListWitnesses(record.Owner.Host); slices.Contains(failed, record.Owner.Host) && len(witnesses) > 0 {
@@ -77,22 +83,39 @@ func (r *Reconciler) listDisputedVoters(ctx context.Context, info multiraft.Grou
 		member, _ := r.Placer.Members.GetMember(host)
 		return member.Leaving
 	})
-	contacts := quorumcheck.FetchContacts(ctx, r.Transport, r.Liveness, info.Voters, failed)
-	return slices.DeleteFunc(failed, func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) == 0 })
+	disputed := quorumcheck.ListDisputedHosts(ctx, r.Transport, r.Liveness, info.Voters, failed)
+	return slices.DeleteFunc(failed, func(host ids.HostID) bool {
+		return !slices.Contains(disputed, host) && !r.isCutFromMajorityZone(ctx, info, host)
+	})
 }
 
-// givesZoneMajority reports whether one zone has a majority of next, but not of current.
+// isCutFromMajorityZone reports whether another zone than that of the silent host has a majority of the voters, and a host of
+// a third zone that could take a vote has contact with it. That majority is then the view from one side of a partition.
+func (r *Reconciler) isCutFromMajorityZone(ctx context.Context, info multiraft.GroupInfo, host ids.HostID) bool {
+	majorityZone, found := r.Placer.FindMajorityZone(info.Voters)
+	hostZone := r.Placer.GetZone(host)
+	if !found || majorityZone == hostZone {
+		return false
+	}
+	var witnesses []ids.HostID
+	members := r.Placer.Members.ListMembers()
+	for _, index := range rand.Perm(len(members)) {
+		member := members[index]
+		if len(witnesses) < maxWitnessCount && member.Zone != majorityZone && member.Zone != hostZone &&
+			placement.IsUsable(member) && !member.IsUnfitVoter && !r.Liveness.GetStatus(member.ID).Suspect {
+			witnesses = append(witnesses, member.ID)
+		}
+	}
+	return quorumcheck.IsReachedByAny(ctx, r.Transport, witnesses, host)
+}
+
+// givesZoneMajority reports whether a new voter gives one zone a majority of next, which it does not have of current.
 func (r *Reconciler) givesZoneMajority(current, next []ids.HostID) bool {
-	getZone := func(host ids.HostID) string {
-		member, _ := r.Placer.Members.GetMember(host)
-		return member.Zone
+	zone, found := r.Placer.FindMajorityZone(next)
+	if currentZone, hasMajority := r.Placer.FindMajorityZone(current); !found || hasMajority && currentZone == zone {
+		return false
 	}
-	hasMajority := func(zone string, voters []ids.HostID) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(host ids.HostID) bool { return getZone(host) != zone })) > len(voters)
-	}
-	return slices.ContainsFunc(next, func(host ids.HostID) bool {
-		return !slices.Contains(current, host) && hasMajority(getZone(host), next) && !hasMajority(getZone(host), current)
-	})
+	return slices.ContainsFunc(next, func(host ids.HostID) bool { return !slices.Contains(current, host) && r.Placer.GetZone(host) == zone })
 }
 
 // hasCutLink reports whether two voters that both answer lack contact with each other.

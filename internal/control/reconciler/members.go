@@ -178,7 +178,7 @@ func (r *Reconciler) chooseVoters(ctx context.Context, request placement.VoterRe
 			return voters, err
 		}
 	}
-	// During a partial partition the leader only fills vacancies. The error makes it ask the other voters again.
+	// During a partial partition the leader only fills vacancies and ends a zone's majority. The error makes it ask the other voters again.
 	request.Current = slices.Concat(request.Current, disputed)
 	request.Excluded = slices.DeleteFunc(slices.Clone(request.Excluded), func(host ids.HostID) bool { return slices.Contains(disputed, host) })
 	request.Required = slices.DeleteFunc(slices.Clone(request.Current), func(host ids.HostID) bool { return !slices.Contains(info.Voters, host) })

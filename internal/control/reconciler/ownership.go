@@ -24,6 +24,9 @@ const (
 	syncTimeout = time.Second
 	// deadlineTolerance is the smallest correction of vmrecord.Record.OwnerDeadline that is committed.
 	deadlineTolerance = time.Second
+	// zoneSpreadTimeout is how long an eviction waits for a group to move a vote out of its majority's zone. It covers
+	// an election, a leader transfer and the replacement of a new member that stalls.
+	zoneSpreadTimeout = 15 * time.Second
 	// A guest that keeps failing is restarted after restartBackoff, doubled per further failure.
 	restartBackoff    = 250 * time.Millisecond
 	maxRestartBackoff = 30 * time.Second
@@ -134,6 +137,9 @@ func (r *Reconciler) superviseFailedOwner(ctx context.Context, record vmrecord.R
 	// timeout once they are connected again. After a crash that time has passed already.
 	silence := r.Liveness.GetWitnessedSilence(record.Owner.Host, info.Voters)
 	if silence >= timeout {
+		if silence < timeout+zoneSpreadTimeout && r.isCutFromMajorityZone(ctx, info, record.Owner.Host) {
+			return fmt.Errorf("host %s runs, but is cut from the zone with most voters of VM %s", record.Owner.Name, record.Spec.Name)
+		}
 		return r.evictFailedOwner(ctx, record, info, cause, timeout)
 	}
 	r.scheduleStep(r.ownershipQueue, record.ID, min(timeout-silence, liveness.FailureTimeout))

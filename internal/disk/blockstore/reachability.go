@@ -38,13 +38,12 @@ func (s *Store) handleUnreachable(ctx context.Context, _ ids.HostID, request unr
 	return isAttached && len(s.listResponsiveHosts(ctx, []ids.HostID{request.Host})) == 0, nil
 }
 
-// listDisputedHosts returns the staying hosts that have failed in the local view, but have contact with another voter of the
+// listDisputedHosts returns the staying hosts that have failed in the local view, but not in that of the voters of the
 // disk's group. They may be the only ones that the writer reaches, and the writer removes them otherwise.
 func (s *Store) listDisputedHosts(ctx context.Context, disk ids.VMID, hosts []ids.HostID) []ids.HostID {
 	failed := filterHosts(hosts, func(host ids.HostID) bool { return s.isFailed(host) && !s.isLeaving(host) })
 	_, info, _ := diskrecord.Type.GetLocal(s.config.Groups, disk)
-	contacts := quorumcheck.FetchContacts(ctx, s.config.Transport, s.config.Liveness, info.Voters, failed)
-	return filterHosts(failed, func(host ids.HostID) bool { return len(contacts.ListWitnesses(host)) > 0 })
+	return quorumcheck.ListDisputedHosts(ctx, s.config.Transport, s.config.Liveness, info.Voters, failed)
 }
 
 // isCutFromWriter reports whether a replica on host would only stall the writer until that removes it. A disk

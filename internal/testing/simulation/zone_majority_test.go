@@ -1,11 +1,10 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"evac/internal/testing/knownbug"
 )
 
 func TestZoneMajorityAfterNoticeRestartsNoVMInPartition(t *testing.T) {
@@ -30,14 +29,41 @@ func TestZoneMajorityAfterNoticeRestartsNoVMInPartition(t *testing.T) {
 		for zone, owner := range votersByZone {
 			moveVM(c, subjectVM, owner)
 			setCordoned(c, false, neighbors...)
-			c.AllowRestart(subjectVM)
 			c.BlockZonePair(zone, majorityZone)
 		}
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "zone-majority-in-partition", func(t testing.TB) {
-			if bootCount := c.GetVMStats(subjectVM).BootCount; bootCount != 1 {
-				t.Errorf("the VM has booted %d times, expected once", bootCount)
-			}
-		})
+		requireFirstBootWrites(c, subjectVM)
+		t.Logf("longest gap between packets: %v", c.GetVMStats(subjectVM).MaxPacketGap)
+		restoreCluster(c)
 	})
+}
+
+// Each partition leaves disks with two replicas in one zone when the next begins.
+func TestSuccessivePartitionsBetweenZonesRestartNoVM(t *testing.T) {
+	runParallelCluster(t, Options{HostCount: 9}, func(_ *testing.T, c *Cluster) {
+		names, hosts := createVMs(c, 6), c.ListHosts()
+		for index := range 3 {
+			c.BlockZonePair(hosts[index].Zone, hosts[index+1].Zone)
+			time.Sleep(20 * time.Second)
+			requireFirstBootWrites(c, names...)
+			c.Heal()
+			time.Sleep(4 * time.Second)
+		}
+		restoreCluster(c)
+	})
+}
+
+// requireFirstBootWrites fails unless each VM has never restarted, and has a write acknowledged within 2 s.
+func requireFirstBootWrites(c *Cluster, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		writeCount := c.GetVMStats(name).AcknowledgedWriteCount
+		requireBootCount(c, name, 1)
+		c.WaitUntil(2*time.Second, func() error {
+			if c.GetVMStats(name).AcknowledgedWriteCount == writeCount {
+				return fmt.Errorf("VM %s stays at %d acknowledged writes", name, writeCount)
+			}
+			return nil
+		})
+	}
 }

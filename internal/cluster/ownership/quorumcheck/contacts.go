@@ -57,6 +57,15 @@ func FetchContacts(ctx context.Context, t *transport.Transport, monitor *livenes
 	return contacts
 }
 
+// ListDisputedHosts returns those of failed whose failure the voters do not confirm: one of them has contact with the host, or
+// no majority answers. The result is empty before version.V3.
+func ListDisputedHosts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, voters, failed []ids.HostID) []ids.HostID {
+	contacts := FetchContacts(ctx, t, monitor, voters, failed)
+	return slices.DeleteFunc(slices.Clone(failed), func(host ids.HostID) bool {
+		return contacts == nil || 2*len(contacts) > len(voters) && len(contacts.ListWitnesses(host)) == 0
+	})
+}
+
 func listContacts(t *transport.Transport, monitor *liveness.Monitor, hosts []ids.HostID) []ids.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host ids.HostID) bool {
 		status := monitor.GetStatus(host)

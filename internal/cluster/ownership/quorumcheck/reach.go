@@ -44,11 +44,35 @@ func serveReach(t *transport.Transport, monitor *liveness.Monitor) {
 // local host has. It is false without an answer, and before version.V3.
 func IsCutFromHosts(ctx context.Context, t *transport.Transport, monitor *liveness.Monitor, candidate ids.HostID, hosts []ids.HostID, sufficientCount int) bool {
 	hosts = listContacts(t, monitor, hosts)
-	if len(hosts) == 0 || !t.GetVersions().IsEnabled(version.V3) {
-		return false
+	hasContact, isAnswered := fetchReach(ctx, t, candidate, reachRequest{Hosts: hosts, MinCount: min(len(hosts), sufficientCount)})
+	return isAnswered && !hasContact
+}
+
+// IsReachedByAny reports whether one of witnesses, which need not watch host, has contact with it. It is false before version.V3.
+func IsReachedByAny(ctx context.Context, t *transport.Transport, witnesses []ids.HostID, host ids.HostID) bool {
+	answers := make(chan bool, len(witnesses))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, witness := range witnesses {
+		go func() {
+			hasContact, _ := fetchReach(ctx, t, witness, reachRequest{Hosts: []ids.HostID{host}, MinCount: 1})
+			answers <- hasContact
+		}()
+	}
+	for range witnesses {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+func fetchReach(ctx context.Context, t *transport.Transport, host ids.HostID, request reachRequest) (hasContact, isAnswered bool) {
+	if len(request.Hosts) == 0 || !t.GetVersions().IsEnabled(version.V3) {
+		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	hasContact, err := reachMethod.Call(ctx, t, candidate, reachRequest{Hosts: hosts, MinCount: min(len(hosts), sufficientCount)})
-	return err == nil && !hasContact
+	hasContact, err := reachMethod.Call(ctx, t, host, request)
+	return hasContact, err == nil
 }
