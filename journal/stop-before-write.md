@@ -28,4 +28,4 @@ The first program loaded only for root: without `CAP_PERFMON` the verifier refus
 Packets between VMs leave in batches through the machine's own interface, and have no second check (`stop-before-send-between-vms`). A filter there was not built, because it would
 only move the race: the next hop is the receiving agent, which can be stopped between any check and its write to the guest, as can that guest before it reads.
 The same holds for a pause of the gateway's whole machine after the program has run. In each case the source sent the packet while it was the owner, and the gateway accepted it
-then. No receiver can tell that from a delay in the network.
+then. No receiver can tell that from a delay in the network. The receiver's host does [keep the order of epochs](old-packets-between-vms.md).

@@ -19,7 +19,7 @@
 //
 // The lease, the fences and the permit are checked for each packet immediately before its write to the device. The
 // process can be stopped between the two, so the kernel checks the expiry of the lease and the permit again. Packets
-// between VMs lack that second check.
+// between VMs instead get a tunnel.SenderTag, by which the receiving port drops those that a successor has overtaken.
 package gateway
 
 import (

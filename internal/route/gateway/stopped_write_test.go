@@ -172,13 +172,15 @@ func readProcessWord(process int, address uint64) uint64 {
 	return binary.NativeEndian.Uint64(word[:])
 }
 
-func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T) {
+// moveVMWhileGatewayIsStoppedBeforeSend starts a cluster whose gateway is about to send marker 1 from VM 1 to VM 2, and
+// moves VM 1 to target. markers receives the input of VM 2.
+func moveVMWhileGatewayIsStoppedBeforeSend(t *testing.T) (c *testCluster, target *overlay.Port, markers chan byte, resume func()) {
 	const paddingSize = 1000
-	c := startCluster(t)
+	c = startCluster(t)
 	child := exec.Command(getExecutablePath())
 	c.runGatewayCommand(child)
 	_, source := c.startMarkerClient()
-	markers := make(chan byte, 10)
+	markers = make(chan byte, 1<<16)
 	c.agents[2].openPort(2, 1).Deliver(func(packets [][]byte) {
 		for _, packet := range packets {
 			markers <- packet[27]
@@ -187,7 +189,7 @@ func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T)
 	c.createAddress(2)
 	c.waitUntilStats("VM 2 has a route", 0, func(stats Stats) bool { return stats.RouteCount == 2 })
 	process, packet := child.Process.Pid, append(buildPacket(getVMAddress(1), getVMAddress(2), 1), make([]byte, paddingSize)...)
-	resume := c.stopGatewayAtSyscall(process, source, packet, func(entry syscallEntry) bool {
+	resume = c.stopGatewayAtSyscall(process, source, packet, func(entry syscallEntry) bool {
 		if entry.number != unix.SYS_SENDMMSG {
 			return false
 		}
@@ -201,8 +203,36 @@ func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T)
 		return false
 	})
 	c.pauseSource(source, func() {})
-	target := c.agents[1].openPort(1, 2)
+	target = c.agents[1].openPort(1, 2)
 	startEchoGuest(target)
+	return c, target, markers, resume
+}
+
+func TestVMReceivesNoOldPacketAfterOneOfItsSuccessor(t *testing.T) {
+	c, target, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
+	c.setOwner(1, c.agents[1], 2)
+	sendUntilReceived := func(expected byte) {
+		c.waitUntil(fmt.Sprint("VM 2 receives marker ", expected), func() bool {
+			target.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), expected)})
+			for len(markers) > 0 {
+				if marker := <-markers; marker == 1 {
+					t.Fatal("VM 2 received the source's marker 1 after the target's marker 2")
+				} else if marker == expected {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	stopSecondGateway := c.startGateway(1)
+	sendUntilReceived(2)
+	stopSecondGateway()
+	resume()
+	sendUntilReceived(3) // It follows marker 1 through the first gateway.
+}
+
+func TestGatewayThatStopsBeforeItsSendPassesNoOldPacketToAnotherVM(t *testing.T) {
+	c, target, markers, resume := moveVMWhileGatewayIsStoppedBeforeSend(t)
 	resume()
 	target.SendPackets([][]byte{buildPacket(getVMAddress(1), getVMAddress(2), 2)})
 	c.waitUntil("a packet arrives", func() bool { return len(markers) > 0 })

@@ -257,7 +257,7 @@ func (e *Endpoint) handleBatch(messages []tunnel.Message, packetRun [][]byte) []
 	for i, message := range messages {
 		switch message.Kind {
 		case tunnel.KindToGuest:
-			e.flows.recordInput(message.From, message.Payload)
+			e.recordFlow(message)
 			packetRun = append(packetRun, message.Payload)
 			if i+1 < len(messages) {
 				if next := &messages[i+1]; next.Kind == message.Kind && next.VM == message.VM && next.Epoch == message.Epoch {

@@ -52,6 +52,7 @@ type Port struct {
 	target      ids.HostID
 	targetEpoch ids.Epoch
 	held        holdQueue
+	senders     senderTable
 	// redirectedGateways have acknowledged targetEpoch.
 	redirectedGateways []ids.HostID
 	// redirectCount is the number of running calls of redirectGateways. While it is positive, a closed port forwards.
@@ -106,7 +107,7 @@ func (p *Port) Deliver(deliver func(packets [][]byte)) {
 	p.restorePermits()
 	p.deliver = deliver
 	for packets := range slices.Chunk(p.held.takePackets(), deliveryBatchSize) {
-		deliver(packets)
+		p.deliverPacketsLocked(packets)
 	}
 	p.stopAnnouncementLocked()
 	p.announcementTimer = time.AfterFunc(announcementRepeatDelay, p.sendAnnouncement)
@@ -214,7 +215,7 @@ func (p *Port) receivePackets(packets [][]byte) bool {
 	case p.isFinishedLocked():
 		return false
 	case p.deliver != nil:
-		p.deliver(packets)
+		p.deliverPacketsLocked(packets)
 	case p.target != 0:
 		p.forwardPacketsLocked(packets)
 	default:

@@ -42,7 +42,7 @@ type Kind uint8
 // The values are part of the wire format.
 const (
 	// KindToGuest carries an IPv4 packet from a gateway or a previous owner. Epoch is that of the
-	// sender's route.
+	// sender's route. The packet may have a SenderTag.
 	KindToGuest Kind = iota + 1
 	// KindFromGuest carries an IPv4 packet from the owner at Epoch to a gateway.
 	KindFromGuest

@@ -1,0 +1,26 @@
+# A VM received its peer's old packet after a new one
+
+**Found by** a review of the [second check at the gateway](stop-before-write.md) (a model).
+
+**Symptom.** A gateway was stopped at the entry of its `sendmmsg`, with a packet from one VM to another. The sender moved, and reached the receiver through a second gateway.
+The first one continued, and the receiver got the old instance's packet after the new one's.
+
+**Cause.** The record to the receiving host did not name its sender, so nothing after the gateway's check could reject it.
+
+**Fix.** At cluster version 3 the gateway tags the packet with the sender's epoch, plus a hash of its VM, because an address can be reused. The receiving port drops a packet whose tag precedes the latest one from that address.
+It does so under the lock with which it delivers, so the order holds wherever a process is stopped. A datagram has only two spare bytes, so the tag replaces the destination address, which the port knows.
+
+| Rejected, not built | Why |
+|---|---|
+| The permit's expiry in the packet | The receiver would need an upper bound of each gateway's clock. It would drop the current owner's packets after any delay above 0.4 s, and could still be stopped after its check. |
+| A BPF filter on the gateway's other interfaces | They belong to the operator, and a batch is sealed together with clients' packets. It would miss delays in the network and on the receiving host. |
+
+**Cost.** A map update and a reading of the clock per packet between VMs; throughput was not measured. A source's last packet that its successor overtakes is now lost instead of reordered.
+With a probability of 2^-22, a VM that takes over an address is not heard by its predecessor's peers for up to four minutes.
+
+**Tests.** `TestVMReceivesNoOldPacketAfterOneOfItsSuccessor` failed three of three runs without the tag. `TestPortOrdersOnlyTheEpochsOfOneSender`.
+
+## What remains
+
+A receiver that has not heard the successor still gets the late packet (`stop-before-send-between-vms`). So does one that has moved since it heard it, because the tags stay behind.
+The source sent that packet as the owner. Excluding it in real time needs a check that is atomic with the guest's read, or a move that waits for every receiver.
