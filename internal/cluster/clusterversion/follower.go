@@ -60,7 +60,10 @@ type Follower struct {
 	FS      vfs.FS
 	// DataDirectory is empty for a node that stores nothing.
 	DataDirectory string
-	Logger        *slog.Logger
+	// AdoptsBeforeSaving is for a node whose stored formats do not depend on the version. A gateway must
+	// require permits also while its volume is full or stalled.
+	AdoptsBeforeSaving bool
+	Logger             *slog.Logger
 }
 
 // RestoreVersion adopts the stored version. It must precede the opening of the node's stores.
@@ -78,7 +81,7 @@ func (f Follower) FollowVersion(ctx context.Context) error {
 	var unsavedVersion version.Number
 	for delay := time.Duration(0); workqueue.Sleep(ctx, delay) == nil; delay = getPollDelay(max(f.Tracker.GetClusterVersion(), unsavedVersion)) {
 		latest := findLatestVersion(f.Members.ListMembers())
-		if latest <= f.Tracker.GetClusterVersion() {
+		if latest <= f.Tracker.GetClusterVersion() && (latest == 0 || latest != unsavedVersion) {
 			continue
 		}
 		if err := f.Tracker.GetSupportedRange().ValidateClusterVersion(latest); err != nil {
@@ -88,12 +91,16 @@ func (f Follower) FollowVersion(ctx context.Context) error {
 			}
 			return err
 		}
+		if f.AdoptsBeforeSaving {
+			f.adoptVersion(latest)
+		}
 		if err := f.saveVersion(latest); err == nil {
+			unsavedVersion = 0
 			f.Logger.Info("adopted the cluster version", "version", latest)
 			f.adoptVersion(latest)
 		} else if unsavedVersion != latest {
 			unsavedVersion = latest
-			f.Logger.Error("cannot store the cluster version, so its features stay disabled on this node", "version", latest, "error", err)
+			f.Logger.Error("cannot store the cluster version", "version", latest, "features_enabled", f.AdoptsBeforeSaving, "error", err)
 		}
 	}
 	return nil

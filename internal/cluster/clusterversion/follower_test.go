@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"evac/internal/cluster/membership"
 	"evac/internal/format/version"
 )
@@ -35,4 +37,25 @@ func TestNewNodeAdoptsTheVersionWhenItJoins(t *testing.T) {
 			t.Error("version 3 is disabled 40 ms after the join")
 		}
 	})
+}
+
+func TestVersionThatCannotBeStoredIsAdoptedOnlyWithAdoptsBeforeSaving(t *testing.T) {
+	for _, adoptsBeforeSaving := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			files := vfs.NewMem()
+			follower := Follower{
+				Tracker: version.NewTracker(version.Supported), Members: joiningDirectory{}, Logger: slog.New(slog.DiscardHandler),
+				FS: files, DataDirectory: "/missing", AdoptsBeforeSaving: adoptsBeforeSaving,
+			}
+			go func() { _ = follower.FollowVersion(t.Context()) }()
+			if time.Sleep(2 * pollInterval); follower.Tracker.IsEnabled(version.V3) != adoptsBeforeSaving {
+				t.Errorf("the version is %d with AdoptsBeforeSaving %t", follower.Tracker.GetClusterVersion(), adoptsBeforeSaving)
+			}
+			_ = files.MkdirAll(follower.DataDirectory, 0o700)
+			time.Sleep(2 * pollInterval)
+			if stored, err := LoadVersion(files, follower.DataDirectory, version.Supported); stored != version.V3 {
+				t.Errorf("the stored version is %d with error %v, expected 3", stored, err)
+			}
+		})
+	}
 }

@@ -168,7 +168,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("start transport on %s: %w", config.Address, err)
 	}
 	defer peers.Close()
-	versions := clusterversion.Follower{Tracker: peers.GetVersions(), Members: members, FS: vfs.Default, DataDirectory: config.DataDirectory, Logger: logger}
+	versions := clusterversion.Follower{Tracker: peers.GetVersions(), Members: members, FS: vfs.Default, DataDirectory: config.DataDirectory, AdoptsBeforeSaving: true, Logger: logger}
 	if err := versions.RestoreVersion(); err != nil {
 		return err
 	}
