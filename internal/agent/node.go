@@ -159,6 +159,7 @@ func StartNode(config NodeConfig) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
+	config.Transport.SetStarting(false)
 	// Heartbeats from a start that fails, repeated every second, would prevent the failover of its VMs.
 	node.Liveness.Start()
 	node.Supervisor.AdoptOrphans()

@@ -166,7 +166,7 @@ func runComponents(ctx context.Context, config Config, authority *pki.Authority,
 		return err
 	}
 	cleanup.pushCloser(gossip.Close)
-	t, err := transport.New(transport.Config{Host: member.ID, Address: member.Address, Authority: authority, Scheduler: link, Resolve: gossip.Resolve, Logger: logger})
+	t, err := transport.New(transport.Config{Host: member.ID, Address: member.Address, Authority: authority, Scheduler: link, Resolve: gossip.Resolve, IsStarting: true, Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -213,3 +213,15 @@ func TestDatagramsRespectOneWayPartition(t *testing.T) {
 		}
 	})
 }
+
+func TestStartingHostIsUnreachableForMethodsThatItLacks(t *testing.T) {
+	runCluster(t, 2, 0, func(t *testing.T, c cluster) {
+		for isStarting, expected := range map[bool]error{true: transport.ErrUnreachable, false: transport.ErrUnknownMethod} {
+			c.hosts[2].SetStarting(isStarting)
+			_, err := transport.Method[int, int]{Name: "late"}.Call(t.Context(), c.hosts[1], 2, 0)
+			requireError(t, err, expected)
+			_, err = c.hosts[1].OpenStream(t.Context(), 2, "late", linksched.ClassControl)
+			requireError(t, err, expected)
+		}
+	})
+}

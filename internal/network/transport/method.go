@@ -110,9 +110,9 @@ func (t *Transport) startLocalCall(ctx context.Context, request frame, onResult 
 // runHandler returns the frame that answers request.
 func (t *Transport) runHandler(ctx context.Context, from ids.HostID, request frame) frame {
 	defer request.buffer.Release()
-	handler, ok := t.callHandlers.getHandler(request.name)
-	if !ok {
-		return newErrorFrame(request.value, fmt.Errorf("%w %q on host %s", ErrUnknownMethod, request.name, t.config.Host))
+	handler, err := findHandler(t, &t.callHandlers, request.name)
+	if err != nil {
+		return newErrorFrame(request.value, err)
 	}
 	response, err := handler(ctx, from, request.payload)
 	if len(response) > t.getPayloadLimit() {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 
 	"evac/internal/base/ids"
 	"evac/internal/network/linksched"
@@ -55,11 +54,7 @@ func (t *Transport) HandleStream(name string, handler func(from ids.HostID, stre
 }
 
 func (t *Transport) getStreamHandler(name string) (func(ids.HostID, *Stream), error) {
-	handler, ok := t.streamHandlers.getHandler(name)
-	if !ok {
-		return nil, fmt.Errorf("%w: stream %q on host %s", ErrUnknownMethod, name, t.config.Host)
-	}
-	return handler, nil
+	return findHandler(t, &t.streamHandlers, name)
 }
 
 func (t *Transport) acceptStream(conn *secureConn, from ids.HostID, name string, class linksched.Class) error {

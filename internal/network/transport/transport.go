@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"evac/internal/base/ids"
@@ -22,7 +23,7 @@ import (
 // Errors of calls and streams. They survive encoding, so a handler that returns the error of a
 // nested call passes its class on.
 var (
-	// ErrUnreachable means that no connection could be opened. The request was not sent.
+	// ErrUnreachable means that no connection could be opened, or that the host is starting. No handler has run.
 	ErrUnreachable = wire.NewError("transport.unreachable", "host is unreachable")
 	// ErrConnectionLost means that the connection failed. The handler may have run.
 	ErrConnectionLost = wire.NewError("transport.connection-lost", "connection lost")
@@ -54,7 +55,9 @@ type Config struct {
 	// Resolve returns the address of a peer. It must not block. If it does not know the peer, the
 	// address that the peer announced last is used.
 	Resolve func(ids.HostID) (netip.AddrPort, bool)
-	Logger  *slog.Logger
+	// IsStarting is the initial value of SetStarting.
+	IsStarting bool
+	Logger     *slog.Logger
 }
 
 // Transport connects one host to its peers. All methods are safe for concurrent use.
@@ -79,6 +82,7 @@ type Transport struct {
 	localMessages   *frameQueue
 	receiveBudget   receiveBudget
 	admissions      admissionLog
+	isStarting      atomic.Bool
 
 	mu               sync.RWMutex
 	closed           bool
@@ -101,6 +105,21 @@ func (r *registry[Handler]) getHandler(name string) (Handler, bool) {
 	value, _ := r.handlers.Load(name)
 	handler, ok := value.(Handler)
 	return handler, ok
+}
+
+// SetStarting says whether handlers are still being registered. A request without one then gets ErrUnreachable.
+func (t *Transport) SetStarting(isStarting bool) { t.isStarting.Store(isStarting) }
+
+// findHandler reads isStarting first, because the start may end after the lookup.
+func findHandler[Handler any](t *Transport, handlers *registry[Handler], name string) (handler Handler, err error) {
+	isStarting := t.isStarting.Load()
+	handler, found := handlers.getHandler(name)
+	if !found && isStarting {
+		err = fmt.Errorf("%w: host %s is still starting", ErrUnreachable, t.config.Host)
+	} else if !found {
+		err = fmt.Errorf("%w %q on host %s", ErrUnknownMethod, name, t.config.Host)
+	}
+	return handler, err
 }
 
 // New listens on config.Address.
@@ -133,6 +152,7 @@ func New(config Config) (*Transport, error) {
 		fullPacketBytes:  findFullPacketBytes(config),
 		segmentLimits:    segmentLimits{limitedPeers: map[ids.HostID]bool{}},
 	}
+	t.SetStarting(config.IsStarting)
 	if err := t.openSockets(); err != nil {
 		return nil, err
 	}
