@@ -62,7 +62,7 @@ func openStore(files vfs.FS, directory string, logger *slog.Logger) (*store, err
 	}
 	// The store is read only at startup, so it needs almost no block cache.
 	options := &pebble.Options{
-		FS:                 orderedMarkerFS{files},
+		FS:                 logFailureFS{orderedMarkerFS{files}, s},
 		CacheSize:          1 << 20,
 		MemTableSize:       1 << 20,
 		MaxOpenFiles:       64,
@@ -163,7 +163,11 @@ func (s *store) closeStore() error {
 			}
 		}()
 		s.calls.Wait()
-		result <- s.db.Close()
+		isHealthy, err := s.health.Err() == nil, s.db.Close()
+		if isHealthy {
+			err = errors.Join(err, context.Cause(s.health))
+		}
+		result <- err
 	}()
 	select {
 	case err := <-result:

@@ -53,3 +53,33 @@ func TestStoreFailureReachesWriterAndCloseReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedSyncInLogRotationReachesWriterAndKeepsSyncedValues(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	files, logger := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
+	s, err := openStore(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && isSync(operation) && strings.HasSuffix(operation.Path, ".log") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), testDirectory, logger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isFailing.Store(true)
+	for index := 0; err == nil && index < 4096; index++ {
+		var w writeBatch
+		w.setValue([]byte(rand.Text()), make([]byte, 4096))
+		err = s.commitBatch(&w)
+	}
+	if err == nil || !strings.Contains(err.Error(), errorfs.ErrInjected.Error()) {
+		t.Errorf("writes returned %v, expected the injected error", err)
+	}
+	_ = s.closeStore()
+	reopened, err := openStore(files.CrashClone(vfs.CrashCloneCfg{}), testDirectory, logger)
+	if err != nil || reopened.host.Host != s.host.Host {
+		t.Fatalf("the store opens with error %v, or without its host record", err)
+	}
+	_ = reopened.closeStore()
+}
