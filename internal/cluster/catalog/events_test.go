@@ -99,3 +99,23 @@ func TestEventsOfOneVMKeepTheirOrderUnderClockSkew(t *testing.T) {
 		t.Errorf("events are %v, expected the order %v", events, expected)
 	}
 }
+
+func TestRemovalOfAbandonedCreationEndsItsPublishedEvents(t *testing.T) {
+	for _, isPublished := range []bool{false, true} {
+		shard, entry := newTestShard(), Entry{Summary: newTestSummary(1), State: EntryAbandoned}
+		var expected, actual []vmrecord.EventType
+		if isPublished {
+			shard.appendMissingEvents(&entry, entry.Record.Events)
+			expected = []vmrecord.EventType{vmrecord.EventCreated, vmrecord.EventDeleted}
+		}
+		shard.putEntry(entry)
+		requireNoError(t, shard.removeEntry(entryKey{VM: 1, ReportsAbandonment: true}))
+		page, err := shard.listEvents(0, eventQuery{})
+		for _, event := range page.Events {
+			actual = append(actual, event.Type)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("events are %v with error %v, expected %v", actual, err, expected)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 )
 
@@ -24,6 +25,8 @@ type entryKey struct {
 	Replacement *vmrecord.Replacement `cbor:"320,keyasint,omitempty" since:"3"`
 	// ReplacedVM, unless it is zero, must have a PendingReplacement for an Unstage.
 	ReplacedVM ids.VMID `cbor:"321,keyasint,omitempty" since:"3"`
+	// ReportsAbandonment makes a removal append vmrecord.EventDeleted to the published events of an unfinished creation too.
+	ReportsAbandonment bool `cbor:"322,keyasint,omitempty" since:"3"`
 }
 
 type registerCommand struct {
@@ -77,6 +80,7 @@ func (c *Client) Remove(ctx context.Context, name string, vm ids.VMID, replaceme
 	}
 	isRequested := entry.Record.Spec.Address != "" || replacement != nil && replacement.Spec.Address == entry.Record.Address.String()
 	key := entryKey{Name: name, VM: vm, RetainsAddress: entry.State == EntryActive && isRequested, Replacement: replacement}
+	key.ReportsAbandonment = entry.State != EntryActive && c.Transport.GetVersions().IsEnabled(version.V3)
 	// The entry goes last, because only it lists the lenders.
 	for _, shard := range append(entry.Lenders, GetShard(name)) {
 		if err := c.proposeCommand(ctx, shard, command{Remove: &key}); err != nil {
@@ -184,7 +188,8 @@ func (s shardState) removeEntry(key entryKey) error {
 		s.Put(replacementPrefix+key.Replacement.Spec.Name, wire.Encode(PendingReplacement{ReplacedVM: key.VM, Replacement: *key.Replacement}))
 	}
 	// The VM's group was purged, or a forced recovery of the shard has lost the event.
-	if entry.State == EntryActive && !entry.Record.IsDeleted() && !s.isVersion1Command() {
+	isPublished := entry.State == EntryActive || key.ReportsAbandonment && entry.EventSequence > 0
+	if isPublished && !entry.Record.IsDeleted() && !s.isVersion1Command() {
 		s.appendVMEvent(entry.Record, vmrecord.Event{Time: s.commandTime, Type: vmrecord.EventDeleted, Epoch: entry.Record.Epoch})
 	}
 	return nil
