@@ -39,9 +39,18 @@ func parseAWSEvents(body []byte, now time.Time) (observation, error) {
 		default:
 			current.action = ActionCordon
 		}
-		result = mergeObservations(result, current)
+		result = mergeEvents(result, current, now)
 	}
 	return result, nil
+}
+
+// mergeEvents is mergeObservations, except that a time before now does not hide a later one.
+func mergeEvents(first, second observation, now time.Time) observation {
+	merged := mergeObservations(first, second)
+	if latest := max(first.deadlineSeconds, second.deadlineSeconds); merged.deadlineSeconds < min(latest, now.Unix()) {
+		merged.action, merged.deadlineSeconds = ActionDrain, latest
+	}
+	return merged
 }
 
 // mergeObservations returns the stronger action and the earlier deadline.

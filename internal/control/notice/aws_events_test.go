@@ -28,6 +28,8 @@ func TestParseAWSEvents(t *testing.T) {
 		formatEvent("system-maintenance", "active", early):    {action: ActionDrain},
 		formatEvent("instance-reboot", "active", "invalid"):   {action: ActionDrain},
 
+		formatEvent("instance-stop", "active", early) + "," + formatEvent("system-reboot", "active", "4 Jan 2027 09:00:00 GMT"): {action: ActionDrain, deadlineSeconds: earlyTime.Unix()},
+
 		formatEvent("system-reboot", "active", later) + "," + formatEvent("unknown", "active", early): {deadlineSeconds: earlyTime.Unix()},
 	} {
 		if result, err := parseAWSEvents([]byte("["+events+"]"), earlyTime.Add(-time.Minute)); err != nil || result != expected {

@@ -52,11 +52,11 @@ func (s *azureSource) pollSource(ctx context.Context) (observation, error) {
 		return observation{}, err
 	}
 	s.isEnabled = true
-	return parseAzureEvents(body, s.vmName)
+	return parseAzureEvents(body, s.vmName, time.Now().Add(s.client.clockOffset))
 }
 
 // parseAzureEvents ignores the events of other VMs, which Azure delivers to a whole availability set.
-func parseAzureEvents(body []byte, vmName string) (observation, error) {
+func parseAzureEvents(body []byte, vmName string, now time.Time) (observation, error) {
 	var document struct {
 		Events *[]struct {
 			EventType, NotBefore string
@@ -81,7 +81,7 @@ func parseAzureEvents(body []byte, vmName string) (observation, error) {
 		case isFreeze || err != nil:
 			result.action = ActionDrain
 		default:
-			result = mergeObservations(result, observation{deadlineSeconds: notBefore.Unix()})
+			result = mergeEvents(result, observation{deadlineSeconds: notBefore.Unix()}, now)
 		}
 	}
 	return result, nil

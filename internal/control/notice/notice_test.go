@@ -212,13 +212,15 @@ func TestParseAzureEvents(t *testing.T) {
 		formatEvent("Freeze", "set_1", early, 9):     {action: ActionDrain},
 		formatEvent("Freeze", "set_1", early, -1):    {action: ActionDrain},
 
+		formatEvent("Reboot", "set_1", "Mon, 4 Jan 2027 09:00:00 GMT", -1) + "," + formatEvent("Preempt", "set_1", early, -1): {action: ActionDrain, deadlineSeconds: earlySeconds},
+
 		formatEvent("Redeploy", "set_1", late, -1) + "," + formatEvent("Preempt", "set_1", early, -1): {deadlineSeconds: earlySeconds},
 	} {
-		if result, err := parseAzureEvents([]byte(`{"Events":[`+events+`]}`), "set_1"); err != nil || result != expected {
+		if result, err := parseAzureEvents([]byte(`{"Events":[`+events+`]}`), "set_1", time.Unix(earlySeconds-60, 0)); err != nil || result != expected {
 			t.Errorf("events %s give %+v and error %v, expected %+v", events, result, err, expected)
 		}
 	}
-	if _, err := parseAzureEvents([]byte(`{"error":"throttled"}`), "set_1"); err == nil {
+	if _, err := parseAzureEvents([]byte(`{"error":"throttled"}`), "set_1", time.Unix(earlySeconds-60, 0)); err == nil {
 		t.Error("a document without Events withdrew the notice")
 	}
 }
@@ -240,7 +242,7 @@ func FuzzParseResponses(f *testing.F) {
 		if notice := parseAWSInterruption(body).convertToNotice(time.Now(), 0); !notice.Drain && notice.Deadline.IsZero() {
 			t.Errorf("AWS interruption %q starts no evacuation", body)
 		}
-		if result, err := parseAzureEvents(body, "vm"); err != nil && result != (observation{}) {
+		if result, err := parseAzureEvents(body, "vm", time.Now()); err != nil && result != (observation{}) {
 			t.Errorf("Azure events %q give both %+v and error %v", body, result, err)
 		}
 	})
