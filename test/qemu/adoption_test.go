@@ -143,3 +143,21 @@ func TestGuestThatPowersOffWithoutAnAgentStaysStopped(t *testing.T) {
 		f.waitForVM("leaving", "is stopped", func(vm *evacv1.VM) bool { return vm.State == evacv1.VMState_VM_STATE_STOPPED })
 	})
 }
+
+// The guest writes faster than the link carries, so each migration is a post-copy of several seconds.
+func TestStreamedPostcopyOutlastsACutLinkAndEndsWithItsAgent(t *testing.T) {
+	sandboxtest.RunTest(t, func() {
+		f := startFixture(t, gigabit/8, false)
+		g := f.startRedisGuests(1, workload{filled: 64, workingSet: 64, perSecond: 200}, "--option=migration=qemu")[0]
+		target := f.startHeldMigration(g.vm.Spec.Name, sourceHost, "postcopy")
+		heal, err := f.testbed.InjectFault([]string{sourceHost}, testbed.PartialFault{Action: scenario.ActionCutPair, Peers: []string{target}})
+		requireNoError(t, err)
+		if host := f.requireSameBoot(g).Host; host != target {
+			t.Fatalf("the VM is on %s after a committed post-copy to %s", host, target)
+		}
+		requireNoError(t, heal())
+		f.startHeldMigration(g.vm.Spec.Name, target, "postcopy")
+		f.restartAgents(target)
+		f.waitForVM(g.vm.Spec.Name, "has restarted", func(vm *evacv1.VM) bool { return isRunning(vm) && vm.BootId != g.vm.BootId })
+	})
+}

@@ -61,12 +61,12 @@ func (o *outgoingMigration) dispatchTick(isLinkBusy bool) {
 	o.dispatchEventLocked(lifecycle.Event{Kind: lifecycle.Tick, Epoch: o.targetKey.Epoch, Observation: observation})
 }
 
-// getPath also returns the sender if that can change its path. A monitor's stream cannot reconnect.
-func (o *outgoingMigration) getPath() (migration.Path, *migration.Sender) {
+// getPath also returns the sender, if there is one yet.
+func (o *outgoingMigration) getPath() (migration.Path, memorySender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if sender, ok := o.sender.(*migration.Sender); ok {
-		return sender.GetPath(), sender
+	if o.sender != nil {
+		return o.sender.GetPath(), o.sender
 	}
 	return migration.Path{Target: o.request.Target.Host}, nil
 }

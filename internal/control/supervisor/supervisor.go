@@ -120,7 +120,7 @@ var errShutdown = errors.New("the agent is shutting down")
 
 // Start registers the supervisor's methods with the transport.
 func Start(config Config) *Supervisor {
-	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport), instances: map[migration.Key]*instance{}}
+	s := &Supervisor{Config: config, streams: streammigration.NewEngine(config.Transport, config.Migrations), instances: map[migration.Key]*instance{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.directory = directory.NewFollower(s.Transport, s.Members)
 	if s.started, s.adoptionErrors = make(chan struct{}), map[migration.Key]error{}; s.Keeper != nil {

@@ -22,6 +22,8 @@ type memorySender interface {
 	WaitUntilComplete(ctx context.Context) error
 	SetDeadline(deadline time.Time)
 	SetRank(rank int)
+	SetRelay(relay ids.HostID)
+	GetPath() migration.Path
 	GetProgress() migration.Progress
 	Close()
 }

@@ -17,6 +17,8 @@ const (
 	relayStreamName = "migration.relay.v1"
 	// A probe stream has probeBytes in each direction.
 	probeStreamName = "migration.probe.v1"
+	// MonitorResumeStreamName continues the stream of a guest's monitor; see package streammigration.
+	MonitorResumeStreamName = "streammigration.resume.v1"
 	// probeBytes fills a jumbo frame.
 	probeBytes = 9 << 10
 	// probeTimeout only frees a probe's resources. Callers judge the time that it takes.
@@ -29,26 +31,39 @@ type Path struct {
 }
 
 type relayRequest struct {
-	Target  ids.HostID      `cbor:"1,keyasint"`
-	Class   linksched.Class `cbor:"2,keyasint,omitempty"`
-	IsProbe bool            `cbor:"3,keyasint,omitempty"`
+	Target          ids.HostID      `cbor:"1,keyasint"`
+	Class           linksched.Class `cbor:"2,keyasint,omitempty"`
+	IsProbe         bool            `cbor:"3,keyasint,omitempty"`
+	IsMonitorResume bool            `cbor:"4,keyasint,omitempty" since:"3"`
+}
+
+// OpenMonitorResumeStream needs cluster version 3.
+func (e *Engine) OpenMonitorResumeStream(ctx context.Context, path Path) (*transport.Stream, error) {
+	return e.openRequestedStream(ctx, path.Relay, relayRequest{Target: path.Target, Class: linksched.ClassMigration, IsMonitorResume: true})
 }
 
 // openStream opens a stream of a session or a probe. Its bytes are counted under ClassMigration.
 func (e *Engine) openStream(ctx context.Context, path Path, class linksched.Class, isProbe bool) (*transport.Stream, error) {
+	return e.openRequestedStream(ctx, path.Relay, relayRequest{Target: path.Target, Class: class, IsProbe: isProbe})
+}
+
+func (e *Engine) openRequestedStream(ctx context.Context, relay ids.HostID, request relayRequest) (*transport.Stream, error) {
 	name := streamName
-	if path.Relay != 0 {
+	switch {
+	case relay != 0:
 		name = relayStreamName
-	} else if isProbe {
+	case request.IsProbe:
 		name = probeStreamName
+	case request.IsMonitorResume:
+		name = MonitorResumeStreamName
 	}
-	stream, err := e.transport.OpenStream(ctx, cmp.Or(path.Relay, path.Target), name, class)
+	stream, err := e.transport.OpenStream(ctx, cmp.Or(relay, request.Target), name, request.Class)
 	if err != nil {
 		return nil, err
 	}
 	stream.SetAccountingClass(linksched.ClassMigration)
-	if path.Relay != 0 {
-		if err := writeMessage(stream, messageRelay, wire.Encode(relayRequest{path.Target, class, isProbe})); err != nil {
+	if relay != 0 {
+		if err := writeMessage(stream, messageRelay, wire.Encode(request)); err != nil {
 			_ = stream.Close()
 			return nil, err
 		}
@@ -67,7 +82,7 @@ func (e *Engine) handleRelay(_ ids.HostID, source *transport.Stream) {
 	if err != nil {
 		return
 	}
-	target, err := e.openStream(ctx, Path{Target: request.Target}, request.Class, request.IsProbe)
+	target, err := e.openRequestedStream(ctx, 0, request)
 	if err != nil {
 		return
 	}

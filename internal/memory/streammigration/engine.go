@@ -6,7 +6,7 @@
 // switched over, so a target cannot commit while the source's monitor could still restart the guest.
 //
 // It is used only for VMs that ask for it, because it has no standby pages, sends pages in address
-// order, and does not survive a broken connection, which in a post-copy loses the guest's memory.
+// order, and does not survive the end of either agent, which in a post-copy loses the guest's memory.
 // See journal/qemu-migration.md.
 package streammigration
 
@@ -39,15 +39,17 @@ var handoffMethod = transport.Method[handoffRequest, struct{}]{Name: "streammigr
 // Engine is safe for concurrent use.
 type Engine struct {
 	transport *transport.Transport
+	paths     *migration.Engine
 
 	mu        sync.Mutex
 	receivers map[migration.Key]*Receiver
 }
 
-// NewEngine registers the engine's handlers with t.
-func NewEngine(t *transport.Transport) *Engine {
-	e := &Engine{transport: t, receivers: map[migration.Key]*Receiver{}}
+// NewEngine registers the engine's handlers with t. paths provides the relays.
+func NewEngine(t *transport.Transport, paths *migration.Engine) *Engine {
+	e := &Engine{transport: t, paths: paths, receivers: map[migration.Key]*Receiver{}}
 	t.HandleStream(streamName, e.handleStream)
+	t.HandleStream(migration.MonitorResumeStreamName, e.handleResume)
 	handoffMethod.Handle(t, e.handleHandoff)
 	return e
 }
@@ -64,12 +66,16 @@ func (e *Engine) getReceiver(key migration.Key) (*Receiver, error) {
 func (e *Engine) handleStream(_ ids.HostID, stream *transport.Stream) {
 	defer stream.Close()
 	var key migration.Key
-	if stream.SetReadDeadline(time.Now().Add(headerTimeout)) != nil || binary.Read(stream, binary.BigEndian, &key) != nil {
+	if !readHeader(stream, &key) {
 		return
 	}
-	if receiver, err := e.getReceiver(key); err == nil && stream.SetReadDeadline(time.Time{}) == nil {
+	if receiver, err := e.getReceiver(key); err == nil {
 		receiver.relayStream(stream)
 	}
+}
+
+func readHeader(stream *transport.Stream, header any) bool {
+	return stream.SetReadDeadline(time.Now().Add(headerTimeout)) == nil && binary.Read(stream, binary.BigEndian, header) == nil && stream.SetReadDeadline(time.Time{}) == nil
 }
 
 func (e *Engine) handleHandoff(_ context.Context, _ ids.HostID, request handoffRequest) (struct{}, error) {

@@ -86,10 +86,10 @@ func runFixture(t *testing.T, test func(*testing.T, fixture)) {
 		target, err := f.network.NewTransport(2)
 		requireNoError(t, err)
 		key := migration.Key{VM: 7, Epoch: 2}
-		f.receiver = NewEngine(target).Receive(key, f.target)
+		f.receiver = NewEngine(target, migration.NewEngine(migration.Config{Transport: target})).Receive(key, f.target)
 		defer f.target.Close()
 		defer f.receiver.Close()
-		f.sender = NewEngine(source).NewSender(key, 2, f.source, 2*testLinkRate, migration.SenderOptions{})
+		f.sender = NewEngine(source, migration.NewEngine(migration.Config{Transport: source})).NewSender(key, 2, f.source, 2*testLinkRate, migration.SenderOptions{})
 		defer f.sender.Close()
 		test(t, f)
 	})

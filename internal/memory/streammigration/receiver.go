@@ -3,8 +3,10 @@ package streammigration
 import (
 	"context"
 	"io"
+	"math"
 	"sync/atomic"
 
+	"evac/internal/format/version"
 	"evac/internal/memory"
 	"evac/internal/memory/migration"
 	"evac/internal/network/transport"
@@ -15,10 +17,17 @@ import (
 // page until the stream is complete, because the monitor does not report the number.
 type Receiver struct {
 	progressMeter
-	engine      *Engine
-	key         migration.Key
-	guest       driver.IncomingStream
-	isConnected atomic.Bool
+	engine *Engine
+	key    migration.Key
+	guest  driver.IncomingStream
+	// stream is nil until the source connects. relayed is closed when both of its directions have ended.
+	stream  atomic.Pointer[resumableStream]
+	relayed chan struct{}
+	// ctx ends when a broken connection is no longer replaced.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	resumeMu    ioMutex
+	lastAttempt int64
 	// handoff is set before handedOff is closed.
 	handoff   migration.Handoff
 	handedOff chan struct{}
@@ -26,7 +35,8 @@ type Receiver struct {
 
 // Receive expects the stream of key, and passes it to guest.
 func (e *Engine) Receive(key migration.Key, guest driver.IncomingStream) *Receiver {
-	r := &Receiver{engine: e, key: key, guest: guest, handedOff: make(chan struct{})}
+	r := &Receiver{engine: e, key: key, guest: guest, handedOff: make(chan struct{}), relayed: make(chan struct{}), resumeMu: make(ioMutex, 1)}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.progress.RemainingBytes = memory.PageSize
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -35,18 +45,29 @@ func (e *Engine) Receive(key migration.Key, guest driver.IncomingStream) *Receiv
 }
 
 // relayStream reports no errors: when either side ends early, the monitor fails its migration.
-func (r *Receiver) relayStream(stream *transport.Stream) {
-	if r.isConnected.Swap(true) {
+func (r *Receiver) relayStream(first *transport.Stream) {
+	stream := newResumableStream(first, requestHistoryBytes, func(broken *connection, cause error) error {
+		if !r.engine.transport.GetVersions().IsEnabled(version.V3) {
+			return cause
+		}
+		return broken.waitUntilReplaced(r.ctx)
+	})
+	if !r.stream.CompareAndSwap(nil, stream) {
 		return
 	}
+	defer close(r.relayed)
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
 		_, _ = io.Copy(io.MultiWriter(r.guest, &r.progressMeter), stream)
 		r.guest.Close()
 	}()
-	_, _ = io.Copy(stream, r.guest)
-	stream.Close()
+	_, _ = io.Copy(streamWriter{r.ctx, stream}, r.guest)
+	r.cancel()
+	r.resumeMu.Lock()
+	r.lastAttempt = math.MaxInt64
+	stream.getConnection().Close()
+	r.resumeMu.Unlock()
 	<-received
 }
 
@@ -94,6 +115,7 @@ func (r *Receiver) Close() {
 	r.engine.mu.Lock()
 	delete(r.engine.receivers, r.key)
 	r.engine.mu.Unlock()
+	r.cancel()
 	if r.GetProgress().RemainingBytes > 0 {
 		r.guest.Close()
 	}

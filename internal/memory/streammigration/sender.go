@@ -12,7 +12,6 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/memory/migration"
 	"evac/internal/network/linksched"
-	"evac/internal/network/transport"
 	"evac/internal/vm/driver"
 )
 
@@ -49,14 +48,18 @@ type Sender struct {
 
 	optionsMu sync.Mutex
 	options   migration.SenderOptions
-	stream    *transport.Stream
+	stream    *resumableStream
+	path      migration.Path
+	// closeConnection ends the current connection, or the attempt to open one.
+	closeConnection func()
+	resumeCount     int64
 	// isGuestWaiting is set from the pause on. The device state and the requested pages share the one stream.
 	isGuestWaiting bool
 }
 
 // NewSender uses the Deadline and the Rank of options. remainingBytes is an estimate of the non-zero memory.
 func (e *Engine) NewSender(key migration.Key, target ids.HostID, migrator driver.StreamMigrator, remainingBytes int64, options migration.SenderOptions) *Sender {
-	s := &Sender{engine: e, key: key, target: target, migrator: migrator, nonZeroBytes: remainingBytes, options: options}
+	s := &Sender{engine: e, key: key, target: target, migrator: migrator, nonZeroBytes: remainingBytes, options: options, path: migration.Path{Target: target}}
 	s.progress = migration.Progress{RemainingBytes: remainingBytes, LastProgress: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
@@ -74,7 +77,7 @@ func (s *Sender) SetRank(rank int) {
 	s.optionsMu.Lock()
 	defer s.optionsMu.Unlock()
 	if s.options.Rank = rank; s.stream != nil && !s.isGuestWaiting {
-		s.stream.SetRank(rank)
+		s.stream.getConnection().SetRank(rank)
 	}
 }
 
@@ -93,7 +96,8 @@ func (s *Sender) openStreams(ctx context.Context) error {
 	}
 	context.AfterFunc(s.ctx, func() { stream.Close() })
 	s.optionsMu.Lock()
-	s.stream = stream
+	s.stream = newResumableStream(stream, pageHistoryBytes, s.resumeStream)
+	s.closeConnection = func() { stream.Close() }
 	stream.SetRank(s.options.Rank)
 	s.optionsMu.Unlock()
 	if err := binary.Write(stream, binary.BigEndian, s.key); err != nil {
@@ -107,10 +111,10 @@ func (s *Sender) openStreams(ctx context.Context) error {
 	// After a failure the monitor stays blocked until Close, so it does not restart the guest.
 	s.relays.Go(func() {
 		// A write can also fail because the target has finished, so the other direction reports.
-		_, _ = io.CopyBuffer(io.MultiWriter(stream, &s.progressMeter), guest, make([]byte, copyBufferBytes))
+		_, _ = io.CopyBuffer(io.MultiWriter(streamWriter{s.ctx, s.stream}, &s.progressMeter), guest, make([]byte, copyBufferBytes))
 	})
 	s.relays.Go(func() {
-		_, err := io.Copy(guest, stream)
+		_, err := io.Copy(guest, s.stream)
 		if err == nil {
 			// The target has closed the stream. If that meant success, the monitor says so soon.
 			waitCtx, cancel := context.WithTimeout(s.ctx, deadlineMargin)
@@ -210,7 +214,7 @@ func (h *passHistory) recordProgress(progress driver.StreamProgress) (isDivergin
 func (s *Sender) Finalize(ctx context.Context, deviceState []byte) error {
 	s.optionsMu.Lock()
 	s.isGuestWaiting = true
-	s.stream.SetRank(pausedRank)
+	s.stream.getConnection().SetRank(pausedRank)
 	s.optionsMu.Unlock()
 	return s.runUntilFailure(ctx, func(ctx context.Context) error {
 		isPostcopy, err := s.guest.SwitchOver(ctx)
