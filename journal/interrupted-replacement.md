@@ -19,3 +19,12 @@ A forced recovery of the shard drops its pending replacements, because the lost 
 
 **Tests.** `TestReplacementOutlivesItsAgent`, whose run at version 2 is marked as `replacement-crash-at-version-2`; `TestAgentCrashAtAnyTimeOfAReplacementLeavesAVM`;
 `TestInterruptedReplacementDoesNotFollowALaterDeletion`; `TestInterruptedReplacementWithoutCapacityEndsWithAnEvent`.
+
+## Cluster version 2
+
+No fix keeps the call available there, because any other node may run the previous release. Take two histories in which the agent crashes after it has staged the new VM. In the first,
+it had committed the deletion. In the second, an agent of the previous release then acknowledges a `DeleteVM`. A leader of that release removes the VM's group and passes nothing of it to the catalog,
+so both end with the same staged entry and tombstone. The first needs the VM created, and the second forbids it. A catalog leader of that release also abandons the entry by itself.
+
+Refusing `ReplaceVM` until version 3 would end the bug, but leave operators only a deletion and a creation, which have the same gap and reserve no room. The caller gets an error,
+loses nothing that it has not asked to delete, and a repeated `evac apply` creates the VM.

@@ -6,7 +6,6 @@ A review of the journal (by a model) listed these. The limits of old data direct
 
 | Test | Why it remains |
 |---|---|
-| `delayed-change-without-revision` | On a used connection, the bytes and the timing of a delayed request equal those of a new one after an idle period. The agent refuses both where a name has changed hands, a disk would be erased or a [deleted VM would return](delayed-creation.md). Doing so after every change would refuse most calls of a connection pool, and still miss a delay in a proxy. A request with `vmId` and `revision` is safe. |
 | Those that end in `at-version-2` | Their fixes store or send a field that the previous release rejects, and a cluster must stay able to return to it for an hour. |
 
 ## No promise is broken

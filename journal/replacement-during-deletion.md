@@ -19,7 +19,10 @@ A replacement continues only if its precondition passed and its own proposal del
 
 `TestOnlyOneOfConcurrentDeletionAndReplacementSucceeds` in the simulation, over a range of offsets between the calls.
 
-## Cost
+## Cluster version 2
 
-`Successor` needs cluster version 3. Before that, outdated requests are refused, but two current ones within one commit can both succeed.
-`replacement-beside-deletion-at-version-2` marks that.
+`Successor` needs version 3, and two current requests within one commit first both succeeded without it. The catalog now decides: a replacement is staged before its deletion, so
+a `DeleteVM` lists the staged entries after its own commit, and fails if one of them takes the name. A replacement succeeds only if it has created the VM itself.
+The test above runs at both versions, as does `TestOnlyOneOfTwoEqualReplacementsSucceeds`.
+
+That costs a deletion one more read, and about 16 s beside the staged entry of a crashed agent. Both can still succeed through an agent of the previous release, or if a host of the staged VM fails in the same moment.

@@ -95,7 +95,7 @@ func (s *session) restartVM(ctx context.Context, vm *evacv1.VM, options restartO
 	if err != nil {
 		return nil, err
 	}
-	s.warnOfKill(name, response.ShutdownTimedOut)
+	s.warnOfKill(name, response.ShutdownTimedOut, response.FailureCause)
 	// A VM that was running has room reserved, and so waits only briefly.
 	if lacksCapacity(vm) && lacksCapacity(response.Vm) {
 		return nil, checkRunning(response.Vm)

@@ -69,3 +69,19 @@ func TestRestartEndsWhenItsVMIsDeleted(t *testing.T) {
 	startService(t, &deletionService{})
 	runCommand(t, exitNotFound, "vm", "restart", "lobby")
 }
+
+// crashService has a VM whose host crashes during each shutdown.
+type crashService struct{ deletionService }
+
+func (*crashService) StopVM(context.Context, *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
+	vm := buildStartingVM()
+	vm.State = evacv1.VMState_VM_STATE_STOPPED
+	return &evacv1.StopVMResponse{Vm: vm, FailureCause: "host_failure"}, nil
+}
+
+func TestStopWarnsOfAGuestThatAFailureEnds(t *testing.T) {
+	startService(t, &crashService{})
+	if _, stderr := runCommand(t, 0, "vm", "stop", "lobby"); !strings.Contains(stderr, "host_failure") {
+		t.Errorf("the messages are %q, expected the cause", stderr)
+	}
+}

@@ -58,15 +58,17 @@ var endedStates = []evacv1.VMState{evacv1.VMState_VM_STATE_STOPPED, evacv1.VMSta
 // stopAndWarn fails if the VM was started again before it had stopped.
 func (s *session) stopAndWarn(ctx context.Context, request *evacv1.StopVMRequest) (*evacv1.StopVMResponse, error) {
 	response, err := s.StopVM(ctx, request)
-	s.warnOfKill(request.Name, response.GetShutdownTimedOut())
+	s.warnOfKill(request.Name, response.GetShutdownTimedOut(), response.GetFailureCause())
 	if vm := response.GetVm(); err == nil && !slices.Contains(endedStates, vm.State) {
 		err = newExitError(exitConflict, "a start has canceled the stop of VM %s, which is %s", request.Name, describeVMState(vm))
 	}
 	return response, err
 }
 
-func (s *session) warnOfKill(name string, hasTimedOut bool) {
-	if hasTimedOut {
+func (s *session) warnOfKill(name string, hasTimedOut bool, failureCause string) {
+	if failureCause != "" {
+		fmt.Fprintf(s.messages, "Warning: the guest of VM %s ended with %s, so its disk may lack what it had not written; see evac events --vm %[1]s.\n", name, failureCause)
+	} else if hasTimedOut {
 		fmt.Fprintf(s.messages, "Warning: VM %s did not shut down in time and was killed, so its disk lacks what it had not written.\n", name)
 	}
 }

@@ -3684,8 +3684,10 @@ type StopVMResponse struct {
 	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The guest was killed because it had not shut down within the timeout.
 	ShutdownTimedOut bool `protobuf:"varint,2,opt,name=shutdown_timed_out,json=shutdownTimedOut,proto3" json:"shutdown_timed_out,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cause, as in an Event, if a failure or a deadline has ended the last guest instead of a stop.
+	FailureCause  string `protobuf:"bytes,3,opt,name=failure_cause,json=failureCause,proto3" json:"failure_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StopVMResponse) Reset() {
@@ -3730,6 +3732,13 @@ func (x *StopVMResponse) GetShutdownTimedOut() bool {
 		return x.ShutdownTimedOut
 	}
 	return false
+}
+
+func (x *StopVMResponse) GetFailureCause() string {
+	if x != nil {
+		return x.FailureCause
+	}
+	return ""
 }
 
 type RestartVMRequest struct {
@@ -3813,8 +3822,10 @@ type RestartVMResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Vm               *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	ShutdownTimedOut bool                   `protobuf:"varint,2,opt,name=shutdown_timed_out,json=shutdownTimedOut,proto3" json:"shutdown_timed_out,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in StopVMResponse, for the guest that ran before the call.
+	FailureCause  string `protobuf:"bytes,3,opt,name=failure_cause,json=failureCause,proto3" json:"failure_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestartVMResponse) Reset() {
@@ -3859,6 +3870,13 @@ func (x *RestartVMResponse) GetShutdownTimedOut() bool {
 		return x.ShutdownTimedOut
 	}
 	return false
+}
+
+func (x *RestartVMResponse) GetFailureCause() string {
+	if x != nil {
+		return x.FailureCause
+	}
+	return ""
 }
 
 type MigrateVMRequest struct {
@@ -8142,19 +8160,21 @@ const file_evac_v1_evac_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12D\n" +
 	"\x10shutdown_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"[\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"\x80\x01\n" +
 	"\x0eStopVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12,\n" +
-	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\"\xb3\x01\n" +
+	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\x12#\n" +
+	"\rfailure_cause\x18\x03 \x01(\tR\ffailureCause\"\xb3\x01\n" +
 	"\x10RestartVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12D\n" +
 	"\x10shutdown_timeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\x13\n" +
 	"\x05vm_id\x18\r \x01(\tR\x04vmId\x12\x1a\n" +
-	"\brevision\x18\x0e \x01(\x04R\brevision\"^\n" +
+	"\brevision\x18\x0e \x01(\x04R\brevision\"\x83\x01\n" +
 	"\x11RestartVMResponse\x12\x1b\n" +
 	"\x02vm\x18\x01 \x01(\v2\v.evac.v1.VMR\x02vm\x12,\n" +
-	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\"r\n" +
+	"\x12shutdown_timed_out\x18\x02 \x01(\bR\x10shutdownTimedOut\x12#\n" +
+	"\rfailure_cause\x18\x03 \x01(\tR\ffailureCause\"r\n" +
 	"\x10MigrateVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtarget_host\x18\x02 \x01(\tR\n" +

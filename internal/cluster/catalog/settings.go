@@ -87,6 +87,19 @@ func (s Setting[T]) Update(ctx context.Context, c *Client, change func(current T
 	}
 }
 
+// SetValue commits value once. A change that makes it fail may have followed an earlier delivery, and so prevails.
+func (s Setting[T]) SetValue(ctx context.Context, c *Client, value T) error {
+	wasProposed := false
+	_, err := s.Update(ctx, c, func(current T) (T, error) {
+		if wasProposed {
+			return current, nil
+		}
+		wasProposed = true
+		return value, nil
+	})
+	return err
+}
+
 func (s Setting[T]) decodeValue(values settingValues) (value T, err error) {
 	if stored, isSet := values[s.Name]; isSet {
 		return wire.Decode[T](stored.Data)

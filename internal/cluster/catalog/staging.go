@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"evac/internal/base/ids"
@@ -23,6 +24,15 @@ func GetStagingName(name string, vm ids.VMID) string {
 func parseStagingName(text string) (name string, isStaging bool) {
 	name, _, isStaging = strings.Cut(text, "~")
 	return name, isStaging
+}
+
+// ListClaimants returns the entries, in any state, that have name or one of its staging names.
+func (c *Client) ListClaimants(ctx context.Context, name string) ([]Entry, error) {
+	entries, err := c.queryEntriesInAnyState(ctx, GetShard(name), query{ListEntries: true, Containing: name})
+	return slices.DeleteFunc(entries, func(entry Entry) bool {
+		claimedName, _ := parseStagingName(entry.Record.Spec.Name)
+		return claimedName != name
+	}), err
 }
 
 // Unstage moves the entry of vm, which must be in EntryCreating, from its staging name to name. It

@@ -26,8 +26,7 @@ func (p *Provisioner) ReadDiskRiskAcceptance(ctx context.Context) (bool, error) 
 
 // SetDiskRiskAcceptance commits the value that ReadDiskRiskAcceptance returns.
 func (p *Provisioner) SetDiskRiskAcceptance(ctx context.Context, isAccepted bool) error {
-	_, err := diskRiskSetting.Update(ctx, p.Catalog, func(*bool) (*bool, error) { return &isAccepted, nil })
-	return err
+	return diskRiskSetting.SetValue(ctx, p.Catalog, &isAccepted)
 }
 
 // validateDiskRisk refuses a disk that a simultaneous revocation of hosts would destroy once it is full.

@@ -25,6 +25,5 @@ func (p *Provisioner) ReadGroupSize(ctx context.Context) (int, error) {
 
 // SetGroupSize commits a size that placement.ValidateGroupSize accepts. The reconcilers then resize every group.
 func (p *Provisioner) SetGroupSize(ctx context.Context, size int) error {
-	_, err := groupSizeSetting.Update(ctx, p.Catalog, func(int) (int, error) { return size, nil })
-	return err
+	return groupSizeSetting.SetValue(ctx, p.Catalog, size)
 }

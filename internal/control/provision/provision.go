@@ -179,18 +179,19 @@ func (p *Provisioner) proposeIntent(ctx context.Context, lastKnown vmrecord.Reco
 		}
 		return p.buildIntentCommand(record, change), err
 	}
+	if intent != vmrecord.IntentDeleted {
+		record, err := p.ChangeRecord(ctx, vm, buildCommand)
+		if errors.Is(err, errIntentInEffect) {
+			return record, nil
+		}
+		return record, err
+	}
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 		record, err := p.ChangeRecord(attemptCtx, vm, buildCommand)
 		cancel()
-		if errors.Is(err, errIntentInEffect) {
-			return record, nil
-		}
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return record, err
-		}
-		if intent != vmrecord.IntentDeleted {
-			continue
 		}
 		// The tombstone on the owner ends its guest, which no leader is left to stop.
 		if location := catalog.LocateVM(ctx, p.Placer.Transport, p.Placer.Members, vm); p.areAllGone(location.Voters) {
@@ -213,23 +214,28 @@ func (p *Provisioner) areAllGone(voters []ids.HostID) bool {
 	})
 }
 
-// ChangeRecord proposes the command for the current record, again if the record has changed. The
-// command must be conditional on the record's revision.
+// ChangeRecord proposes the command for the current record, again if another change has preceded it. The
+// command must be counted, and conditional on the record's revision.
 func (p *Provisioner) ChangeRecord(ctx context.Context, vm ids.VMID, buildCommand func(vmrecord.Record) (vmrecord.Command, error)) (vmrecord.Record, error) {
 	record, err := vmrecord.Type.Read(ctx, p.Groups, vm)
 	for err == nil {
-		revision := record.Revision
+		base := record
 		var command vmrecord.Command
 		if command, err = buildCommand(record); err != nil {
 			break
+		} else if p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+			command = vmrecord.IdentifyChange(command)
 		}
 		if record, err = vmrecord.Type.Propose(ctx, p.Groups, vm, command); err == nil {
 			noteEffect(ctx)
 		}
-		if !errors.Is(err, vmrecord.ErrConflict) || record.Revision == revision {
+		if !errors.Is(err, vmrecord.ErrConflict) || record.Revision == base.Revision {
 			break
 		}
-		err = nil
+		// A second execution would undo the changes since the first. A deletion is final, so it has neither.
+		if err = nil; command.Intent != vmrecord.IntentDeleted && record.Intent != vmrecord.IntentDeleted && record.MayHaveApplied(command, base) {
+			err = fmt.Errorf("the request may have been executed, and VM %s has changed since", record.Spec.Name)
+		}
 	}
 	return record, err
 }
@@ -249,7 +255,13 @@ func (p *Provisioner) BeginImport(ctx context.Context, vm ids.VMID, source strin
 func (p *Provisioner) DeleteVM(ctx context.Context, lastKnown vmrecord.Record, precondition Precondition) error {
 	name, wasProposed := lastKnown.Spec.Name, false
 	record, err := p.SetIntentIf(ctx, lastKnown, vmrecord.IntentDeleted, 0, precondition.recordVerdict(&wasProposed))
-	if err == nil && record.Successor != 0 {
+	if (err == nil || errors.Is(err, multiraft.ErrGroupNotFound) && wasProposed) && !p.Placer.Transport.GetVersions().IsEnabled(version.V3) {
+		successor, err := p.waitForSuccessor(ctx, lastKnown)
+		if record.Successor = successor; err != nil {
+			return fmt.Errorf("delete VM %s: %w", name, err)
+		}
+	}
+	if ignoreMissingGroup(err) == nil && record.Successor != 0 {
 		return fmt.Errorf("VM %s is being replaced by the VM with ID %s: %w", name, record.Successor, vmrecord.ErrConflict)
 	}
 	// Another request, which may be a replacement, has completed the deletion since the name was resolved.

@@ -21,6 +21,5 @@ func (p *Provisioner) ReadRebalancingPause(ctx context.Context) (bool, error) {
 
 // SetRebalancingPause commits the setting. Moves that have been announced continue.
 func (p *Provisioner) SetRebalancingPause(ctx context.Context, isPaused bool) error {
-	_, err := rebalancingPauseSetting.Update(ctx, p.Catalog, func(bool) (bool, error) { return isPaused, nil })
-	return err
+	return rebalancingPauseSetting.SetValue(ctx, p.Catalog, isPaused)
 }

@@ -62,8 +62,9 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 		return entry, nil
 	}
 	// A chosen host has failed, or a concurrent request has taken the name.
-	entry, _, err := p.CreateVM(ctx, request)
-	if errors.Is(err, vmrecord.ErrConflict) {
+	entry, isCreated, err := p.CreateVM(ctx, request)
+	// Without a pending replacement, only another request can have created the VM.
+	if errors.Is(err, vmrecord.ErrConflict) || err == nil && !isCreated && request.replacedVM == 0 {
 		return entry, fmt.Errorf("VM %s was deleted, and another request or a recovery has ended its replacement: %w", name, catalog.ErrNotFound)
 	} else if err != nil {
 		return entry, fmt.Errorf("VM %s was deleted, and its replacement does not exist yet; create it again: %w", name, err)
@@ -74,7 +75,7 @@ func (p *Provisioner) ReplaceVM(ctx context.Context, replaced vmrecord.Record, r
 // deleteReplacedVM fails if another request has deleted the VM. Unlike a deletion, a replacement is not idempotent:
 // it would bring back a VM whose deletion was acknowledged.
 func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precondition Precondition) error {
-	// Before version 3 no successor is recorded, so of two valid concurrent requests both can succeed.
+	// Before version 3 no successor is recorded, and the request whose VM takes the name succeeds. See waitForSuccessor.
 	recordsSuccessor, wasProposed := p.Placer.Transport.GetVersions().IsEnabled(version.V3), false
 	if recordsSuccessor {
 		c.replaced.Replacement = &vmrecord.Replacement{Spec: c.Spec, IsStopped: c.IsStopped, VM: c.vm, CreateTime: time.Now()}
@@ -86,6 +87,28 @@ func (p *Provisioner) deleteReplacedVM(ctx context.Context, c *creation, precond
 		return fmt.Errorf("another request has deleted or replaced VM %s: %w", c.Spec.Name, catalog.ErrNotFound)
 	}
 	return p.completeDeletion(ctx, c.replaced, err)
+}
+
+// waitForSuccessor stands for vmrecord.Record.Successor at cluster version 2. Each replacement that may have deleted
+// the VM was staged before that commit, and either takes the name or is abandoned.
+func (p *Provisioner) waitForSuccessor(ctx context.Context, deleted vmrecord.Record) (ids.VMID, error) {
+	for {
+		entries, err := p.Catalog.ListClaimants(ctx, deleted.Spec.Name)
+		entries = slices.DeleteFunc(entries, func(entry catalog.Entry) bool {
+			return entry.Record.ID == deleted.ID || entry.State == catalog.EntryAbandoned
+		})
+		if len(entries) == 0 {
+			return 0, err
+		}
+		for _, entry := range entries {
+			if entry.State == catalog.EntryActive {
+				return entry.Record.ID, nil
+			}
+		}
+		if err := workqueue.Sleep(ctx, creationPollInterval); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // ResumeReplacement creates the VM of a replacement that has been pending for age.

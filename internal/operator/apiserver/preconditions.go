@@ -150,6 +150,10 @@ func validateCounter(ctx context.Context, name, field string, actual, expected u
 
 func requireRevision(ctx context.Context, expected uint64) provision.Precondition {
 	return func(record vmrecord.Record) error {
+		if expected == 0 && getArrival(ctx).mayPrecedeChange(record.ChangeTime) {
+			return newRefusal(connect.CodeUnavailable, client.RefusalDelayed,
+				"VM %s may have been changed after the request was sent, so it was not executed; repeat it, or set revision", record.Spec.Name)
+		}
 		return validateCounter(ctx, record.Spec.Name, "revision", getRevision(record), expected)
 	}
 }

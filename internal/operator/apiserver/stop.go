@@ -46,7 +46,8 @@ func (s *Server) StopVM(ctx context.Context, request *evacv1.StopVMRequest) (*ev
 		return nil, err
 	}
 	hasTimedOut := !entry.Record.HasOwner() && entry.Record.LastShutdown == vmrecord.ShutdownTimedOut
-	return &evacv1.StopVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: hasTimedOut}, nil
+	failureCause := entry.Record.GetFailureCause(entry.Record.BootID)
+	return &evacv1.StopVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: hasTimedOut, FailureCause: string(failureCause)}, nil
 }
 
 // RestartVM implements the API call of the same name.
@@ -77,5 +78,7 @@ func (s *Server) RestartVM(ctx context.Context, request *evacv1.RestartVMRequest
 	if observed.NextSpec != nil && record.Booted && record.NextSpec != nil && record.GetDesiredSpec().HasEqualResources(observed.GetDesiredSpec()) {
 		return nil, newError(connect.CodeResourceExhausted, "VM %s has restarted with its former resources, because its pending change found no room, or a failover came first", request.Name)
 	}
-	return &evacv1.RestartVMResponse{Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut}, nil
+	return &evacv1.RestartVMResponse{
+		Vm: s.convertAndPublish(ctx, entry), ShutdownTimedOut: record.LastShutdown == vmrecord.ShutdownTimedOut, FailureCause: string(record.GetFailureCause(observed.BootID)),
+	}, nil
 }

@@ -12,8 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/cluster/ownership/vmrecord"
+	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 )
 
@@ -67,7 +69,11 @@ func TestStopCancelsRestartAndStartRecordsTheCanceledStop(t *testing.T) {
 
 // Every order of the two calls lets exactly one succeed.
 func TestOnlyOneOfConcurrentDeletionAndReplacementSucceeds(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+	runAtEachVersion(t, runConcurrentDeletionTest)
+}
+
+func runConcurrentDeletionTest(t *testing.T, number version.Number) {
+	RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
 		first, second := c.ListHosts()[0], c.ListHosts()[1]
 		for delay := time.Millisecond / 4; delay < time.Second; delay += delay / 2 {
 			createVMs(c, 1)
@@ -118,4 +124,67 @@ func TestCallThatFailsAfterACommitIsAnAPIChange(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestStopWhoseReplyIsLostDoesNotUndoALaterStart(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		RunCluster(t, Options{Seed: getFirstSeed(t), HostCount: 6, GroupSize: 3, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
+			createVMs(c, 1)
+			// The loop ends at the first delay that lies between the proposal and its reply.
+			for delay := time.Millisecond; delay < 50*time.Millisecond; delay += delay / 5 {
+				c.AllowRestart(subjectVM)
+				vm, err := getAPIHost(c).GetVM(subjectVM)
+				c.RequireNoError(err)
+				hosts := slices.DeleteFunc(c.ListHosts(), func(host *Host) bool { return host.Name == vm.Host || slices.Contains(vm.Groups[0].Voters, host.Name) })
+				time.AfterFunc(delay, hosts[0].BlockInput)
+				stop := startCall(hosts[0], (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM})
+				c.WaitUntil(time.Minute, func() error { vm, err = hosts[1].GetVM(subjectVM); return err })
+				c.RequireNoError(hosts[1].StartVM(subjectVM))
+				time.Sleep(6 * time.Second) // The call to the leader times out.
+				c.Heal()
+				if err := <-stop; vm.State == evacv1.VMState_VM_STATE_STOPPED {
+					if vm, _ = hosts[1].GetVM(subjectVM); vm.GetState() != evacv1.VMState_VM_STATE_RUNNING {
+						t.Fatalf("StopVM returned %v, and the VM is %v after a later start, expected it to run", err, vm.GetState())
+					}
+					return
+				}
+				c.RequireNoError(hosts[1].StartVM(subjectVM))
+				c.WaitUntilConverged()
+			}
+			t.Fatal("no stop was committed before the partition")
+		})
+	})
+}
+
+func TestStopAndRestartReportAGuestThatAFailureEnds(t *testing.T) {
+	for cause, injectFault := range map[vmrecord.Cause]func(*Host){
+		"":                        func(*Host) {},
+		vmrecord.CauseHostFailure: (*Host).Crash,
+		vmrecord.CauseMissedDeadline: func(owner *Host) {
+			owner.SetFailpoint(failpoint.Precopy, &failpoint.Rule{MaxHold: time.Minute})
+			owner.cluster.RequireNoError(owner.Revoke(2 * time.Second))
+		},
+	} {
+		for name, endGuest := range map[string]func(*Host) (string, error){
+			"stop": func(host *Host) (string, error) {
+				response, err := CallAPI(host, (*apiserver.Server).StopVM, &evacv1.StopVMRequest{Name: subjectVM})
+				return response.GetFailureCause(), err
+			},
+			"restart": func(host *Host) (string, error) {
+				response, err := CallAPI(host, (*apiserver.Server).RestartVM, &evacv1.RestartVMRequest{Name: subjectVM})
+				return response.GetFailureCause(), err
+			},
+		} {
+			t.Run(name+"/"+string(cause), func(t *testing.T) {
+				runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+					_, vm := createSlowShutdownVM(c)
+					owner := c.FindHost(vm.Host)
+					time.AfterFunc(time.Second, func() { injectFault(owner) })
+					if actual, err := endGuest(getAPIHost(c, owner)); err != nil || actual != string(cause) {
+						t.Errorf("the failure cause is %q with error %v, expected %q", actual, err, cause)
+					}
+				})
+			})
+		}
+	}
 }

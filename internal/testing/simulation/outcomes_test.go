@@ -14,9 +14,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	evacv1 "evac/api/evac/v1"
+	"evac/api/evac/v1/evacv1connect"
 	"evac/internal/base/failpoint"
 	"evac/internal/base/ids"
 	"evac/internal/disk/objectstore/objectstoretest"
+	"evac/internal/format/version"
 	"evac/internal/operator/apiserver"
 	"evac/internal/testing/knownbug"
 )
@@ -42,24 +44,43 @@ func TestDelayedCreationDoesNotFollowADeletion(t *testing.T) {
 	})
 }
 
-func TestDelayedStopWithoutRevisionDoesNotUndoAStart(t *testing.T) {
-	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
-		createVMs(c, 1)
-		gate, other := &sendGate{}, c.ListHosts()[1]
-		api := startAPINetwork(c).newPlainClient(gate, c.ListHosts()[0])
-		readSubjectVM(c, api)
-		release, result := gate.holdWrites(), make(chan error, 1)
-		go func() { result <- getError(api.StopVM(t.Context(), &evacv1.StopVMRequest{Name: subjectVM})) }()
-		time.Sleep(2 * time.Second)
-		c.RequireNoError(other.StopVM(subjectVM))
-		c.RequireNoError(other.StartVM(subjectVM))
-		release()
-		err := <-result
-		knownbug.ExpectFailure(t, "delayed-change-without-revision", func(t testing.TB) {
+// delayStopPastStart returns the result of a StopVM without a revision, and the client that has sent it.
+func delayStopPastStart(c *Cluster) (evacv1connect.EvacServiceClient, error) {
+	createVMs(c, 1)
+	gate, other := &sendGate{}, c.ListHosts()[1]
+	api := startAPINetwork(c).newPlainClient(gate, c.ListHosts()[0])
+	readSubjectVM(c, api)
+	release, result := gate.holdWrites(), make(chan error, 1)
+	go func() { result <- getError(api.StopVM(c.t.Context(), &evacv1.StopVMRequest{Name: subjectVM})) }()
+	time.Sleep(2 * time.Second)
+	c.RequireNoError(other.StopVM(subjectVM))
+	c.RequireNoError(other.StartVM(subjectVM))
+	release()
+	return api, <-result
+}
+
+func TestDelayedStopWithoutRevisionDoesNotUndoAStartAtVersion2(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5, ClusterVersion: version.V2}, func(t *testing.T, c *Cluster) {
+		_, err := delayStopPastStart(c)
+		knownbug.ExpectFailure(t, "delayed-change-at-version-2", func(t testing.TB) {
 			if err == nil {
 				t.Error("the delayed StopVM has stopped the VM, expected a refusal")
 			}
 		})
+	})
+}
+
+func TestDelayedStopWithoutRevisionDoesNotUndoAStart(t *testing.T) {
+	runParallelCluster(t, Options{GroupSize: 5}, func(t *testing.T, c *Cluster) {
+		api, err := delayStopPastStart(c)
+		requireErrorCode(c, connect.CodeUnavailable, err)
+		c.WaitUntilConverged()
+		// Neither a repetition nor a change that follows one of its own connection is refused.
+		time.Sleep(2 * time.Second)
+		c.RequireNoError(getError(api.StopVM(t.Context(), &evacv1.StopVMRequest{Name: subjectVM})))
+		time.Sleep(2 * time.Second)
+		c.AllowRestart(subjectVM)
+		c.RequireNoError(getError(api.StartVM(t.Context(), &evacv1.StartVMRequest{Name: subjectVM})))
 	})
 }
 

@@ -178,9 +178,25 @@ func TestOnlyOneOfConcurrentDeletionAndReplacementSucceedsAtVersion2(t *testing.
 			})
 			haveBothSucceeded = errors.Join(err, <-result) == nil
 		}
-		knownbug.ExpectFailure(t, "replacement-beside-deletion-at-version-2", func(t testing.TB) {
-			if haveBothSucceeded {
-				t.Error("ReplaceVM and DeleteVM have succeeded for one revision, expected one failure")
+		if haveBothSucceeded {
+			t.Error("ReplaceVM and DeleteVM have succeeded for one revision, expected one failure")
+		}
+	})
+}
+
+func TestOnlyOneOfTwoEqualReplacementsSucceeds(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, number version.Number) {
+		RunCluster(t, Options{Seed: getFirstSeed(t), GroupSize: 5, ClusterVersion: number}, func(t *testing.T, c *Cluster) {
+			createVMs(c, 1)
+			for range 5 {
+				host, result := getAPIHost(c), make(chan error, 1)
+				vm, err := host.GetVM(subjectVM)
+				c.RequireNoError(err)
+				go func() { result <- host.ReplaceVM(vm) }()
+				if firstErr, secondErr := host.ReplaceVM(vm), <-result; (firstErr == nil) == (secondErr == nil) {
+					t.Fatalf("the replacements returned %v and %v, expected one success", firstErr, secondErr)
+				}
+				c.WaitUntilConverged()
 			}
 		})
 	})

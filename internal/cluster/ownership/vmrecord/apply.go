@@ -37,6 +37,10 @@ func Apply(record *Record, command Command) error {
 		if command.IsCounted {
 			record.ChangeCount++
 		}
+		if !command.ChangeTime.IsZero() {
+			record.ChangeTime = command.ChangeTime
+			record.addUpdateID(command.UpdateID)
+		}
 	}
 	return err
 }
@@ -287,9 +291,7 @@ func (r *Record) updateSpec(command Command) error {
 		return err
 	}
 	r.setDesiredSpec(*command.Spec)
-	if command.UpdateID != 0 {
-		r.UpdateIDs = append(r.UpdateIDs[max(0, len(r.UpdateIDs)+1-maxUpdateIDCount):], command.UpdateID)
-	}
+	r.addUpdateID(command.UpdateID)
 	return nil
 }
 

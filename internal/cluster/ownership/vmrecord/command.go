@@ -110,6 +110,8 @@ type Command struct {
 	IsCounted bool     `cbor:"50,keyasint,omitempty"`
 	ImportID  ImportID `cbor:"51,keyasint,omitempty"`
 	UpdateID  UpdateID `cbor:"52,keyasint,omitempty"`
+	// ChangeTime, unless it is zero, makes a command that has an effect store it and UpdateID. See IdentifyChange.
+	ChangeTime time.Time `cbor:"330,keyasint,omitzero" since:"3"`
 	// ImportSource belongs to a BeginImport.
 	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
 	// Platform belongs to a Boot.

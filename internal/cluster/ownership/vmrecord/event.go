@@ -100,6 +100,16 @@ func (r *Record) getLatestEvent() Event {
 	return r.Events[len(r.Events)-1]
 }
 
+// GetFailureCause returns the cause of the end of the guest of bootID. It is empty after a stop, or if the event is archived.
+func (r *Record) GetFailureCause(bootID ids.BootID) Cause {
+	for _, event := range r.Events {
+		if bootID != 0 && event.BootID == bootID && (event.Type == EventStopped || event.Type == EventEvicted || event.Type == EventRecovered) {
+			return event.Cause
+		}
+	}
+	return ""
+}
+
 // reportDeletion appends deleted once the guest has ended. A record of version 1 has it from setIntent.
 func (r *Record) reportDeletion(now time.Time) {
 	if r.IsDeleted() && r.HasEventArchive() {

@@ -122,6 +122,8 @@ type Record struct {
 
 	// ChangeCount counts the operator's changes: those of Spec, Intent and ImportState.
 	ChangeCount uint64 `cbor:"50,keyasint,omitempty"`
+	// ChangeTime is the time of the latest request that ChangeCount counts, on the clock of its agent.
+	ChangeTime time.Time `cbor:"330,keyasint,omitzero" since:"3"`
 	// Creator is the host whose clock gave CreateTime.
 	Creator     ids.HostID  `cbor:"51,keyasint,omitempty"`
 	ImportState ImportState `cbor:"52,keyasint,omitempty"`
@@ -131,7 +133,7 @@ type Record struct {
 	ImportSource string `cbor:"181,keyasint,omitempty" since:"3"`
 	// ImageID is the image from which the disk was cloned. Its objects are kept as long as the VM.
 	ImageID ImageID `cbor:"180,keyasint,omitempty"`
-	// UpdateIDs identifies the latest maxUpdateIDCount updates, oldest first.
+	// UpdateIDs identifies the latest maxUpdateIDCount updates and identified changes, oldest first.
 	UpdateIDs []UpdateID `cbor:"54,keyasint,omitempty"`
 
 	// NextSpec, unless it is nil, has only the resources that replace those of Spec after the current guest.
