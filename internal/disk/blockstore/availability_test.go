@@ -26,6 +26,18 @@ func TestWritesContinueOnLeavingHostsIfNoOtherHasRoom(t *testing.T) {
 	})
 }
 
+func TestSecondHostWithoutRoomDoesNotStopDiskThatNeverHadTwoCopies(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 1, pinsGroups: true}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(1, 1)
+		c.writeBlock(device, 0, 1)
+		c.options.capacityBytes = blockSize
+		c.startHost(2)
+		if duration := c.writeBlock(device, 0, 2); duration > 3*time.Second {
+			t.Fatalf("the write took %s, expected at most 3 s", duration)
+		}
+	})
+}
+
 func TestCrashedHolderJustifiesNoRemovalOfSecondCopy(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(t *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[1], 1)

@@ -223,15 +223,18 @@ func (r *round) isBlocked(record diskrecord.Record) bool {
 }
 
 // mustAwaitStableReplicas reports whether a write waits for the leader to add replicas on stable hosts. If that finds none, any
-// two live replicas suffice, unless all have deadlines.
+// two live replicas suffice, unless all have deadlines. So does the only one of a disk that has never had a second.
 func (r *round) mustAwaitStableReplicas(record diskrecord.Record) bool {
 	s := r.device.store
 	if r.blockCount == 0 || s.hasRedundancy(record, record.ListHosts()) {
 		return false
 	}
-	liveHosts := filterHosts(record.ListHosts(), s.isAlive)
+	liveHosts, requiredCount := filterHosts(record.ListHosts(), s.isAlive), diskrecord.MinCopyCount
+	if len(record.Replicas)+len(record.FormerHosts) == 1 && !record.HasRemovalSince(diskrecord.Version{}) {
+		requiredCount = 1
+	}
 	return r.readVersion != record.GetVersion() || r.unchangedReadCount < maxUnchangedReadCount ||
-		len(liveHosts) < diskrecord.MinCopyCount || !slices.ContainsFunc(liveHosts, s.hasNoDeadline)
+		len(liveHosts) < requiredCount || !slices.ContainsFunc(liveHosts, s.hasNoDeadline)
 }
 
 // countUnchangedRead follows a successful read of record.
