@@ -11,6 +11,6 @@ The first fix dropped it altogether at cluster version 3, where a resync [does n
 (a model) showed what else it protects: if both other hosts are lost during the resync, the copy is no image of any batch, and `evac vm recover
 --accept-data-loss` has nothing to adopt. That fix was undone.
 
-**Cost.** That window remains beside a read-only tail holder, where only the resync lets I/O continue.
+**Cost.** That window remains beside a read-only tail holder, where only the resync lets I/O continue. Such a resync can [now be undone](unfinished-tail-copy.md).
 
 **Test.** `TestFormerHolderIsResynchronizedBesideReadOnlyTailHolder`.

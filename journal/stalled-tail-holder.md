@@ -1,10 +1,16 @@
 # A stalled tail holder that blocks a resync
 
-**Open. Found by** a model's review of the [resync beside a tail holder](resync-beside-tail-holder.md). A tail holder stores every batch, but its rebuild makes no progress.
+**Found by** a model's review of the [resync beside a tail holder](resync-beside-tail-holder.md). A tail holder stores every batch, but its rebuild makes no progress.
 A healthy former holder does not rejoin. I/O continues with one complete replica.
 
 **Cause.** `mayOverwriteCopy` keeps the last former copy whole while a writable, staying tail holder answers, whatever its progress.
 
-**Failed attempt.** Without that refusal, `evac vm recover --accept-data-loss` had nothing to adopt after the loss of both other hosts. A fix must tell a stalled rebuild from a slow one.
+**Fix.** A rebuilding replica reports when it has completed no extent for 30 s, and then counts like a read-only one.
 
-**Test.** `TestFormerHolderIsResynchronizedBesideStalledTailHolder`, marked as expected to fail. It was not shown on real processes.
+**Failed attempts.** Without any refusal, `evac vm recover --accept-data-loss` had nothing to adopt after the loss of both other hosts. Once a resync
+[could be undone](unfinished-tail-copy.md), the refusal was dropped again. That failed `TestMergeSourceIsNotOverwrittenBeforeItsReplacementIsComplete`, which is still right:
+a copy with a gap cannot repair what the only complete replica loses meanwhile.
+
+**Cost.** That window exists beside a stalled holder. One field in a replica's status, from cluster version 3.
+
+**Test.** `TestFormerHolderIsResynchronizedBesideStalledTailHolder`. It was not shown on real processes.

@@ -23,6 +23,6 @@ With the fix, the case passed in seven of eight runs. In the other, the merge so
 A second independent test (a model) then lost writes in two variants. The first version let only a holder with a reachable merge source supply its tail, although the
 check for a rollback needs no source. And the former holder could not join without a trusted replica, so the tail was lost if no other host had room. It now joins if a tail completes it.
 
-A member that has begun to copy a tail knows later acknowledged batches. If the holder ends before that copy does, `evac vm recover` [refuses the former copy](unfinished-tail-copy.md).
+If the holder ends before the copy of its tail does, `evac vm recover --accept-data-loss` [restores the former copy](unfinished-tail-copy.md).
 
 **Tests.** `TestTailLeavesItsHolderForAnyOneHost`, `TestLaterMemberCopiesTailUnlessItsHolderMayBeRolledBack`, `TestCopiedTailAndOlderCopyYieldTheDisk`.

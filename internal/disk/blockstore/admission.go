@@ -97,6 +97,7 @@ func (s *Store) registerReplicaSetHandlers() {
 	advanceMethod.Handle(t, s.handleAdvance)
 	initializeMethod.Handle(t, s.handleInitialize)
 	mergeMethod.Handle(t, s.handleMerge)
+	restoreImageMethod.Handle(t, s.handleRestoreImage)
 	unservedMethod.Handle(t, s.handleUnserved)
 	salvageMethod.Handle(t, s.handleSalvage)
 }
@@ -212,12 +213,18 @@ func (s *Store) handlePrepare(ctx context.Context, _ ids.HostID, request prepare
 	if errors.Is(err, replicastore.ErrStorageFailed) {
 		s.admission.recordStorageFailure()
 	}
-	if worker := s.getWorker(request.Disk); worker != nil && err == nil {
-		worker.mu.Lock()
-		defer worker.mu.Unlock()
-		worker.preparedProgress = &progress
+	if err == nil {
+		s.setPreparedProgress(request.Disk, &progress)
 	}
 	return struct{}{}, err
+}
+
+func (s *Store) setPreparedProgress(disk ids.VMID, progress *diskrecord.Stamp) {
+	if worker := s.getWorker(disk); worker != nil {
+		worker.mu.Lock()
+		defer worker.mu.Unlock()
+		worker.preparedProgress = progress
+	}
 }
 
 // prepareReplica returns the progress that the replica had before.

@@ -211,7 +211,7 @@ func (c *extentCopy) recordCommittedExtent(claim taskClaim, extent replicastore.
 
 func (c *extentCopy) completeTask(claim taskClaim, missing []replicastore.Block) {
 	if len(missing) == 0 {
-		c.worker.remainingBytes.Add(-claim.snapshot.ByteCount)
+		c.worker.recordCompletedExtent(claim.snapshot.ByteCount)
 	}
 	c.starvation.reset()
 	c.queue.completeTask(claim, missing)

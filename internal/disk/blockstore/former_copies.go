@@ -188,7 +188,7 @@ func (s *Store) mayOverwriteCopy(ctx context.Context, record diskrecord.Record, 
 	}
 	if !slices.ContainsFunc(record.ListTailHolders(), func(holder ids.HostID) bool {
 		status, hasAnswered := result.statuses[holder]
-		return hasAnswered && !status.IsReadOnly && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
+		return hasAnswered && !status.IsReadOnly && !status.IsRebuildStalled && s.isStable(holder) || !s.isGone(holder) && !s.hasIntactChanges(ctx, disk, result.trusted[0], host)
 	}) {
 		return true
 	}

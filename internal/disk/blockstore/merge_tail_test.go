@@ -14,12 +14,7 @@ func TestTailHolderMergesWithCopyThatPrecedesItsPreparation(t *testing.T) {
 		writer := controlHosts[1]
 		device := c.attachDisk(writer, 1)
 		c.fillDisk(device, 1)
-		release := c.blockRebuilds(4)
-		c.crashHost(3)
-		c.waitUntil("host 4 has a batch", func() bool {
-			c.writeBlock(device, 0, 2)
-			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
-		})
+		release := replaceHost3ByWaitingRebuild(c, device)
 		c.setBlocked(writer, 2, true)
 		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), makeBlock(3), blockSize), context.DeadlineExceeded)
 		c.prepareResync(4)
@@ -148,12 +143,7 @@ func TestFormerHolderWithDiscardedWriteCopiesTail(t *testing.T) {
 		device := c.attachDisk(2, 1)
 		c.fillDisk(device, 1)
 		c.writeBlock(device, 0, 2)
-		c.blockRebuilds(4)
-		c.crashHost(3)
-		c.waitUntil("host 4 has a batch", func() bool {
-			c.writeBlock(device, 0, 2)
-			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
-		})
+		replaceHost3ByWaitingRebuild(c, device)
 		c.writeBlock(device, 1, 3)
 		c.isolateHosts(2)
 		requireError(t, device.WriteAt(c.newContext(100*time.Millisecond), slices.Repeat(makeBlock(4), 2), blockSize), context.DeadlineExceeded)
@@ -260,4 +250,34 @@ func TestTailsLeaveBeforeMergesOntoTheirLeavingHolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Host 2 is removed a second time, while it has a gap.
+func TestFormerHolderCopiesTailAfterInterruptedResync(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true, linkRate: slowLinkRate / 8}, func(_ *testing.T, c *testCluster) {
+		device := attachBesideTailHolder(c)
+		c.startHost(2)
+		c.blockRebuilds(2)
+		c.prepareResync(2)
+		c.waitUntil("host 2 has a gap", func() bool {
+			c.writeBlock(device, 2, 4)
+			return c.getStatus(2).HasUnfilledGap()
+		})
+		c.crashHost(2)
+		for range 3 {
+			c.writeBlock(device, 3, 5)
+		}
+		c.crashHosts(1, controlHosts[1])
+		c.setLeaving(4, true)
+		c.startHost(2)
+		time.Sleep(20 * time.Second)
+		c.crashHost(4)
+		c.startHost(5)
+		c.waitUntilReplicasAre(2, 5)
+		device = c.attachDisk(5, 2)
+		for index, expected := range []uint64{2, 3, 4, 5, 1} {
+			c.requireBlock(device, int64(index), expected)
+		}
+		c.requireIdenticalReplicas(device)
+	})
 }

@@ -6,17 +6,23 @@ import (
 	"time"
 )
 
-// attachBesideTailHolder returns a device whose disk has one complete replica, on host 1. Host 2 has a removed copy,
-// and host 4 has the later writes: value 3 of block 1. Rebuilds on host 4 are blocked until its restart.
-func attachBesideTailHolder(c *testCluster) *Device {
-	device := c.attachDisk(controlHosts[1], 1)
-	c.fillDisk(device, 1)
-	c.blockRebuilds(4)
+// replaceHost3ByWaitingRebuild writes value 2 to block 0 until host 4 has a batch. Its rebuild waits for release.
+func replaceHost3ByWaitingRebuild(c *testCluster, device *Device) (release func()) {
+	release = c.blockRebuilds(4)
 	c.crashHost(3)
 	c.waitUntil("host 4 has a batch", func() bool {
 		c.writeBlock(device, 0, 2)
 		return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
 	})
+	return release
+}
+
+// attachBesideTailHolder returns a device whose disk has one complete replica, on host 1. Host 2 has a removed copy,
+// and host 4 has the later writes: value 3 of block 1. Rebuilds on host 4 are blocked until its restart.
+func attachBesideTailHolder(c *testCluster) *Device {
+	device := c.attachDisk(controlHosts[1], 1)
+	c.fillDisk(device, 1)
+	replaceHost3ByWaitingRebuild(c, device)
 	c.crashHost(2)
 	c.writeBlock(device, 1, 3)
 	return device

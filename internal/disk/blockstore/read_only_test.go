@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"evac/internal/base/workqueue"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
 	"evac/internal/format/version"
@@ -71,6 +72,21 @@ func TestFullHoldersServeReadsAndAreReplacedAndFreed(t *testing.T) {
 			c.waitUntil("the full host is empty", func() bool { return c.hosts[number+1].store.GetUsage().UsedBytes == 0 })
 		}
 		c.requireBlock(device, testBlockCount-1, 1)
+	})
+}
+
+func TestFailedWriteStartsReplacementOfFullHolders(t *testing.T) {
+	runCluster(t, clusterOptions{hostCount: 6}, func(t *testing.T, c *testCluster) {
+		device := c.attachDisk(4, 1)
+		c.fillDisk(device, 1)
+		time.Sleep(workqueue.AlignDelay(auditInterval) + time.Second)
+		for number := range hostNumber(3) {
+			c.hosts[number+1].isFull.Store(true)
+		}
+		if duration, limit := c.writeBlock(device, 0, 2), 2*withdrawalDelay; duration > limit {
+			t.Fatalf("the write took %s, expected at most %s", duration, limit)
+		}
+		c.requireBlock(device, 1, 1)
 	})
 }
 

@@ -145,12 +145,7 @@ func TestLostDiskReturnsWithRebuildThatIsAheadOfRestartedHolder(t *testing.T) {
 	runCluster(t, clusterOptions{hostCount: 4, pinsGroups: true}, func(_ *testing.T, c *testCluster) {
 		device := c.attachDisk(controlHosts[1], 1)
 		c.fillDisk(device, 1)
-		c.blockRebuilds(4)
-		c.crashHost(3)
-		c.waitUntil("host 4 has a batch", func() bool {
-			c.writeBlock(device, 0, 2)
-			return c.readRecord().HasReplica(4) && !c.getStatus(4).Progress.IsZero()
-		})
+		replaceHost3ByWaitingRebuild(c, device)
 		c.writeBlock(device, 0, 2)
 		c.startUnacknowledgedWrite(device, controlHosts[1], 1, 3, 1, 2)
 		c.crashHosts(1, 2, 4)

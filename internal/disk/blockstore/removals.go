@@ -35,12 +35,20 @@ func (s *Store) removeFailedReplicas(ctx context.Context, disk ids.VMID, record 
 	return updated
 }
 
+// notifyStorageFailure starts the withdrawalDelay at a failed write. A writer removes no replica if all have failed.
+func (s *Store) notifyStorageFailure(disk ids.VMID) {
+	if worker := s.getWorker(disk); worker != nil && !worker.isHandlingFailure.Load() {
+		worker.wake.Notify()
+	}
+}
+
 // handleStorageFailure withdraws the replica once the failure has lasted for withdrawalDelay. A disk
 // without writes has no device that would notice it. It returns the delay until the next step.
 func (w *replicaWorker) handleStorageFailure(ctx context.Context) time.Duration {
 	w.store.admission.recordStorageFailure()
 	if w.failureTime.IsZero() {
 		w.failureTime = time.Now()
+		w.isHandlingFailure.Store(true)
 	}
 	// The replica of a leaving host is being replaced already, and its successor needs every source.
 	if time.Since(w.failureTime) >= withdrawalDelay && !w.store.isLeaving(w.store.host) {

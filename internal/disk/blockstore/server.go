@@ -9,6 +9,7 @@ import (
 	"evac/internal/base/runtimetune"
 	"evac/internal/cluster/ownership/diskrecord"
 	"evac/internal/disk/replicastore"
+	"evac/internal/format/version"
 	"evac/internal/format/wire"
 	"evac/internal/network/linksched"
 	"evac/internal/network/transport"
@@ -130,6 +131,7 @@ func (s *Store) handleSeal(ctx context.Context, _ ids.HostID, request sealReques
 	}
 	if worker := s.getWorker(request.Disk); worker != nil {
 		worker.describeCheckpointState(&status)
+		status.IsRebuildStalled = status.Rebuilding && worker.isRebuildStalled() && s.config.Transport.GetVersions().IsEnabled(version.V3)
 	}
 	return status, err
 }
@@ -180,6 +182,9 @@ func (s *Store) handleWrite(ctx context.Context, from ids.HostID, payload []byte
 	if err = s.validateWriter(ctx, replica, request.Version); err == nil {
 		err = replica.WriteBatch(ctx, request.Version, request.Batch, !slices.Contains(request.RebuildingHosts, s.host))
 		s.witness.changed.Notify()
+	}
+	if errors.Is(err, replicastore.ErrStorageFailed) {
+		s.notifyStorageFailure(request.Disk)
 	}
 	if errors.Is(err, ErrStaleEpoch) {
 		s.staleWriteCount.Add(int64(len(blocks) + len(request.Batch.Ranges)))

@@ -126,8 +126,9 @@ func (a *rebuildAttempt) joinTail(ctx context.Context, host ids.HostID, tail rep
 	if err := errors.Join(err, current.ValidateGeneration(tail.Generation)); err != nil {
 		return local, err
 	}
-	// A second gap would discard the batches that the local replica has received.
-	if (local.First.IsZero() || batch.Continues(local.Progress)) && !batch.SpreadsCorruption(local.Progress) {
+	// A second gap would discard the batches that the local replica has received, unless the tail has them too.
+	isSuperseded := local.Progress.IsBefore(tail.Acknowledged) && !local.Base.IsBefore(tail.Base)
+	if (local.First.IsZero() || isSuperseded || batch.Continues(local.Progress)) && !batch.SpreadsCorruption(local.Progress) {
 		if err := a.replica.CatchUp(ctx, batch); err != nil {
 			return local, err
 		}

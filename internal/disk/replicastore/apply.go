@@ -24,7 +24,7 @@ func (r *Replica) applyRecordLocked(c *record) (skippedRows []rowChange, err err
 		r.undo = append(slices.Clip(r.undo), undo)
 	}
 	// What a batch has replaced during a rebuild may be a block of the gap.
-	if !r.state.First.IsZero() && c.State.First.IsZero() {
+	if !r.state.First.IsZero() && (c.State.First.IsZero() || r.state.GapStart.Stamp.IsBefore(c.State.GapStart.Stamp)) {
 		r.releaseUndoLocked(func(diskrecord.Stamp) bool { return true })
 	}
 	r.state, r.recordNumber = c.State, c.Number

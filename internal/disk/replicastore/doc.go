@@ -17,6 +17,7 @@
 //	replica-ID[.N]   data files: slots of one entry page and then the 128 blocks of one extent
 //	index-ID-DISK    journal key | two positions per table chunk | description | an alternate entry page per slot
 //	replica-ID.8     what the index file lacks room for after the disk has grown; see growth.go
+//	former-ID        the values that an unfinished resync has replaced; see former_image.go
 //	deleted-ID       empty; marks a deletion that no record or manifest has; see read_only.go
 //	entry page       128 times: epoch (8) | sequence (8) | checksum of index, stamp and data (8) | state (8)
 //	table chunk      128 rows, one per extent; see table.go

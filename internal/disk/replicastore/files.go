@@ -80,6 +80,9 @@ func (d directory) replaceFile(name string, data []byte) error {
 
 // removeReplicaFiles removes the index file last, because its name identifies the disk of the others.
 func (d directory) removeReplicaFiles(permit removal.Permit, id fileID, disk ids.VMID) error {
+	if err := d.removeFormerImage(id); err != nil {
+		return err
+	}
 	for file := range extensionFileNumber + 1 {
 		if err := permit.RemoveFile(d.fs, d.getPath(getDataName(id, file))); err != nil {
 			return err

@@ -18,6 +18,8 @@ type extentHealth struct {
 	// rebuilt has the extents that a rebuild has copied or verified under rebuiltGeneration.
 	rebuilt           bitset.BitSet
 	rebuiltGeneration uint64
+	// equal has the extents that had the digest of a source under that generation, and no absent or damaged entry.
+	equal bitset.BitSet
 }
 
 // reportDamage records that extent needs a repair.
@@ -49,7 +51,7 @@ func (h *extentHealth) markIntact(extent int64) {
 // getRebuiltLocked forgets the extents of any other generation.
 func (h *extentHealth) getRebuiltLocked(generation uint64) *bitset.BitSet {
 	if generation != h.rebuiltGeneration {
-		h.rebuilt, h.rebuiltGeneration = bitset.BitSet{}, generation
+		h.rebuilt, h.equal, h.rebuiltGeneration = bitset.BitSet{}, bitset.BitSet{}, generation
 	}
 	return &h.rebuilt
 }
@@ -70,6 +72,19 @@ func (h *extentHealth) countRebuilt(generation uint64) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return int64(h.getRebuiltLocked(generation).Count())
+}
+
+func (h *extentHealth) markEqual(generation uint64, extent int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.getRebuiltLocked(generation)
+	h.equal.Set(uint(extent))
+}
+
+func (h *extentHealth) countRebuiltOrEqual(generation uint64) int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int64(h.getRebuiltLocked(generation).UnionCardinality(&h.equal))
 }
 
 // GetDamagedExtentCount returns Status.DamagedExtentCount without waiting for a change.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"evac/internal/base/ids"
 	"evac/internal/base/removal"
 	"evac/internal/cluster/ownership/diskrecord"
+	"evac/internal/format/version"
 )
 
 const (
@@ -36,8 +38,20 @@ func requireError(t testing.TB, err, expected error) {
 	}
 }
 
+var testClusterVersion = version.V3
+
+// TestMain runs the tests with the undo log of cluster version 3, and then without it.
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && flag.Lookup("test.fuzz").Value.String()+flag.Lookup("test.bench").Value.String() == "" {
+		testClusterVersion = version.V2
+		m.Run()
+	}
+}
+
 func newTestConfig(fileSystem vfs.FS) Config {
-	return Config{FS: fileSystem, Directory: testDirectory, CapacityBytes: 16 * testSizeBytes, SegmentBytes: 16 * BlockSize}
+	versions := version.NewTracker(version.Supported)
+	versions.SetClusterVersion(testClusterVersion)
+	return Config{FS: fileSystem, Directory: testDirectory, CapacityBytes: 16 * testSizeBytes, SegmentBytes: 16 * BlockSize, Versions: versions}
 }
 
 // openEngine returns an engine that is closed at the end of the test at the latest.
@@ -60,6 +74,13 @@ func createReplica(t testing.TB, engine *Engine, state State) *Replica {
 func createTestReplica(t testing.TB, state State) *Replica {
 	t.Helper()
 	return createReplica(t, openEngine(t, vfs.NewMem()), state)
+}
+
+func createReplicaWithoutUndoLog(t testing.TB, state State) *Replica {
+	t.Helper()
+	engine := openEngine(t, vfs.NewMem())
+	engine.config.Versions = nil
+	return createReplica(t, engine, state)
 }
 
 // reopenReplica closes the engine of replica and returns the replica after a replay.

@@ -233,6 +233,9 @@ func (r *Replica) commitCopy(ctx context.Context, generation uint64, content rec
 	if err := cmp.Or(r.syncSlots(content.Rows), r.cachePages(&content)); err != nil {
 		return nil, err
 	}
+	if status, _ := r.GetStatus(); status.HasUnfilledGap() { // commitChange returns the error.
+		r.saveFormerBlocks(&content, status.GapStart.Stamp)
+	}
 	// Only the result tells which slots still belong to the caller.
 	err = r.commitChange(context.WithoutCancel(ctx), c, func(status *Status) (bool, error) {
 		return len(content.Rows)+len(content.Blocks) > 0, status.ValidateGeneration(generation)

@@ -27,7 +27,7 @@ func startRebuild(t *testing.T, source *Replica, batch Batch) (target *Replica, 
 
 func TestCopiedBlocksNeverOverwriteLiveWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source := createTestReplica(t, State{})
+		source := createReplicaWithoutUndoLog(t, State{})
 		writeBatches(t, source, makeBatch(1, 0, 1, 2))
 		target, generation := startRebuild(t, source, makeBatch(2, 1))
 		// The target has not received this batch, which may be discarded.
@@ -98,7 +98,7 @@ func TestResyncVerifiesTheBlocksThatItKeeps(t *testing.T) {
 
 func TestRepairTakesNeitherLaterNorOlderValues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target, source := createTestReplica(t, State{}), createTestReplica(t, State{})
+		target, source := createTestReplica(t, State{}), createReplicaWithoutUndoLog(t, State{})
 		writeBatches(t, target, makeBatch(1, 3, 4), makeBatch(2, 3, 4))
 		corruptBlock(t, target, 3)
 		corruptBlock(t, target, 4)
@@ -194,7 +194,7 @@ func checkTailCopy(t *testing.T, hasUndoLog bool) {
 			if hasUndoLog {
 				replica = openVersion3Replica(t, vfs.NewMem(), State{Rebuilding: true})
 			} else {
-				replica = createTestReplica(t, State{Rebuilding: true})
+				replica = createReplicaWithoutUndoLog(t, State{Rebuilding: true})
 			}
 			writeBatches(t, replica, batches[:random.IntN(index)]...)
 			if head := getStatus(t, replica).Progress; !head.IsZero() && random.IntN(2) == 0 {

@@ -64,6 +64,9 @@ func (e *Engine) recoverState(writeErr error) error {
 		e.unrecordedDeletions = nil
 		_ = removal.DeletionMarkers.RemoveFiles(e.directory.fs, e.directory.path) // The manifest no longer names their replicas.
 	}
+	for _, replica := range r.replicas {
+		replica.releaseFormerImage()
+	}
 	r.installReplicas(orphans)
 	return nil
 }

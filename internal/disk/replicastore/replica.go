@@ -24,6 +24,8 @@ type Replica struct {
 	files    *replicaFiles
 	slots    slotAllocator
 	health   extentHealth
+	// formerImageLock is held while a frame is appended.
+	formerImageLock chan struct{}
 
 	// sizeBytes changes under mu, after table.
 	sizeBytes atomic.Int64
@@ -83,7 +85,7 @@ type cachedPage struct {
 
 func (e *Engine) newReplica(journal *journal, identity replicaIdentity, state State) *Replica {
 	r := &Replica{
-		engine: e, journal: journal, identity: identity, state: state, generation: ids.New[uint64](),
+		engine: e, journal: journal, identity: identity, state: state, generation: ids.New[uint64](), formerImageLock: make(chan struct{}, 1),
 		slots: slotAllocator{files: make([]slotSet, identity.DataFileCount)}, pages: make(map[int64]*cachedPage),
 	}
 	r.sizeBytes.Store(identity.SizeBytes)
